@@ -1,0 +1,77 @@
+//! The agent's API. Operators may read; only controllers may command. Every command is safe to repeat.
+//!
+//! | request | body | answer |
+//! | --- | --- | --- |
+//! | `GET /v1/report` | | [`Report`] |
+//! | `GET /v1/watch` | | a [`Report`] a line: at once, on every change, and at least once a second |
+//! | `POST /v1/vms` | [`VmSpec`] | [`Vm`], once it runs |
+//! | `DELETE /v1/vms/{name}` | | |
+//! | `POST /v1/vms/{name}/release` | [`Release`] | |
+//! | `POST /v1/incoming` | [`Attempt`] | [`Migration`], once its VMM waits |
+//! | `POST /v1/outgoing` | [`Outgoing`] | [`Migration`] |
+//! | `POST /v1/migrations/{id}/cancel` | | [`Migration`] |
+//! | `POST /v1/migrations/{id}/postcopy` | | [`Migration`] |
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Goals, Migration, MigrationId, Vm, VmSpec};
+
+/// The whole truth about one host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The host's name.
+    pub host: String,
+    /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
+    pub boot: String,
+    /// The limit on the sum of its VMs' memory.
+    pub capacity_mib: u64,
+    /// The port, at the API's address, on which it takes migration streams.
+    pub stream_port: u16,
+    /// The stream features that it speaks.
+    pub features: Vec<String>,
+    /// The VMMs that it can launch.
+    pub vmms: Vec<String>,
+    /// Its copies of VMs.
+    pub vms: Vec<Vm>,
+    /// Its migrations in and out: all that are under way, and the latest that ended.
+    pub migrations: Vec<Migration>,
+}
+
+/// One attempt to move a VM. The destination is told first, then the source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Its name.
+    pub id: MigrationId,
+    /// A secret, 32 hexadecimal digits, that every connection of this attempt must show.
+    pub ticket: String,
+    /// The VM.
+    pub vm: VmSpec,
+    /// Above the epoch of the source's copy, which takes it on.
+    pub epoch: u64,
+    /// The host that the VM leaves.
+    pub source: String,
+    /// The host that it goes to.
+    pub destination: String,
+    /// What is asked of it.
+    pub goals: Goals,
+}
+
+/// Tells the source to start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    /// What the destination was told to expect.
+    pub attempt: Attempt,
+    /// Where the destination takes streams.
+    pub address: SocketAddr,
+}
+
+/// Settles a `held` copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The epoch of the copy meant, so that a late request cannot touch another.
+    pub epoch: u64,
+    /// True runs it again: the caller vouches that it never ran elsewhere. False discards it.
+    pub resume: bool,
+}

@@ -1,0 +1,91 @@
+//! The controller's API, for operators.
+//!
+//! | request | body | answer |
+//! | --- | --- | --- |
+//! | `GET /v1/hosts` | | list of [`Host`] |
+//! | `GET /v1/hosts/{name}` | | [`Host`] |
+//! | `PUT /v1/hosts/{name}` | [`AddHost`] | [`Host`] |
+//! | `POST /v1/hosts/{name}/cordon`, `/uncordon`, `/drain` | | [`Host`] |
+//! | `GET /v1/hosts/{name}/watch` | | a [`Host`] a line: at once and on every change |
+//! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
+//! | `POST /v1/vms` | [`StartVm`] | [`Vm`](crate::Vm) |
+//! | `DELETE /v1/vms/{name}` | | |
+//! | `POST /v1/vms/{name}/migrate` | [`MigrateVm`] | [`Migration`](crate::Migration) |
+//! | `GET /v1/migrations`, `/v1/migrations/{id}` | | [`Migration`](crate::Migration)s |
+//! | `POST /v1/migrations/{id}/cancel`, `/postcopy` | | [`Migration`](crate::Migration) |
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Goals, VmSpec};
+
+/// A host, as the controller sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Host {
+    /// Its name, as in its certificate.
+    pub name: String,
+    /// Its agent's API.
+    pub address: SocketAddr,
+    /// Whether its agent answers.
+    pub reachable: bool,
+    /// Whether it is closed to further VMs.
+    pub cordoned: bool,
+    /// The limit on the sum of its VMs' memory.
+    pub capacity_mib: u64,
+    /// What its VMs take, and those on their way to it.
+    pub used_mib: u64,
+    /// How many VMs it holds a copy of.
+    pub vms: usize,
+    /// Its drain, from the request until it is uncordoned.
+    pub drain: Option<Drain>,
+}
+
+/// How far a drain has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+pub enum Drain {
+    /// VMs are moving, or about to.
+    Draining,
+    /// Nothing is moving and nothing can. The drain goes on by itself when that changes.
+    Blocked {
+        /// Each VM that is left, and why.
+        obstacles: Vec<Obstacle>,
+    },
+    /// No VM runs here or needs a page from here. The host may be rebooted.
+    Drained,
+}
+
+/// Why a VM cannot leave.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obstacle {
+    /// The VM.
+    pub vm: String,
+    /// The cause and the remedy.
+    pub reason: String,
+}
+
+/// Makes a host known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddHost {
+    /// Its agent's API.
+    pub address: SocketAddr,
+}
+
+/// Boots a VM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StartVm {
+    /// The VM.
+    pub spec: VmSpec,
+    /// Where; the controller chooses if this is left out.
+    pub host: Option<String>,
+}
+
+/// Moves a VM once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrateVm {
+    /// Where; the controller chooses if this is left out.
+    pub destination: Option<String>,
+    /// Replaces the VM's own goals.
+    pub goals: Option<Goals>,
+}

@@ -1,0 +1,231 @@
+//! Migrations: one attempt each to move a VM.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// Names one attempt, on both hosts and in the controller. Written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct MigrationId(pub u64);
+
+impl std::fmt::Display for MigrationId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl From<MigrationId> for String {
+    fn from(id: MigrationId) -> String {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for MigrationId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        u64::from_str_radix(&text, 16).map(Self).map_err(|_| format!("`{text}` is no migration id"))
+    }
+}
+
+/// Whether a guest may resume before all its pages have arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Postcopy {
+    /// When another round of precopy would not pay.
+    #[default]
+    Auto,
+    /// After one round, whatever is left.
+    Force,
+    /// Never. A guest that writes too fast for that stays where it is.
+    Never,
+}
+
+/// What an operator wants of a migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Goals {
+    /// Whether postcopy is allowed.
+    pub postcopy: Postcopy,
+    /// With postcopy forbidden, the pause starts only once what is left fits in this.
+    pub max_pause_ms: u64,
+    /// How long a host waits for a silent peer after the commit. `null` is for ever.
+    pub grace_ms: Option<u64>,
+    /// Bulk streams, from 1 to 64.
+    pub streams: u8,
+}
+
+impl Default for Goals {
+    fn default() -> Self {
+        Self { postcopy: Postcopy::Auto, max_pause_ms: 50, grace_ms: Some(30_000), streams: 16 }
+    }
+}
+
+/// One attempt, as one of its two agents sees it, or as the controller does from both.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Migration {
+    /// Its name.
+    pub id: MigrationId,
+    /// The VM that it moves.
+    pub vm: String,
+    /// The VM's epoch for this attempt.
+    pub epoch: u64,
+    /// The host that the VM leaves.
+    pub source: String,
+    /// The host that it goes to.
+    pub destination: String,
+    /// What was asked of it.
+    pub goals: Goals,
+    /// How far it has come.
+    pub phase: Phase,
+    /// Why it is `failed` or `cancelled`.
+    pub failure: Option<Failure>,
+    /// What happened when, in order, by the reporting host's clock.
+    pub timeline: Vec<Mark>,
+    /// What it measured.
+    pub figures: Figures,
+    /// The source's end of every bulk stream that it opened, in order of connection.
+    pub streams: Vec<SocketAddr>,
+}
+
+/// How far a migration has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// Connecting.
+    Setup,
+    /// Copying memory while the guest runs on the source.
+    Active,
+    /// The guest is paused and not yet committed.
+    Handover,
+    /// Committed, with pages still to come.
+    PostcopyActive,
+    /// Committed, and the peer is silent.
+    PostcopyPaused,
+    /// The destination holds every page. The source may be switched off.
+    Completed,
+    /// It ended badly.
+    Failed,
+    /// An operator ended it.
+    Cancelled,
+}
+
+impl Phase {
+    /// Whether nothing more will happen.
+    pub fn is_over(self) -> bool {
+        matches!(self, Self::Completed | Self::Failed | Self::Cancelled)
+    }
+}
+
+/// Why a migration did not complete, and what became of the VM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The cause, for programs.
+    pub kind: FailureKind,
+    /// What became of the VM, as far as the reporting host can vouch.
+    pub fate: Fate,
+    /// The cause, for people.
+    pub message: String,
+}
+
+/// The causes that call for different remedies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FailureKind {
+    /// An operator asked.
+    Cancelled,
+    /// The two hosts cannot understand each other. Another destination may do.
+    Incompatible,
+    /// Postcopy is forbidden and the guest writes too fast.
+    NotConverging,
+    /// The peer could not be reached, fell silent, or has forgotten the attempt.
+    PeerLost,
+    /// The guest's process ended.
+    GuestExited,
+    /// A host's memory, VMM or agent failed.
+    Host,
+}
+
+/// What became of a VM whose migration did not complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fate {
+    /// It never ran on the destination and never will. The source's copy is the VM.
+    Stayed,
+    /// This host cannot tell whether it ran on the destination.
+    InDoubt,
+    /// It is dead.
+    Lost,
+}
+
+/// A milestone and its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// What happened.
+    pub milestone: Milestone,
+    /// Microseconds since 1970.
+    pub at_us: u64,
+}
+
+/// The moments of a migration that others may wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Milestone {
+    /// Both: the agent accepted the attempt.
+    Started,
+    /// Source: the streams are up and the first page is being sent.
+    Copying,
+    /// Source: the guest is being paused.
+    Paused,
+    /// Both: the commit was recorded.
+    Committed,
+    /// Destination: the guest resumed.
+    Resumed,
+    /// Destination: it resumed with pages missing.
+    Postcopy,
+    /// Both: it completed, failed or was cancelled.
+    Ended,
+}
+
+/// What a migration measured. Each host fills in what it knows and leaves the rest zero.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    /// The size of the guest's RAM.
+    pub total_bytes: u64,
+    /// Bytes of frames sent.
+    pub sent_bytes: u64,
+    /// Bytes of RAM still to send, as last measured.
+    pub remaining_bytes: u64,
+    /// Pages sent as zero markers.
+    pub zero_pages: u64,
+    /// Bytes a second that reach the destination.
+    pub transfer_rate: u64,
+    /// Bytes a second that the guest makes stale.
+    pub dirty_rate: u64,
+    /// Each round of precopy.
+    pub rounds: Vec<Round>,
+    /// Fences between rounds.
+    pub fences: u64,
+    /// Bulk streams that were lost or stalled, and replaced.
+    pub streams_replaced: u64,
+    /// Why precopy ended.
+    pub switchover: Option<String>,
+    /// From the pause until the source heard that the guest runs.
+    pub pause_us: Option<u64>,
+    /// Destination: how long the guest ran with pages missing.
+    pub postcopy_us: Option<u64>,
+    /// Destination: pages fetched on demand.
+    pub remote_faults: u64,
+    /// Destination: copies of pages dropped because a newer or final one was there.
+    pub stale_pages: u64,
+}
+
+/// One round of precopy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// Pages that it sent.
+    pub pages: u64,
+    /// How long it took.
+    pub duration_us: u64,
+}

@@ -1,0 +1,33 @@
+//! Why a request was not carried out.
+
+use serde::{Deserialize, Serialize};
+
+/// The body of every response that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// The cause, for programs.
+    pub kind: ProblemKind,
+    /// The cause and the remedy, for people.
+    pub message: String,
+}
+
+/// The causes that a caller may want to tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProblemKind {
+    /// The request makes no sense as written.
+    Invalid,
+    /// The caller's certificate does not allow it.
+    Forbidden,
+    /// It names a VM, host or migration that does not exist.
+    NotFound,
+    /// It does not fit the present state of what it names.
+    Conflict,
+    /// The VM does not fit.
+    NoRoom,
+    /// It cannot be done now, and may be tried again.
+    Unavailable,
+    /// The server failed.
+    Internal,
+}

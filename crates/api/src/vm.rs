@@ -1,0 +1,56 @@
+//! Virtual machines.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Goals;
+
+/// All that a host needs to launch a VM. It travels with the VM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VmSpec {
+    /// Unique in the fleet: letters, digits, `-` and `_`.
+    pub name: String,
+    /// The size of its RAM.
+    pub memory_mib: u64,
+    /// One of the VMMs that hosts name in their configuration.
+    pub vmm: String,
+    /// Settings for that VMM.
+    #[serde(default)]
+    pub settings: serde_json::Value,
+    /// How it wants to be moved, unless a request says otherwise.
+    #[serde(default)]
+    pub goals: Goals,
+}
+
+/// One host's copy of a VM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vm {
+    /// What it was launched from.
+    pub spec: VmSpec,
+    /// Where this copy is.
+    pub host: String,
+    /// Raised by every attempt to move the VM. Of two copies, the higher is the newer.
+    pub epoch: u64,
+    /// What this copy is doing.
+    pub state: VmState,
+    /// Why it is `held` or `failed`.
+    pub reason: Option<String>,
+}
+
+/// What a copy of a VM is doing. Every state but `failed` takes up its host's capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum VmState {
+    /// It runs here, depends on no other host, and may be moved.
+    Running,
+    /// It is being moved away: running here, or paused and serving pages to its successor.
+    Leaving,
+    /// It is being moved here and has not run here yet.
+    Incoming,
+    /// It runs here, but is still fetching pages or tidying up, so it may not move yet.
+    Arriving,
+    /// It was handed over and the move then failed. It stays paused until it is released.
+    Held,
+    /// It died here. The entry stays until the VM is stopped.
+    Failed,
+}

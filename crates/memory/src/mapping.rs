@@ -1,0 +1,94 @@
+//! A shared mapping of a file.
+//!
+//! Another process may write to the file at any moment, so no `&[u8]` ever points into it.
+//! Bytes are copied in and out, or seen as atomics.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+use std::sync::atomic::AtomicU64;
+
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+
+/// A whole file, mapped shared for reading and writing.
+#[derive(Debug)]
+pub struct Mapping {
+    base: NonNull<u8>,
+    len: usize,
+}
+
+// SAFETY: the mapping belongs to no thread, and every access already allows for concurrent writers.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// Maps `file`, which must not shrink while it is mapped.
+    pub fn new(file: &File) -> io::Result<Self> {
+        let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses the address, so no existing memory is replaced.
+        let base =
+            unsafe { mm::mmap(ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) }?;
+        Ok(Self { base: NonNull::new(base.cast()).expect("mmap does not return null"), len })
+    }
+
+    /// Where it starts in this process.
+    pub fn address(&self) -> u64 {
+        self.base.as_ptr() as u64
+    }
+
+    /// Its size in bytes.
+    pub fn size(&self) -> usize {
+        self.len
+    }
+
+    /// Copies bytes out. A concurrent writer can tear the copy; callers have to detect that.
+    pub fn read(&self, offset: usize, into: &mut [u8]) {
+        let from = self.pointer(offset, into.len());
+        // SAFETY: `from` is in bounds, and `into` cannot overlap memory that no slice points into.
+        unsafe { ptr::copy_nonoverlapping(from, into.as_mut_ptr(), into.len()) }
+    }
+
+    /// Copies bytes in.
+    pub fn write(&self, offset: usize, from: &[u8]) {
+        let into = self.pointer(offset, from.len());
+        // SAFETY: as in `read`.
+        unsafe { ptr::copy_nonoverlapping(from.as_ptr(), into, from.len()) }
+    }
+
+    /// Stores zeros.
+    pub fn zero(&self, bytes: Range<usize>) {
+        let into = self.pointer(bytes.start, bytes.len());
+        // SAFETY: `into` is in bounds.
+        unsafe { ptr::write_bytes(into, 0, bytes.len()) }
+    }
+
+    /// The mapping as words that processes can share.
+    pub fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the base is page-aligned, any bits are a valid atomic, atomics allow for
+        // concurrent writers, and the slice cannot outlive the mapping.
+        unsafe { std::slice::from_raw_parts(self.base.as_ptr().cast(), self.len / 8) }
+    }
+
+    /// Allocates whole pages. On a full tmpfs this fails, where a store would raise `SIGBUS`.
+    pub fn populate(&self, bytes: Range<usize>) -> io::Result<()> {
+        let start = self.pointer(bytes.start, bytes.len());
+        // SAFETY: the range is in bounds, and this advice changes no contents.
+        Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxPopulateWrite) }?)
+    }
+
+    fn pointer(&self, offset: usize, len: usize) -> *mut u8 {
+        assert!(offset <= self.len && len <= self.len - offset, "access outside the mapping");
+        self.base.as_ptr().wrapping_add(offset)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: this is the range that `new` mapped, and nothing borrows from it any more.
+        unsafe { mm::munmap(self.base.as_ptr().cast(), self.len) }
+            .expect("unmapping our own range");
+    }
+}

@@ -1,0 +1,64 @@
+//! What decant asks of a virtual machine monitor. Nothing here knows about pages.
+
+use std::os::fd::BorrowedFd;
+
+/// Why a VMM did not do as asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its process has ended.
+    #[error("the VMM has exited")]
+    Exited,
+    /// It is alive, and refused or failed.
+    #[error("the VMM could not {action}: {reason}")]
+    Failed {
+        /// What was asked.
+        action: &'static str,
+        /// What went wrong.
+        reason: String,
+    },
+}
+
+/// Where a VMM keeps its guest's RAM.
+#[derive(Clone, Copy, Debug)]
+pub struct Attachment<'a> {
+    /// The VMM's process.
+    pub pid: i32,
+    /// A pidfd of that process.
+    pub process: BorrowedFd<'a>,
+    /// A copy of its userfaultfd. The VMM holds its own for life and never uses it.
+    pub userfaultfd: BorrowedFd<'a>,
+    /// The address at which it maps the whole RAM file, shared.
+    pub address: u64,
+}
+
+/// A launched VMM. It outlives the agent, and a later agent can attach to it again.
+///
+/// Every call returns in bounded time, and `kill` and `is_alive` never wait behind another call.
+pub trait Vmm: Send + Sync {
+    /// Where its RAM is.
+    fn attachment(&self) -> Attachment<'_>;
+
+    /// Stops the guest. On return nothing writes to its RAM, devices included.
+    fn pause(&self) -> Result<(), Error>;
+
+    /// The paused guest's state apart from RAM. It must not write to RAM after it returns.
+    fn save(&self) -> Result<Vec<u8>, Error>;
+
+    /// Loads what `save` returned into a VMM that waits for it. It may touch RAM.
+    fn load(&self, state: &[u8]) -> Result<(), Error>;
+
+    /// Lets the guest run, after `pause`, `save` or `load`. Does nothing if it runs.
+    fn resume(&self) -> Result<(), Error>;
+
+    /// Whether the guest has ever run in this process.
+    fn has_run(&self) -> Result<bool, Error>;
+
+    /// Waits for the device writes to RAM that are now in flight, which write tracking cannot see.
+    fn await_device_writes(&self) -> Result<(), Error>;
+
+    /// Ends the process, and returns once no thread of the guest can run again.
+    fn kill(&self);
+
+    /// Whether its process still exists.
+    fn is_alive(&self) -> bool;
+}
