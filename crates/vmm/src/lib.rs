@@ -1,6 +1,14 @@
 //! What decant asks of a virtual machine monitor. Nothing here knows about pages.
 
+pub mod attach;
+mod launcher;
+mod process;
+mod socket;
+
 use std::os::fd::BorrowedFd;
+
+pub use launcher::{Kind, Launcher, Plan};
+pub use process::Process;
 
 /// Why a VMM did not do as asked.
 #[derive(Debug, thiserror::Error)]
@@ -16,6 +24,12 @@ pub enum Error {
         /// What went wrong.
         reason: String,
     },
+}
+
+impl Error {
+    fn failed(action: &'static str, reason: impl ToString) -> Self {
+        Self::Failed { action, reason: reason.to_string() }
+    }
 }
 
 /// Where a VMM keeps its guest's RAM.

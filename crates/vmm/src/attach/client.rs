@@ -1,0 +1,146 @@
+//! The agent's end of the attach protocol.
+
+use std::io::{self, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use super::message::{Message, VERSION};
+use super::{Launch, VARIABLE};
+use crate::process::Memory;
+use crate::socket::Socket;
+use crate::{Attachment, Error, Plan, Process, Vmm};
+
+const SOCKET: &str = "socket";
+const CALL_TIME: Duration = Duration::from_secs(10);
+const REATTACH_TIME: Duration = Duration::from_millis(200);
+
+/// A VMM that speaks the attach protocol.
+pub(crate) struct Client {
+    line: Line,
+    memory: Memory,
+}
+
+impl Client {
+    pub fn launch(command: &[String], plan: Plan<'_>) -> Result<Self, Error> {
+        let launch = Launch {
+            name: plan.name.to_owned(),
+            ram: plan.ram.to_owned(),
+            incoming: plan.incoming,
+            settings: plan.settings.clone(),
+            socket: plan.directory.join(SOCKET),
+        };
+        let text = serde_json::to_string(&launch).map_err(|e| Error::failed("start", e))?;
+        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan.directory)
+            .map_err(|e| Error::failed("start", e))?;
+        let stream = process.await_start(|| UnixStream::connect(&launch.socket))?;
+        let socket = Mutex::new(Some(Socket::new(stream)));
+        let line = Line { process, path: launch.socket, socket };
+        Ok(Self { memory: line.attach(CALL_TIME)?, line })
+    }
+
+    pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
+        let line = Line { process, path: directory.join(SOCKET), socket: Mutex::new(None) };
+        // It may be frozen, or blocked on a fault that only an attached agent can serve.
+        let memory = line.attach(REATTACH_TIME).or_else(|_| {
+            line.process.inspect(ram).map_err(|e| line.process.blame("be inspected", e))
+        })?;
+        Ok(Self { line, memory })
+    }
+
+    fn command(&self, action: &'static str, request: Message) -> Result<(), Error> {
+        self.line.call(action, request, CALL_TIME, |reply, _| {
+            matches!(reply, Message::Done).then_some(())
+        })
+    }
+}
+
+impl Vmm for Client {
+    fn attachment(&self) -> Attachment<'_> {
+        self.line.process.attachment(&self.memory)
+    }
+
+    fn pause(&self) -> Result<(), Error> {
+        self.command("pause", Message::Pause)
+    }
+
+    fn save(&self) -> Result<Vec<u8>, Error> {
+        self.line.call("save its state", Message::Save, CALL_TIME, |reply, _| match reply {
+            Message::State(state) => Some(state),
+            _ => None,
+        })
+    }
+
+    fn load(&self, state: &[u8]) -> Result<(), Error> {
+        self.command("load the state", Message::Load(state.to_vec()))
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        self.command("resume", Message::Resume)
+    }
+
+    fn has_run(&self) -> Result<bool, Error> {
+        self.line.call("answer", Message::HasRun, CALL_TIME, |reply, _| match reply {
+            Message::Answer(has_run) => Some(has_run),
+            _ => None,
+        })
+    }
+
+    fn await_device_writes(&self) -> Result<(), Error> {
+        // The protocol allows no writes but those that tracking sees.
+        Ok(())
+    }
+
+    fn kill(&self) {
+        self.line.process.kill();
+    }
+
+    fn is_alive(&self) -> bool {
+        self.line.process.is_alive()
+    }
+}
+
+/// Requests and replies, one at a time.
+struct Line {
+    process: Process,
+    path: PathBuf,
+    /// Empty after a call that broke off: its late reply must not pass for the next one's.
+    socket: Mutex<Option<Socket>>,
+}
+
+impl Line {
+    fn attach(&self, time: Duration) -> Result<Memory, Error> {
+        self.call("attach", Message::Attach(VERSION), time, |reply, socket| match reply {
+            Message::Attached(address) => {
+                Some(Memory { userfaultfd: socket.take_descriptor()?, address })
+            }
+            _ => None,
+        })
+    }
+
+    fn call<T>(
+        &self,
+        action: &'static str,
+        request: Message,
+        time: Duration,
+        accept: impl FnOnce(Message, &mut Socket) -> Option<T>,
+    ) -> Result<T, Error> {
+        let mut kept = self.socket.lock().expect("no call panics");
+        let mut exchange = || {
+            let mut socket = match kept.take() {
+                Some(socket) => socket,
+                None => Socket::new(UnixStream::connect(&self.path)?),
+            };
+            socket.allow(time);
+            socket.write_all(&request.encode())?;
+            io::Result::Ok((Message::read(&mut socket)?, socket))
+        };
+        let (reply, socket) = exchange().map_err(|e| self.process.blame(action, e))?;
+        let socket = kept.insert(socket);
+        match reply {
+            Message::Refused(reason) => Err(Error::Failed { action, reason }),
+            reply => accept(reply, socket).ok_or_else(|| Error::failed(action, "a wrong reply")),
+        }
+    }
+}

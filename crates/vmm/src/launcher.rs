@@ -1,0 +1,70 @@
+//! The VMMs that a host's configuration can name, and how each is launched and found again.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::attach::Client;
+use crate::{Error, Process, Vmm};
+
+/// One `[vmm.NAME]` table of an agent's configuration.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Launcher {
+    /// A program that speaks the attach protocol.
+    Process {
+        /// The program and its arguments.
+        command: Vec<String>,
+    },
+}
+
+/// Which adapter drives a VMM. Kept with the VM, since the configuration may change under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// The attach protocol.
+    Process,
+}
+
+/// What to launch, and where.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan<'a> {
+    /// The VM's name.
+    pub name: &'a str,
+    /// The VM's settings for this VMM.
+    pub settings: &'a serde_json::Value,
+    /// The RAM file, at its full size.
+    pub ram: &'a Path,
+    /// An empty, private directory for this process's sockets, log and identity.
+    pub directory: &'a Path,
+    /// Whether it waits for a migration instead of booting.
+    pub incoming: bool,
+}
+
+impl Launcher {
+    /// The adapter that it uses.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Process { .. } => Kind::Process,
+        }
+    }
+
+    /// Starts a VMM, paused. After a failure, [`Process::find`] finds whatever is left of it.
+    pub fn launch(&self, plan: Plan<'_>) -> Result<Arc<dyn Vmm>, Error> {
+        match self {
+            Self::Process { command } => Ok(Arc::new(Client::launch(command, plan)?)),
+        }
+    }
+}
+
+impl Kind {
+    /// Attaches to a VMM that an earlier agent launched, even if it cannot answer now.
+    pub fn reattach(self, directory: &Path, ram: &Path) -> Result<Arc<dyn Vmm>, Error> {
+        let found = Process::find(directory).map_err(|e| Error::failed("be found", e))?;
+        let process = found.filter(Process::is_alive).ok_or(Error::Exited)?;
+        match self {
+            Self::Process => Ok(Arc::new(Client::reattach(process, directory, ram)?)),
+        }
+    }
+}

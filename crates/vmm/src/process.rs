@@ -1,0 +1,223 @@
+//! A VMM's process: started so that it outlives the agent, and known by more than its pid.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOptions};
+
+use crate::{Attachment, Error};
+
+const IDENTITY: &str = "process";
+const LOG: &str = "log";
+
+/// The child becomes the VMM only once it has read a line, which the agent writes after recording
+/// who the child is. An agent that dies sooner closes the pipe, so no VMM is ever unaccounted for.
+const GATE: &str = r#"read -r _ && exec env "$@" </dev/null"#;
+
+/// A process, held by a pidfd so that a reused pid cannot be mistaken for it.
+#[derive(Debug)]
+pub struct Process {
+    pid: i32,
+    pidfd: OwnedFd,
+    directory: PathBuf,
+    killed: AtomicBool,
+}
+
+/// What the engine needs of a VMM's memory.
+#[derive(Debug)]
+pub(crate) struct Memory {
+    pub userfaultfd: OwnedFd,
+    pub address: u64,
+}
+
+impl Process {
+    /// Runs `command` in a session of its own, with `variable` (`NAME=value`) in its environment.
+    pub(crate) fn spawn(
+        command: &[impl AsRef<OsStr>],
+        variable: &str,
+        directory: &Path,
+    ) -> io::Result<Self> {
+        let log = File::options().create(true).append(true).open(directory.join(LOG))?;
+        let mut child = Command::new("setsid")
+            .args(["sh", "-c", GATE, "sh", variable])
+            .args(command)
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()?;
+        let mut gate = child.stdin.take().expect("stdin is piped");
+        let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
+            fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
+            gate.write_all(b"\n")?;
+            Ok(process)
+        });
+        if started.is_err() {
+            drop(gate);
+            child.wait()?;
+        }
+        started
+    }
+
+    /// The process that was launched in `directory`, if it still exists, if only as a zombie.
+    pub fn find(directory: &Path) -> io::Result<Option<Self>> {
+        let find = || {
+            let recorded = fs::read_to_string(directory.join(IDENTITY))?;
+            let pid = recorded.split(' ').next().and_then(|pid| pid.parse::<u32>().ok());
+            let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+            // Open first and compare after: a match then proves whom the pidfd holds.
+            let process = Self::open(pid.ok_or(Errno::SRCH)?, directory)?;
+            io::Result::Ok((identity(process.pid)? == recorded).then_some(process))
+        };
+        match find() {
+            // `INVAL` means that the pid has gone to a thread.
+            Err(error) => match Errno::from_io_error(&error) {
+                Some(Errno::NOENT | Errno::SRCH | Errno::INVAL) => Ok(None),
+                _ => Err(error),
+            },
+            found => found,
+        }
+    }
+
+    fn open(pid: Pid, directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            pid: pid.as_raw_nonzero().get(),
+            pidfd: process::pidfd_open(pid, PidfdFlags::empty())?,
+            directory: directory.to_owned(),
+            killed: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether it can still run.
+    pub fn is_alive(&self) -> bool {
+        !self.killed.load(Ordering::Relaxed) && !self.exits_within(Duration::ZERO)
+    }
+
+    /// Returns once none of its threads can run again. Its memory may take much longer to unmap.
+    pub fn kill(&self) {
+        // The only possible failure is that it is gone already.
+        let _ = process::pidfd_send_signal(&self.pidfd, Signal::KILL);
+        // A thread that is stuck in the kernel for this long meets the signal on its way out.
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while !self.exits_within(Duration::from_micros(100))
+            && !self.all_threads_are_exiting()
+            && Instant::now() < deadline
+        {}
+        self.killed.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits until it has exited, and collects the zombie if it is our child.
+    pub fn reap(&self) {
+        while !self.exits_within(Duration::from_secs(60)) {}
+        let _ = process::waitid(WaitId::PidFd(self.as_fd()), WaitIdOptions::EXITED);
+    }
+
+    /// The last line that the process launched in `directory` printed.
+    pub fn last_words(directory: &Path) -> Option<String> {
+        let mut log = File::open(directory.join(LOG)).ok()?;
+        log.seek(SeekFrom::Start(log.metadata().ok()?.len().saturating_sub(1024))).ok()?;
+        let mut tail = Vec::new();
+        log.take(1024).read_to_end(&mut tail).ok()?;
+        String::from_utf8_lossy(&tail).trim().lines().last().map(str::to_owned)
+    }
+
+    /// Repeats `attempt` until the starting process is ready for it.
+    pub(crate) fn await_start<T>(&self, attempt: impl Fn() -> io::Result<T>) -> Result<T, Error> {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        loop {
+            match attempt() {
+                Ok(ready) => return Ok(ready),
+                Err(error) if Instant::now() > deadline => {
+                    return Err(Error::failed("start in 30 s", error));
+                }
+                Err(_) if self.exits_within(Duration::from_micros(500)) => {
+                    let words = Self::last_words(&self.directory);
+                    return Err(Error::failed("start", words.as_deref().unwrap_or("it exited")));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Tells a process that is dying, whose sockets close a moment before it ends, from a live one.
+    pub(crate) fn blame(&self, action: &'static str, error: io::Error) -> Error {
+        if !self.is_alive() || self.exits_within(Duration::from_millis(100)) {
+            return Error::Exited;
+        }
+        Error::failed(action, error)
+    }
+
+    /// Takes its userfaultfd and finds where it maps `ram`, with no help from the process.
+    pub(crate) fn inspect(&self, ram: &Path) -> io::Result<Memory> {
+        let is_userfaultfd = |entry: &fs::DirEntry| {
+            fs::read_link(entry.path()).is_ok_and(|to| to == Path::new("anon_inode:[userfaultfd]"))
+        };
+        let number = fs::read_dir(format!("/proc/{}/fd", self.pid))?
+            .flatten()
+            .find(is_userfaultfd)
+            .and_then(|entry| entry.file_name().to_str()?.parse().ok())
+            .ok_or_else(|| io::Error::other("it holds no userfaultfd"))?;
+        let maps = fs::read_to_string(format!("/proc/{}/maps", self.pid))?;
+        let address = address_of(&maps, &fs::metadata(ram)?)
+            .ok_or_else(|| io::Error::other("it does not map its RAM file"))?;
+        let userfaultfd = process::pidfd_getfd(&self.pidfd, number, PidfdGetfdFlags::empty())?;
+        Ok(Memory { userfaultfd, address })
+    }
+
+    pub(crate) fn attachment<'a>(&'a self, memory: &'a Memory) -> Attachment<'a> {
+        let userfaultfd = memory.userfaultfd.as_fd();
+        Attachment { pid: self.pid, process: self.as_fd(), userfaultfd, address: memory.address }
+    }
+
+    fn exits_within(&self, time: Duration) -> bool {
+        let time = Timespec::try_from(time).expect("a short time");
+        poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&time)) == Ok(1)
+    }
+
+    fn all_threads_are_exiting(&self) -> bool {
+        const PF_EXITING: u64 = 4;
+        fs::read_dir(format!("/proc/{}/task", self.pid)).is_ok_and(|threads| {
+            threads.flatten().all(|thread| {
+                stat_field(&thread.path(), 9).is_ok_and(|flags| flags & PF_EXITING != 0)
+            })
+        })
+    }
+}
+
+impl AsFd for Process {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.pidfd.as_fd()
+    }
+}
+
+/// The pid, the process's start time and the kernel's boot id, which together never recur.
+fn identity(pid: i32) -> io::Result<String> {
+    let started = stat_field(Path::new(&format!("/proc/{pid}")), 22)?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    Ok(format!("{pid} {started} {boot}"))
+}
+
+/// A field of a task's `stat`, numbered as in proc(5). The second, its name, may hold anything.
+fn stat_field(task: &Path, number: usize) -> io::Result<u64> {
+    let stat = fs::read(task.join("stat"))?;
+    String::from_utf8_lossy(&stat)
+        .rsplit_once(") ")
+        .and_then(|(_, fields)| fields.split(' ').nth(number - 3)?.parse().ok())
+        .ok_or_else(|| io::Error::other("unreadable process status"))
+}
+
+/// Where the start of `file` is mapped, according to the text of `/proc/PID/maps`.
+fn address_of(maps: &str, file: &fs::Metadata) -> Option<u64> {
+    let (major, minor) = (rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()));
+    let wanted = format!(" rw-s 00000000 {major:02x}:{minor:02x} {} ", file.ino());
+    let (start, _) = maps.lines().find(|line| line.contains(&wanted))?.split_once('-')?;
+    u64::from_str_radix(start, 16).ok()
+}
