@@ -11,7 +11,9 @@
 //! | `POST /v1/vms` | [`StartVm`] | [`Vm`](crate::Vm) |
 //! | `DELETE /v1/vms/{name}` | | |
 //! | `POST /v1/vms/{name}/migrate` | [`MigrateVm`] | [`Migration`](crate::Migration) |
+//! | `POST /v1/vms/{name}/release` | [`ReleaseVm`] | |
 //! | `GET /v1/migrations`, `/v1/migrations/{id}` | | [`Migration`](crate::Migration)s |
+//! | `GET /v1/migrations/{id}/watch` | | a [`Migration`](crate::Migration) a line: at once and on every change |
 //! | `POST /v1/migrations/{id}/cancel`, `/postcopy` | | [`Migration`](crate::Migration) |
 
 use std::net::SocketAddr;
@@ -70,6 +72,8 @@ pub struct Obstacle {
 pub struct AddHost {
     /// Its agent's API.
     pub address: SocketAddr,
+    /// Its rack, for a rollout's limits.
+    pub rack: Option<String>,
 }
 
 /// Boots a VM.
@@ -88,4 +92,11 @@ pub struct MigrateVm {
     pub destination: Option<String>,
     /// Replaces the VM's own goals.
     pub goals: Option<Goals>,
+}
+
+/// Settles a VM's `held` copy, when the controller cannot tell what became of its last move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseVm {
+    /// True runs it again: the operator vouches that it never ran elsewhere. False discards it.
+    pub resume: bool,
 }

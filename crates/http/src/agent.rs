@@ -1,0 +1,66 @@
+//! A client for [`decant_api::agent`].
+
+use std::net::SocketAddr;
+
+use decant_api::agent::{Attempt, Outgoing, Release, Report};
+use decant_api::{Migration, MigrationId, Vm, VmSpec};
+use decant_trust::{Identity, Principal};
+use hyper::Method;
+
+use crate::client::{Client, Error, Watch};
+
+/// Calls one host's agent. Clones share a connection.
+#[derive(Clone, Debug)]
+pub struct AgentClient(Client);
+
+impl AgentClient {
+    /// Connects when first used. With TLS, the server must prove that it is `host`.
+    pub fn new(host: &str, address: SocketAddr, identity: Option<&Identity>) -> Self {
+        Self(Client::new(address, Principal::Host(host.into()), identity))
+    }
+
+    /// The host's state now.
+    pub async fn report(&self) -> Result<Report, Error> {
+        self.0.get(&["report"]).await
+    }
+
+    /// The host's state, now and as it changes.
+    pub async fn watch(&self) -> Result<Watch<Report>, Error> {
+        self.0.watch(&["watch"]).await
+    }
+
+    /// Boots a VM.
+    pub async fn start_vm(&self, spec: &VmSpec) -> Result<Vm, Error> {
+        self.0.post(&["vms"], spec).await
+    }
+
+    /// Kills the host's copy of a VM.
+    pub async fn stop_vm(&self, name: &str) -> Result<(), Error> {
+        self.0.call(Method::DELETE, &["vms", name], &()).await
+    }
+
+    /// Settles a `held` copy.
+    pub async fn release_vm(&self, name: &str, release: &Release) -> Result<(), Error> {
+        self.0.post(&["vms", name, "release"], release).await
+    }
+
+    /// Tells a destination to expect an attempt.
+    pub async fn incoming(&self, attempt: &Attempt) -> Result<Migration, Error> {
+        self.0.post(&["incoming"], attempt).await
+    }
+
+    /// Tells a source to start it.
+    pub async fn outgoing(&self, outgoing: &Outgoing) -> Result<Migration, Error> {
+        self.0.post(&["outgoing"], outgoing).await
+    }
+
+    /// Ends a migration that is not yet committed.
+    pub async fn cancel(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.0.post(&["migrations", &id.to_string(), "cancel"], &()).await
+    }
+
+    /// Ends a migration's precopy now.
+    pub async fn postcopy(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.0.post(&["migrations", &id.to_string(), "postcopy"], &()).await
+    }
+}

@@ -1,0 +1,175 @@
+//! Requests and watches, as both typed clients make them.
+//!
+//! A client and its clones share one HTTP/2 connection. So a watch keeps it warm for commands, and pings notice a
+//! silent server without any limit on how long a watch may be quiet.
+
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use decant_api::Problem;
+use decant_trust::{Identity, Principal};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::{Bytes, Incoming};
+use hyper::{Method, Request, header::CONTENT_TYPE};
+use hyper_util::client::legacy;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::connect::Connector;
+use crate::{PING_INTERVAL, PING_TIMEOUT};
+
+/// For a server that answers pings but not the request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Why a call gave no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The server said no.
+    #[error(transparent)]
+    Refused(Problem),
+    /// No answer came, or none that makes sense. A command may or may not have been carried out.
+    #[error("no answer from {server}: {cause}")]
+    Unanswered {
+        /// Who was asked, and where.
+        server: String,
+        /// What went wrong.
+        cause: String,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Client {
+    http: legacy::Client<Connector, Full<Bytes>>,
+    address: SocketAddr,
+    server: Principal,
+}
+
+impl Client {
+    pub fn new(address: SocketAddr, server: Principal, identity: Option<&Identity>) -> Self {
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .pool_idle_timeout(None)
+            .http2_only(true)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .build(Connector { address, server: server.clone(), identity: identity.cloned() });
+        Self { http, address, server }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
+        self.call(Method::GET, path, &()).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        self.call(Method::POST, path, body).await
+    }
+
+    /// `path` is what follows `/v1`. In both directions, `()` stands for no body.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        let answer = self.send(method, path, body).await?;
+        self.read(answer).await
+    }
+
+    pub async fn watch<T>(&self, path: &[&str]) -> Result<Watch<T>, Error> {
+        let body = self.send(Method::GET, path, &()).await?;
+        Ok(Watch { client: self.clone(), body, unread: Vec::new(), item: PhantomData })
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<Incoming, Error> {
+        let path: String = path
+            .iter()
+            .map(|part| format!("/{}", utf8_percent_encode(part, NON_ALPHANUMERIC)))
+            .collect();
+        let mut body = serde_json::to_vec(body).expect("the API's types can be written as JSON");
+        if body == b"null" {
+            body.clear();
+        }
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}/v1{path}", self.address))
+            .header(CONTENT_TYPE, "application/json")
+            .body(body.into())
+            .map_err(|error| self.unanswered(&error))?;
+        let response = tokio::time::timeout(REQUEST_TIMEOUT, self.http.request(request))
+            .await
+            .map_err(|error| self.unanswered(&error))?
+            .map_err(|error| self.unanswered(&error))?;
+        if response.status().is_success() {
+            Ok(response.into_body())
+        } else {
+            Err(Error::Refused(self.read(response.into_body()).await?))
+        }
+    }
+
+    async fn read<T: DeserializeOwned>(&self, body: Incoming) -> Result<T, Error> {
+        let whole = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+        let bytes = whole.map_err(|error| self.unanswered(&*error))?.to_bytes();
+        self.parse(if bytes.is_empty() { b"null" } else { &bytes })
+    }
+
+    fn parse<T: DeserializeOwned>(&self, json: &[u8]) -> Result<T, Error> {
+        serde_json::from_slice(json).map_err(|error| self.unanswered(&error))
+    }
+
+    /// Keeps the innermost cause: the layers round it say only that a request failed.
+    fn unanswered(&self, mut error: &dyn std::error::Error) -> Error {
+        while let Some(source) = error.source() {
+            error = source;
+        }
+        self.failure(error)
+    }
+
+    fn failure(&self, cause: impl ToString) -> Error {
+        let server = match &self.server {
+            Principal::Controller(_) => format!("the controller at {}", self.address),
+            other => format!("{other} at {}", self.address),
+        };
+        Error::Unanswered { server, cause: cause.to_string() }
+    }
+}
+
+/// A stream of states, each newer than the last.
+#[derive(Debug)]
+pub struct Watch<T> {
+    client: Client,
+    body: Incoming,
+    unread: Vec<u8>,
+    item: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Watch<T> {
+    /// Waits for the next state. Dropping the future loses none. After an error, start another watch.
+    pub async fn next(&mut self) -> Result<T, Error> {
+        loop {
+            if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
+                let item = self.client.parse(&self.unread[..end]);
+                self.unread.drain(..=end);
+                return item;
+            }
+            if self.unread.len() > MAX_ANSWER_BYTES {
+                return Err(self.client.failure("a line of the watch is too long"));
+            }
+            let frame = self.body.frame().await;
+            let frame = frame.ok_or_else(|| self.client.failure("the watch ended"))?;
+            let frame = frame.map_err(|error| self.client.unanswered(&error))?;
+            self.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+        }
+    }
+}

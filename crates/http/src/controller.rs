@@ -1,0 +1,106 @@
+//! A client for [`decant_api::controller`].
+
+use std::net::SocketAddr;
+
+use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::{Migration, MigrationId, Vm};
+use decant_trust::{Identity, Principal};
+use hyper::Method;
+
+use crate::client::{Client, Error, Watch};
+
+/// Calls the controller. Clones share a connection.
+#[derive(Clone, Debug)]
+pub struct ControllerClient(Client);
+
+impl ControllerClient {
+    /// Connects when first used. With TLS, the server must prove that it is [`Principal::controller`].
+    pub fn new(address: SocketAddr, identity: Option<&Identity>) -> Self {
+        Self(Client::new(address, Principal::controller(), identity))
+    }
+
+    /// Every host.
+    pub async fn hosts(&self) -> Result<Vec<Host>, Error> {
+        self.0.get(&["hosts"]).await
+    }
+
+    /// One host.
+    pub async fn host(&self, name: &str) -> Result<Host, Error> {
+        self.0.get(&["hosts", name]).await
+    }
+
+    /// One host, now and as it changes.
+    pub async fn watch_host(&self, name: &str) -> Result<Watch<Host>, Error> {
+        self.0.watch(&["hosts", name, "watch"]).await
+    }
+
+    /// Makes a host known. If its agent is up, the host is `reachable` when this returns.
+    pub async fn add_host(&self, name: &str, host: &AddHost) -> Result<Host, Error> {
+        self.0.call(Method::PUT, &["hosts", name], host).await
+    }
+
+    /// Closes a host to further VMs.
+    pub async fn cordon(&self, name: &str) -> Result<Host, Error> {
+        self.0.post(&["hosts", name, "cordon"], &()).await
+    }
+
+    /// Opens a host to VMs, and ends its drain.
+    pub async fn uncordon(&self, name: &str) -> Result<Host, Error> {
+        self.0.post(&["hosts", name, "uncordon"], &()).await
+    }
+
+    /// Cordons a host and starts to empty it.
+    pub async fn drain(&self, name: &str) -> Result<Host, Error> {
+        self.0.post(&["hosts", name, "drain"], &()).await
+    }
+
+    /// The copy that counts of every VM.
+    pub async fn vms(&self) -> Result<Vec<Vm>, Error> {
+        self.0.get(&["vms"]).await
+    }
+
+    /// Boots a VM.
+    pub async fn start_vm(&self, start: &StartVm) -> Result<Vm, Error> {
+        self.0.post(&["vms"], start).await
+    }
+
+    /// Kills every copy of a VM.
+    pub async fn stop_vm(&self, name: &str) -> Result<(), Error> {
+        self.0.call(Method::DELETE, &["vms", name], &()).await
+    }
+
+    /// Settles a VM's `held` copy.
+    pub async fn release_vm(&self, name: &str, release: &ReleaseVm) -> Result<(), Error> {
+        self.0.post(&["vms", name, "release"], release).await
+    }
+
+    /// Starts to move a VM, once.
+    pub async fn migrate_vm(&self, name: &str, migrate: &MigrateVm) -> Result<Migration, Error> {
+        self.0.post(&["vms", name, "migrate"], migrate).await
+    }
+
+    /// Migrations under way and lately ended, oldest first.
+    pub async fn migrations(&self) -> Result<Vec<Migration>, Error> {
+        self.0.get(&["migrations"]).await
+    }
+
+    /// One migration.
+    pub async fn migration(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.0.get(&["migrations", &id.to_string()]).await
+    }
+
+    /// One migration, now and as it changes.
+    pub async fn watch_migration(&self, id: MigrationId) -> Result<Watch<Migration>, Error> {
+        self.0.watch(&["migrations", &id.to_string(), "watch"]).await
+    }
+
+    /// Ends a migration that is not yet committed.
+    pub async fn cancel(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.0.post(&["migrations", &id.to_string(), "cancel"], &()).await
+    }
+
+    /// Ends a migration's precopy now.
+    pub async fn postcopy(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.0.post(&["migrations", &id.to_string(), "postcopy"], &()).await
+    }
+}

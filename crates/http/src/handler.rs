@@ -1,0 +1,117 @@
+//! What handlers take and return. Every refusal, a malformed request's too, carries a [`Problem`].
+
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::{StatusCode, header::CONTENT_TYPE, request::Parts};
+use axum::response::{IntoResponse, Response};
+use decant_api::{Problem, ProblemKind};
+use decant_trust::Principal;
+use futures_util::{Stream, StreamExt};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// What most handlers return.
+pub type Reply<T> = Result<Json<T>, Refusal>;
+
+/// A [`Problem`] as a response.
+#[derive(Debug)]
+pub struct Refusal(pub Problem);
+
+impl Refusal {
+    /// The message should give the cause and the remedy.
+    pub fn new(kind: ProblemKind, message: impl Into<String>) -> Self {
+        Self(Problem { kind, message: message.into() })
+    }
+}
+
+impl<E: Into<Problem>> From<E> for Refusal {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = match self.0.kind {
+            ProblemKind::Invalid => StatusCode::BAD_REQUEST,
+            ProblemKind::Forbidden => StatusCode::FORBIDDEN,
+            ProblemKind::NotFound => StatusCode::NOT_FOUND,
+            ProblemKind::Conflict | ProblemKind::NoRoom => StatusCode::CONFLICT,
+            ProblemKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ProblemKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, Json(self.0)).into_response()
+    }
+}
+
+/// Who made a request.
+#[derive(Clone, Debug)]
+pub enum Caller {
+    /// The server was told to use plain TCP, so whoever reaches it may do anything.
+    Anyone,
+    /// The holder of this certificate.
+    Verified(Principal),
+}
+
+impl Caller {
+    /// Refuses a caller whose certificate is not `allowed`.
+    pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), Refusal> {
+        match self {
+            Self::Verified(principal) if !allowed(principal) => Err(Refusal::new(
+                ProblemKind::Forbidden,
+                format!("the certificate of {principal} does not allow this request"),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let unknown = || Refusal::new(ProblemKind::Forbidden, "the caller is unknown");
+        parts.extensions.get().cloned().ok_or_else(unknown)
+    }
+}
+
+/// A body of JSON, in either direction.
+#[derive(Debug)]
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let body = Bytes::from_request(request, state).await.map_err(invalid)?;
+        serde_json::from_slice(&body).map(Self).map_err(invalid)
+    }
+}
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        axum::Json(self.0).into_response()
+    }
+}
+
+/// The variable part of a request's path.
+#[derive(Debug)]
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(invalid)
+    }
+}
+
+fn invalid(cause: impl std::fmt::Display) -> Refusal {
+    Refusal::new(ProblemKind::Invalid, format!("bad request: {cause}"))
+}
+
+/// The answer to a watch: each item is sent at once, as a line of JSON.
+pub fn lines<T: Serialize>(items: impl Stream<Item = T> + Send + 'static) -> Response {
+    let lines = items.map(|item| serde_json::to_string(&item).map(|line| line + "\n"));
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}

@@ -1,0 +1,23 @@
+//! Serves and calls the HTTP API of `decant-api`.
+//!
+//! Wherever an `Option<Identity>` is asked for, `Some` is mutual TLS and `None` is plain TCP.
+
+mod agent;
+mod client;
+mod connect;
+mod controller;
+mod handler;
+mod server;
+
+use std::time::Duration;
+
+pub use agent::AgentClient;
+pub use client::{Error, Watch};
+pub use controller::ControllerClient;
+pub use handler::{Caller, Json, Path, Refusal, Reply, lines};
+pub use server::serve;
+
+/// Both ends of a quiet connection ping this often.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// They close it when a ping goes unanswered for this long.
+const PING_TIMEOUT: Duration = Duration::from_secs(4);

@@ -1,0 +1,75 @@
+//! A real server and real clients, on loopback.
+
+use std::net::SocketAddr;
+
+use axum::Router;
+use axum::routing::{delete, get};
+use decant_api::ProblemKind;
+use decant_api::controller::ReleaseVm;
+use decant_http::{Caller, ControllerClient, Error, Path, Refusal, serve};
+use decant_trust::{Authority, Identity, Principal};
+use tempfile::{TempDir, tempdir};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+
+fn identity(authority: &TempDir, principal: Principal) -> Identity {
+    let dir = tempdir().unwrap();
+    Authority::open_or_create(authority).unwrap().issue(&principal, &dir).unwrap();
+    Identity::load(&dir).unwrap()
+}
+
+async fn start(identity: Option<Identity>) -> SocketAddr {
+    async fn stop_vm(caller: Caller) -> Result<(), Refusal> {
+        caller.require(|principal| matches!(principal, Principal::Operator(_)))
+    }
+    async fn echo(Path(name): Path<String>) -> Refusal {
+        Refusal::new(ProblemKind::Conflict, name)
+    }
+    let router =
+        Router::new().route("/v1/vms/{name}", delete(stop_vm)).route("/v1/hosts/{name}", get(echo));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async { serve(listener, identity, router).await });
+    address
+}
+
+fn refusal<T: std::fmt::Debug>(outcome: Result<T, Error>) -> (ProblemKind, String) {
+    match outcome {
+        Err(Error::Refused(problem)) => (problem.kind, problem.message),
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn the_certificate_decides() {
+    let ca = tempdir().unwrap();
+    let address = start(Some(identity(&ca, Principal::controller()))).await;
+    let stop = async |identity: Option<Identity>| {
+        ControllerClient::new(address, identity.as_ref()).stop_vm("vm").await
+    };
+    stop(Some(identity(&ca, Principal::Operator("ann".into())))).await.unwrap();
+    let host = identity(&ca, Principal::Host("a".into()));
+    assert_eq!(refusal(stop(Some(host)).await).0, ProblemKind::Forbidden);
+    assert!(matches!(stop(None).await, Err(Error::Unanswered { .. })));
+}
+
+#[tokio::test]
+async fn odd_names_and_unknown_routes_get_problems() {
+    let client = ControllerClient::new(start(None).await, None);
+    assert_eq!(refusal(client.host("a/b ?").await), (ProblemKind::Conflict, "a/b ?".into()));
+    let release = client.release_vm("vm", &ReleaseVm { resume: true }).await;
+    assert_eq!(refusal(release).0, ProblemKind::NotFound);
+}
+
+#[tokio::test]
+async fn silent_connections_are_crowded_out_and_starve_nobody() {
+    let address = start(None).await;
+    let mut silent = Vec::new();
+    for _ in 0..300 {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    ControllerClient::new(address, None).stop_vm("vm").await.unwrap();
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
+    let newest = silent[299].try_read(&mut [0]);
+    assert_eq!(newest.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}

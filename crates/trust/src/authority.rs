@@ -1,0 +1,87 @@
+//! The fleet's certificate authority.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{ExtendedKeyUsagePurpose as Purpose, KeyUsagePurpose};
+use time::{Duration, OffsetDateTime};
+
+use crate::{CA, CERT, Error, KEY, Principal};
+
+const CA_KEY: &str = "ca-key.pem";
+const AUTHORITY_LIFE: Duration = Duration::days(3650);
+const CERTIFICATE_LIFE: Duration = Duration::days(730);
+/// A certificate is valid from this long ago, for hosts whose clocks are behind.
+const BACKDATING: Duration = Duration::days(1);
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// Signs certificates. Whoever can read its directory can speak as anyone.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate_pem: String,
+}
+
+impl Authority {
+    /// Opens the authority in a directory, first making one if there is none.
+    pub fn open_or_create(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = dir.as_ref();
+        if !dir.join(CA).exists() {
+            let key = KeyPair::generate()?;
+            write(dir, CA_KEY, &key.serialize_pem(), SECRET)?;
+            write(dir, CA, &authority_params().self_signed(&key)?.pem(), PUBLIC)?;
+        }
+        let read = |path: &Path| fs::read_to_string(path).map_err(|e| Error::unusable(path, e));
+        let key_path = dir.join(CA_KEY);
+        let key =
+            KeyPair::from_pem(&read(&key_path)?).map_err(|e| Error::unusable(&key_path, e))?;
+        Ok(Self {
+            issuer: Issuer::new(authority_params(), key),
+            certificate_pem: read(&dir.join(CA))?,
+        })
+    }
+
+    /// Makes a directory that [`Identity::load`](crate::Identity::load) accepts, with a fresh key.
+    pub fn issue(&self, principal: &Principal, dir: impl AsRef<Path>) -> Result<(), Error> {
+        let name = principal.dns_name()?;
+        let mut params = params(name.as_ref(), CERTIFICATE_LIFE);
+        params.subject_alt_names = vec![rcgen::SanType::DnsName(name.as_ref().try_into()?)];
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &self.issuer)?;
+
+        write(dir.as_ref(), CA, &self.certificate_pem, PUBLIC)?;
+        write(dir.as_ref(), KEY, &key.serialize_pem(), SECRET)?;
+        write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)
+    }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = params("decant authority", AUTHORITY_LIFE);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn params(common_name: &str, life: Duration) -> CertificateParams {
+    let now = OffsetDateTime::now_utc();
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    (params.not_before, params.not_after) = (now - BACKDATING, now + life);
+    params
+}
+
+fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {
+    let path = dir.join(name);
+    fs::create_dir_all(dir)
+        .and_then(|()| {
+            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&path)
+        })
+        .and_then(|mut file| file.write_all(text.as_bytes()))
+        .map_err(|cause| Error::Write { path, cause })
+}

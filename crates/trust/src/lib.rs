@@ -1,0 +1,54 @@
+//! Who may speak as what.
+//!
+//! One [`Authority`] signs every certificate of a fleet. A certificate names a [`Principal`], a role and a name, and
+//! that is what both ends of a connection verify: addresses prove nothing.
+
+mod authority;
+mod identity;
+mod principal;
+
+use std::path::{Path, PathBuf};
+
+pub use authority::Authority;
+pub use identity::Identity;
+pub use principal::Principal;
+
+const CA: &str = "ca.pem";
+const CERT: &str = "cert.pem";
+const KEY: &str = "key.pem";
+
+/// Why a certificate could not be made, loaded or understood.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file is missing, or does not hold what it should.
+    #[error("cannot use {path}: {cause}; give a directory that `decant certs` made")]
+    Unusable {
+        /// The file or its directory.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// A file could not be written.
+    #[error("cannot write {path}: {cause}")]
+    Write {
+        /// The file.
+        path: PathBuf,
+        /// Why not.
+        cause: std::io::Error,
+    },
+    /// A certificate cannot hold this name.
+    #[error("`{0}` cannot be a name: use letters, digits, `_`, and `-` or `.` between them")]
+    BadName(String),
+    /// The certificate was not made by [`Authority::issue`].
+    #[error("the certificate names no operator, controller or host; make it with `decant certs`")]
+    NoPrincipal,
+    /// Making a key or a signature failed.
+    #[error("cannot make a certificate: {0}")]
+    Signing(#[from] rcgen::Error),
+}
+
+impl Error {
+    fn unusable(path: &Path, cause: impl ToString) -> Self {
+        Self::Unusable { path: path.into(), cause: cause.to_string() }
+    }
+}

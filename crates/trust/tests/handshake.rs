@@ -1,0 +1,94 @@
+//! Real handshakes, in memory.
+
+use std::os::unix::fs::PermissionsExt;
+
+use decant_trust::{Authority, Error, Identity, Principal};
+use rustls::{ClientConnection, Connection, ServerConnection};
+use tempfile::{TempDir, tempdir};
+
+fn host(name: &str) -> Principal {
+    Principal::Host(name.into())
+}
+
+/// Reopens the authority each time, as a second `decant certs` would.
+fn identity(authority: &TempDir, principal: &Principal) -> Identity {
+    let dir = tempdir().unwrap();
+    Authority::open_or_create(authority).unwrap().issue(principal, &dir).unwrap();
+    Identity::load(&dir).unwrap()
+}
+
+/// Whom the server takes the client for.
+fn handshake(
+    client: &Identity,
+    expected: &Principal,
+    server: &Identity,
+) -> Result<Principal, rustls::Error> {
+    let mut client = ClientConnection::new(client.client_config(), expected.server_name())?.into();
+    let mut server = ServerConnection::new(server.server_config())?.into();
+    for _ in 0..2 {
+        deliver(&mut client, &mut server)?;
+        deliver(&mut server, &mut client)?;
+    }
+    Ok(Principal::of(&server.peer_certificates().unwrap()[0]).unwrap())
+}
+
+fn deliver(from: &mut Connection, to: &mut Connection) -> Result<(), rustls::Error> {
+    let mut wire = Vec::new();
+    from.write_tls(&mut wire).unwrap();
+    let mut unread = &wire[..];
+    while !unread.is_empty() {
+        to.read_tls(&mut unread).unwrap();
+        to.process_new_packets()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_server_learns_role_and_name() {
+    let ca = tempdir().unwrap();
+    let server = identity(&ca, &host("b"));
+    for client in [Principal::Operator("ann".into()), Principal::controller(), host("x.operator")] {
+        assert_eq!(handshake(&identity(&ca, &client), &host("b"), &server), Ok(client));
+    }
+}
+
+#[test]
+fn a_server_of_another_name_role_or_authority_is_refused() {
+    let (ca, foreign) = (tempdir().unwrap(), tempdir().unwrap());
+    let client = identity(&ca, &host("a"));
+    let operator = Principal::Operator("b".into());
+    for server in
+        [identity(&ca, &host("c")), identity(&ca, &operator), identity(&foreign, &host("b"))]
+    {
+        let outcome = handshake(&client, &host("b"), &server);
+        assert!(matches!(outcome, Err(rustls::Error::InvalidCertificate(_))), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_client_of_another_authority_is_refused() {
+    let (ca, foreign, dir) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+    let server = identity(&ca, &host("b"));
+    Authority::open_or_create(&foreign).unwrap().issue(&host("a"), &dir).unwrap();
+    std::fs::copy(ca.path().join("ca.pem"), dir.path().join("ca.pem")).unwrap();
+    let outcome = handshake(&Identity::load(&dir).unwrap(), &host("b"), &server);
+    assert!(matches!(outcome, Err(rustls::Error::InvalidCertificate(_))), "{outcome:?}");
+}
+
+#[test]
+fn wildcards_and_paths_are_no_names() {
+    let ca = tempdir().unwrap();
+    let authority = Authority::open_or_create(&ca).unwrap();
+    for name in ["*", "", "../x", "a b"] {
+        assert!(matches!(authority.issue(&host(name), &ca), Err(Error::BadName(_))), "{name}");
+    }
+}
+
+#[test]
+fn keys_are_private() {
+    let ca = tempdir().unwrap();
+    Authority::open_or_create(&ca).unwrap().issue(&host("a"), ca.path().join("a")).unwrap();
+    for key in ["ca-key.pem", "a/key.pem"] {
+        assert_eq!(ca.path().join(key).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+}
