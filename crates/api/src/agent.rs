@@ -25,6 +25,8 @@ pub struct Report {
     pub host: String,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
     pub boot: String,
+    /// Taken before anything else in the report was read.
+    pub stamp: Stamp,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// The port, at the API's address, on which it takes migration streams.
@@ -37,6 +39,31 @@ pub struct Report {
     pub vms: Vec<Vm>,
     /// Its migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
+}
+
+/// Places a report among the host's other reports and its commands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The host's monotonic clock. The report shows all that happened before.
+    pub clock_us: u64,
+    /// The highest [`Fence::term`] that the agent has seen.
+    pub term: u64,
+    /// Commands being carried out, whose effects the report may not show yet.
+    pub busy: usize,
+}
+
+/// A controller's proof that it still leads, sent as JSON in the header `decant-fence`.
+///
+/// An agent refuses a command from an earlier term than the latest it has seen. One that has just started has seen
+/// none, so a fence also expires, by the agent's own clock, before the leader's lease does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// Raised by each new leader.
+    pub term: u64,
+    /// The host's [`Report::boot`].
+    pub boot: String,
+    /// The last [`Stamp::clock_us`] at which the command may be accepted.
+    pub until_us: u64,
 }
 
 /// One attempt to move a VM. The destination is told first, then the source.

@@ -5,6 +5,7 @@
 //! | `GET /v1/hosts` | | list of [`Host`] |
 //! | `GET /v1/hosts/{name}` | | [`Host`] |
 //! | `PUT /v1/hosts/{name}` | [`AddHost`] | [`Host`] |
+//! | `DELETE /v1/hosts/{name}` | | |
 //! | `POST /v1/hosts/{name}/cordon`, `/uncordon`, `/drain` | | [`Host`] |
 //! | `GET /v1/hosts/{name}/watch` | | a [`Host`] a line: at once and on every change |
 //! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
@@ -29,6 +30,8 @@ pub struct Host {
     pub name: String,
     /// Its agent's API.
     pub address: SocketAddr,
+    /// Its rack.
+    pub rack: Option<String>,
     /// Whether its agent answers.
     pub reachable: bool,
     /// Whether it is closed to further VMs.
@@ -61,8 +64,8 @@ pub enum Drain {
 /// Why a VM cannot leave.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Obstacle {
-    /// The VM.
-    pub vm: String,
+    /// The VM; none if the trouble is with the host itself.
+    pub vm: Option<String>,
     /// The cause and the remedy.
     pub reason: String,
 }

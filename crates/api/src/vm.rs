@@ -14,6 +14,9 @@ pub struct VmSpec {
     pub memory_mib: u64,
     /// One of the VMMs that hosts name in their configuration.
     pub vmm: String,
+    /// VMs of one anti-affinity group are never placed on the same host.
+    #[serde(default)]
+    pub group: Option<String>,
     /// Settings for that VMM.
     #[serde(default)]
     pub settings: serde_json::Value,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing, Release, Report};
+use decant_api::agent::{Attempt, Fence, Outgoing, Release, Report};
 use decant_api::{Migration, MigrationId, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
@@ -17,6 +17,11 @@ impl AgentClient {
     /// Connects when first used. With TLS, the server must prove that it is `host`.
     pub fn new(host: &str, address: SocketAddr, identity: Option<&Identity>) -> Self {
         Self(Client::new(address, Principal::Host(host.into()), identity))
+    }
+
+    /// A clone whose requests carry `fence`.
+    pub fn fenced(&self, fence: &Fence) -> Self {
+        Self(self.0.clone().fenced(fence))
     }
 
     /// The host's state now.

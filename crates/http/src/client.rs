@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::Problem;
+use decant_api::{Problem, agent::Fence};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
@@ -18,6 +18,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::connect::Connector;
+use crate::gate::FENCE_HEADER;
 use crate::{PING_INTERVAL, PING_TIMEOUT};
 
 /// For a server that answers pings but not the request.
@@ -45,6 +46,7 @@ pub(crate) struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
     address: SocketAddr,
     server: Principal,
+    fence: Option<String>,
 }
 
 impl Client {
@@ -56,7 +58,11 @@ impl Client {
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
             .build(Connector { address, server: server.clone(), identity: identity.cloned() });
-        Self { http, address, server }
+        Self { http, address, server, fence: None }
+    }
+
+    pub fn fenced(self, fence: &Fence) -> Self {
+        Self { fence: Some(json(fence)), ..self }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
@@ -97,11 +103,15 @@ impl Client {
             .iter()
             .map(|part| format!("/{}", utf8_percent_encode(part, NON_ALPHANUMERIC)))
             .collect();
-        let mut body = serde_json::to_vec(body).expect("the API's types can be written as JSON");
-        if body == b"null" {
+        let mut body = json(body);
+        if body == "null" {
             body.clear();
         }
-        let request = Request::builder()
+        let mut request = Request::builder();
+        if let Some(fence) = &self.fence {
+            request = request.header(FENCE_HEADER, fence);
+        }
+        let request = request
             .method(method)
             .uri(format!("http://{}/v1{path}", self.address))
             .header(CONTENT_TYPE, "application/json")
@@ -143,6 +153,10 @@ impl Client {
         };
         Error::Unanswered { server, cause: cause.to_string() }
     }
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the API's types can be written as JSON")
 }
 
 /// A stream of states, each newer than the last.

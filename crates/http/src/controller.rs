@@ -39,6 +39,11 @@ impl ControllerClient {
         self.0.call(Method::PUT, &["hosts", name], host).await
     }
 
+    /// Forgets a host that is empty, or gone for good.
+    pub async fn remove_host(&self, name: &str) -> Result<(), Error> {
+        self.0.call(Method::DELETE, &["hosts", name], &()).await
+    }
+
     /// Closes a host to further VMs.
     pub async fn cordon(&self, name: &str) -> Result<Host, Error> {
         self.0.post(&["hosts", name, "cordon"], &()).await

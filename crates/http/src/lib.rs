@@ -6,6 +6,7 @@ mod agent;
 mod client;
 mod connect;
 mod controller;
+mod gate;
 mod handler;
 mod server;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use agent::AgentClient;
 pub use client::{Error, Watch};
 pub use controller::ControllerClient;
+pub use gate::Gate;
 pub use handler::{Caller, Json, Path, Refusal, Reply, lines};
 pub use server::serve;
 

@@ -1,0 +1,98 @@
+//! Keeps a deposed controller's commands from an agent.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use decant_api::ProblemKind;
+use decant_api::agent::{Fence, Stamp};
+use decant_trust::Principal;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Caller, Refusal};
+
+pub(crate) const FENCE_HEADER: &str = "decant-fence";
+
+/// Checks the [`Fence`] of each request to an agent, and counts the commands that it let in.
+///
+/// A command is counted before its fence is checked, and a [`Stamp`] reads the count last. So once a stamp shows a
+/// later term or time and nothing busy, an earlier command has either had its effect or never will.
+#[derive(Debug)]
+pub struct Gate {
+    boot: String,
+    term: AtomicU64,
+    busy: AtomicUsize,
+}
+
+impl Gate {
+    /// `boot` is what the agent reports as such.
+    pub fn new(boot: String) -> Arc<Self> {
+        Arc::new(Self { boot, term: AtomicU64::new(0), busy: AtomicUsize::new(0) })
+    }
+
+    /// Puts the gate before all of a router's routes.
+    pub fn guard(self: &Arc<Self>, router: Router) -> Router {
+        router.layer(from_fn_with_state(self.clone(), admit))
+    }
+
+    /// The stamp for a report. Take it before reading anything else for that report.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { clock_us: clock_us(), term: self.term.load(SeqCst), busy: self.busy.load(SeqCst) }
+    }
+
+    fn check(&self, fence: &Fence) -> Result<(), Refusal> {
+        let latest = self.term.load(SeqCst);
+        let cause = if fence.term < latest {
+            format!(
+                "it is from term {}, and a controller of term {latest} has taken over",
+                fence.term
+            )
+        } else if fence.boot != self.boot {
+            "it was meant for this host before its reboot".into()
+        } else if clock_us() > fence.until_us {
+            "it came too late to be sure that its controller still leads".into()
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::new(ProblemKind::Unavailable, format!("the command was refused: {cause}")))
+    }
+}
+
+async fn admit(
+    State(gate): State<Arc<Gate>>,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let fence = fence_of(&request)?;
+    if let Some(fence) = &fence {
+        caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
+        gate.term.fetch_max(fence.term, SeqCst);
+    }
+    if request.method().is_safe() {
+        return Ok(next.run(request).await);
+    }
+    gate.busy.fetch_add(1, SeqCst);
+    let response = match fence.map_or(Ok(()), |fence| gate.check(&fence)) {
+        Ok(()) => Ok(next.run(request).await),
+        Err(refusal) => Err(refusal),
+    };
+    gate.busy.fetch_sub(1, SeqCst);
+    response
+}
+
+fn fence_of(request: &Request) -> Result<Option<Fence>, Refusal> {
+    let header = request.headers().get(FENCE_HEADER);
+    header.map(|value| serde_json::from_slice(value.as_bytes())).transpose().map_err(|error| {
+        Refusal::new(ProblemKind::Invalid, format!("bad `{FENCE_HEADER}` header: {error}"))
+    })
+}
+
+/// Unlike `Instant`, this can be compared across the agent's restarts.
+fn clock_us() -> u64 {
+    let now = clock_gettime(ClockId::Boottime);
+    now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1_000
+}
