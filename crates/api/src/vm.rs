@@ -32,7 +32,8 @@ pub struct Vm {
     pub spec: VmSpec,
     /// Where this copy is.
     pub host: String,
-    /// Raised by every attempt to move the VM. Of two copies, the higher is the newer.
+    /// Raised by every attempt to move the VM. Of two copies, the higher is the newer. It
+    /// starts at the time of boot in milliseconds, and so above any earlier VM of the same name.
     pub epoch: u64,
     /// What this copy is doing.
     pub state: VmState,
@@ -44,6 +45,8 @@ pub struct Vm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum VmState {
+    /// Its VMM is being launched, to boot it.
+    Starting,
     /// It runs here, depends on no other host, and may be moved.
     Running,
     /// It is being moved away: running here, or paused and serving pages to its successor.
