@@ -1,17 +1,69 @@
 //! Guest RAM, and all of decant's `unsafe`.
 //!
-//! RAM is a file on a huge-page tmpfs. The VMM maps it and creates a userfaultfd; the agent maps
-//! it a second time and works on the VMM's mapping from outside, through a copy of that descriptor.
+//! RAM is a file on a huge-page tmpfs. The VMM maps it and creates a userfaultfd. The agent reads
+//! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them from
+//! outside, through the [`GuestView`].
 #![allow(unsafe_code)]
 
+mod check;
+mod final_bits;
 mod mapping;
+mod ram;
+mod tracker;
 mod userfault;
+mod view;
 
+use std::io;
+use std::path::PathBuf;
+
+pub use check::check_kernel;
+pub use final_bits::FinalBits;
 pub use mapping::Mapping;
+pub use ram::Ram;
+pub use tracker::Tracker;
 pub use userfault::create_userfaultfd;
+pub use view::GuestView;
 
 /// Bytes in a page.
-pub const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = decant_protocol::PAGE_BYTES;
 
 /// Bytes in a huge page.
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = decant_protocol::CHUNK_PAGES as usize * PAGE_BYTES;
+
+/// Why guest memory could not be handled.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The process may not create a userfaultfd.
+    #[error("creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE")]
+    Privilege,
+    /// The kernel is too old, or built without something.
+    #[error("this kernel lacks {0}: decant needs Linux 6.7 or later, with CONFIG_USERFAULTFD")]
+    Kernel(&'static str),
+    /// The directory for RAM is on the wrong kind of file system.
+    #[error("{0} is not on a huge-page tmpfs: run `mount -t tmpfs -o huge=always tmpfs {0}`")]
+    NotHugeTmpfs(PathBuf),
+    /// The tmpfs has no room.
+    #[error("the tmpfs that holds guest memory is full: free some of it, or enlarge it")]
+    Full,
+    /// The guest's mapping is gone, or no longer tracked.
+    #[error("the guest's writes are no longer tracked; its process has probably exited")]
+    Untracked,
+    /// A system call failed.
+    #[error("could not {action}: {cause}")]
+    System {
+        /// What was tried.
+        action: &'static str,
+        /// What the kernel said.
+        cause: io::Error,
+    },
+}
+
+impl Error {
+    /// For `map_err`: says what was being tried.
+    fn trying<E: Into<io::Error>>(action: &'static str) -> impl FnOnce(E) -> Self {
+        move |cause| match cause.into() {
+            cause if cause.kind() == io::ErrorKind::StorageFull => Self::Full,
+            cause => Self::System { action, cause },
+        }
+    }
+}

@@ -1,13 +1,155 @@
-//! The userfaultfd.
+//! The userfaultfd's calls, in addresses of the process that created it.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+use linux_raw_sys::{general as sys, ioctl as request};
+use rustix::io::Errno;
 use rustix::mm::UserfaultfdFlags;
+
+/// A descriptor's features are set once for life, so ask for those of both ends of a migration.
+const FEATURES: u32 = sys::UFFD_FEATURE_MISSING_SHMEM
+    | sys::UFFD_FEATURE_MINOR_SHMEM
+    | sys::UFFD_FEATURE_WP_HUGETLBFS_SHMEM
+    | sys::UFFD_FEATURE_WP_UNPOPULATED
+    | sys::UFFD_FEATURE_WP_ASYNC;
+
+const UFFD_API: u64 = 0xaa;
+const WRITEPROTECT_MODE_WP: u64 = 1;
 
 /// Creates the userfaultfd that a VMM holds for life. The agent does everything else with it.
 pub fn create_userfaultfd() -> io::Result<OwnedFd> {
     let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
     // SAFETY: the descriptor alone affects no memory.
     Ok(unsafe { rustix::mm::userfaultfd(flags) }?)
+}
+
+/// What a range is registered for. One replaces the other.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Mode {
+    /// Writes are noted in the page tables, and nobody waits.
+    TrackWrites,
+    /// Any access to an unmapped page waits, whether or not the file has data there.
+    HoldFaults,
+}
+
+/// How far an install came.
+pub(crate) enum Installed {
+    /// This many bytes were mapped, which may be fewer than asked.
+    Bytes(u64),
+    /// The first page was mapped already.
+    Present,
+    /// The first page is a hole.
+    Hole,
+}
+
+#[derive(Debug)]
+pub(crate) struct Userfault(OwnedFd);
+
+impl Userfault {
+    pub(crate) fn new(descriptor: OwnedFd) -> io::Result<Self> {
+        // Polling a blocking userfaultfd reports an error, whatever there is to read.
+        rustix::io::ioctl_fionbio(&descriptor, true)?;
+        Ok(Self(descriptor))
+    }
+
+    /// Asks for the features. A descriptor that has its features refuses, and so does an old kernel.
+    pub(crate) fn enable(&self) -> Result<(), Errno> {
+        let mut api = sys::uffdio_api { api: UFFD_API, features: FEATURES.into(), ioctls: 0 };
+        // SAFETY: the request takes this structure.
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_API, &mut api) }.map(drop)
+    }
+
+    pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Errno> {
+        // Asking twice would wipe the features, so ask only if registering shows that nobody has.
+        self.try_register(addresses.clone(), mode).or_else(|error| match error {
+            Errno::INVAL => self.enable().and_then(|()| self.try_register(addresses, mode)),
+            _ => Err(error),
+        })
+    }
+
+    fn try_register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Errno> {
+        let mode = match mode {
+            Mode::TrackWrites => sys::UFFDIO_REGISTER_MODE_WP,
+            Mode::HoldFaults => sys::UFFDIO_REGISTER_MODE_MISSING | sys::UFFDIO_REGISTER_MODE_MINOR,
+        };
+        let mut register =
+            sys::uffdio_register { range: range(addresses), mode: mode.into(), ioctls: 0 };
+        // SAFETY: the request takes this structure.
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_REGISTER, &mut register) }.map(drop)
+    }
+
+    pub(crate) fn unregister(&self, addresses: Range<u64>) -> Result<(), Errno> {
+        // SAFETY: the request takes this structure.
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_UNREGISTER, &mut range(addresses)) }.map(drop)
+    }
+
+    pub(crate) fn write_protect(&self, addresses: Range<u64>) -> Result<(), Errno> {
+        let mut protect =
+            sys::uffdio_writeprotect { range: range(addresses), mode: WRITEPROTECT_MODE_WP };
+        // SAFETY: the request takes this structure.
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_WRITEPROTECT, &mut protect) }.map(drop)
+    }
+
+    pub(crate) fn wake(&self, addresses: Range<u64>) -> Result<(), Errno> {
+        // SAFETY: the request takes this structure.
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_WAKE, &mut range(addresses)) }.map(drop)
+    }
+
+    /// Maps whatever the file holds, each page atomically, and wakes whoever waits for it.
+    pub(crate) fn install(&self, addresses: Range<u64>) -> Result<Installed, Errno> {
+        let mut install = sys::uffdio_continue { range: range(addresses), mode: 0, mapped: 0 };
+        // SAFETY: the request takes this structure.
+        match unsafe { ioctl(self.as_fd(), request::UFFDIO_CONTINUE, &mut install) } {
+            Ok(_) | Err(Errno::AGAIN) => {
+                Ok(Installed::Bytes(install.mapped.try_into().unwrap_or(0)))
+            }
+            Err(Errno::EXIST) => Ok(Installed::Present),
+            Err(Errno::FAULT) => Ok(Installed::Hole),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The addresses of some faults that nobody has read yet. Never waits.
+    pub(crate) fn faults(&self) -> Result<Vec<u64>, Errno> {
+        const MESSAGE_BYTES: usize = size_of::<sys::uffd_msg>();
+        const ADDRESS: Range<usize> = 16..24;
+        let mut buffer = [0; 32 * MESSAGE_BYTES];
+        let len = match rustix::io::read(&self.0, &mut buffer) {
+            Err(Errno::AGAIN | Errno::INTR) => 0,
+            other => other?,
+        };
+        let messages = buffer[..len].chunks_exact(MESSAGE_BYTES);
+        let faults = messages.filter(|message| u32::from(message[0]) == sys::UFFD_EVENT_PAGEFAULT);
+        Ok(faults.map(|fault| u64::from_ne_bytes(fault[ADDRESS].try_into().unwrap())).collect())
+    }
+}
+
+impl AsFd for Userfault {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+fn range(addresses: Range<u64>) -> sys::uffdio_range {
+    sys::uffdio_range { start: addresses.start, len: addresses.end - addresses.start }
+}
+
+/// # Safety
+///
+/// `request` must take a `T`, and any pointer in `argument` must be valid for what it does.
+pub(crate) unsafe fn ioctl<T>(
+    file: BorrowedFd,
+    request: u32,
+    argument: &mut T,
+) -> Result<usize, Errno> {
+    // SAFETY: the caller vouches for the request and its argument.
+    let result =
+        unsafe { libc::ioctl(file.as_raw_fd(), request as _, std::ptr::from_mut(argument)) };
+    usize::try_from(result).map_err(|_| last_errno())
+}
+
+pub(crate) fn last_errno() -> Errno {
+    Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)
 }

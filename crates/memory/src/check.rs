@@ -1,0 +1,38 @@
+//! Whether this host can move VMs at all.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use crate::userfault::Userfault;
+use crate::{Error, create_userfaultfd};
+
+/// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
+pub fn check_kernel(memory_dir: &Path) -> Result<(), Error> {
+    let userfault =
+        create_userfaultfd().and_then(Userfault::new).map_err(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => Error::Privilege,
+            _ => Error::Kernel("userfaultfd"),
+        })?;
+    // Linux 6.7 brought this feature and `PAGEMAP_SCAN` together.
+    userfault
+        .enable()
+        .map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))?;
+
+    let not_huge = || Error::NotHugeTmpfs(memory_dir.to_owned());
+    let device = memory_dir.metadata().map_err(|_| not_huge())?.dev();
+    let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo");
+    let mounts = mounts.map_err(Error::trying("list the mounts"))?;
+    if mounts.lines().any(|mount| is_huge_tmpfs(mount, &device)) { Ok(()) } else { Err(not_huge()) }
+}
+
+/// `mount` is a line of `mountinfo`: `id parent device ... - type source options`.
+fn is_huge_tmpfs(mount: &str, device: &str) -> bool {
+    let Some((place, file_system)) = mount.split_once(" - ") else { return false };
+    place.split(' ').nth(2) == Some(device)
+        && file_system.starts_with("tmpfs ")
+        && file_system
+            .split([' ', ','])
+            .any(|option| matches!(option, "huge=always" | "huge=within_size"))
+}

@@ -1,0 +1,97 @@
+//! The agent's own way into a guest's RAM. The guest's faults and write tracking do not see it.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use decant_protocol::{PAGE_BYTES, Page, Span};
+use rustix::fs::{FallocateFlags, SeekFrom};
+use rustix::io::Errno;
+
+use crate::{Error, Mapping};
+
+/// A RAM file and a mapping of it.
+#[derive(Debug)]
+pub struct Ram {
+    file: File,
+    mapping: Mapping,
+    all: Span,
+}
+
+impl Ram {
+    /// Opens and maps the file at `path`.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let open = || {
+            let file = File::options().read(true).write(true).open(path)?;
+            let mapping = Mapping::new(&file)?;
+            match Page::try_from(mapping.size() / PAGE_BYTES) {
+                Ok(pages) if mapping.size() % PAGE_BYTES == 0 => {
+                    Ok(Self { file, mapping, all: Span::new(0, pages) })
+                }
+                _ => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
+            }
+        };
+        open().map_err(Error::trying("map the guest's memory"))
+    }
+
+    /// Every page.
+    pub fn all(&self) -> Span {
+        self.all
+    }
+
+    /// Copies pages out. Reading a hole fills it, so look for holes first.
+    pub fn read(&self, span: Span, into: &mut [u8]) {
+        assert_eq!(into.len(), span.bytes().len());
+        self.mapping.read(span.bytes().start, into);
+    }
+
+    /// Copies pages in. They must have been [allocated](Self::allocate).
+    pub fn write(&self, span: Span, from: &[u8]) {
+        assert_eq!(from.len(), span.bytes().len());
+        self.mapping.write(span.bytes().start, from);
+    }
+
+    /// Stores zeros in pages that have been [allocated](Self::allocate).
+    pub fn zero(&self, span: Span) {
+        self.mapping.zero(span.bytes());
+    }
+
+    /// Gives pages their memory, so that writing them cannot fail.
+    pub fn allocate(&self, span: Span) -> Result<(), Error> {
+        self.mapping.populate(span.bytes()).map_err(|cause| match Errno::from_io_error(&cause) {
+            Some(Errno::FAULT) => Error::Full,
+            _ => Error::trying("allocate guest memory")(cause),
+        })
+    }
+
+    /// Whether all of `span` is a hole.
+    pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
+        Ok(self.seek(SeekFrom::Data, span.start)? >= span.end)
+    }
+
+    /// The stretches that are not holes, in order.
+    pub fn data(&self) -> Result<Vec<Span>, Error> {
+        let mut extents = Vec::new();
+        let mut start = self.seek(SeekFrom::Data, 0)?;
+        while start < self.all.end {
+            let end = self.seek(SeekFrom::Hole, start)?;
+            extents.push(Span::new(start, end));
+            start = self.seek(SeekFrom::Data, end)?;
+        }
+        Ok(extents)
+    }
+
+    pub(crate) fn discard_all(&self) -> Result<(), Error> {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&self.file, punch, 0, self.mapping.size() as u64)
+            .map_err(Error::trying("empty the guest's memory"))
+    }
+
+    fn seek(&self, to: fn(u64) -> SeekFrom, from: Page) -> Result<Page, Error> {
+        match rustix::fs::seek(&self.file, to(Span::page(from).bytes().start as u64)) {
+            Ok(offset) => Ok(((offset / PAGE_BYTES as u64) as Page).min(self.all.end)),
+            Err(Errno::NXIO) => Ok(self.all.end),
+            Err(error) => Err(Error::trying("look for holes in the guest's memory")(error)),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The guest's own mapping of its RAM, worked on from outside its process.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+
+use crate::userfault::{Installed, Mode, Userfault, last_errno};
+use crate::{Error, Ram};
+
+/// What the guest can see of its RAM.
+///
+/// Dropping it changes nothing for the guest, whose process holds the userfaultfd too. That is what
+/// keeps its threads waiting, instead of reading stale pages, while no agent is there.
+#[derive(Debug)]
+pub struct GuestView {
+    userfault: Userfault,
+    process: OwnedFd,
+    address: u64,
+    all: Span,
+}
+
+impl GuestView {
+    /// The view of a `process` (a pidfd) that maps `ram` at `address` and created `userfaultfd`.
+    pub fn new(
+        process: BorrowedFd,
+        userfaultfd: BorrowedFd,
+        address: u64,
+        ram: &Ram,
+    ) -> Result<Self, Error> {
+        let attach = || {
+            if address.checked_add(ram.all().bytes().end as u64).is_none() {
+                return Err(io::Error::other("its address is out of range"));
+            }
+            let userfault = Userfault::new(userfaultfd.try_clone_to_owned()?)?;
+            Ok(Self { userfault, process: process.try_clone_to_owned()?, address, all: ram.all() })
+        };
+        attach().map_err(Error::trying("attach to the guest's memory"))
+    }
+
+    /// Empties the RAM, and makes the guest wait for every page until it is published.
+    pub fn hide_all(&self, ram: &Ram) -> Result<(), Error> {
+        self.register(Mode::HoldFaults)?;
+        // In this order: whatever the VMM had mapped would show staged pages without a fault.
+        ram.discard_all()
+    }
+
+    /// Shows pages to the guest, each at once, and wakes whoever waits for them. Holes are skipped.
+    ///
+    /// The kernel checks nothing: the caller must know that the pages are final.
+    pub fn publish(&self, span: Span) -> Result<(), Error> {
+        let mut rest = self.addresses(span);
+        while !rest.is_empty() {
+            rest.start += match self.userfault.install(rest.clone()) {
+                Ok(Installed::Bytes(bytes)) => bytes,
+                Ok(Installed::Present | Installed::Hole) => PAGE_BYTES as u64,
+                // Not registered any more: the guest sees everything.
+                Err(Errno::NOENT) => break,
+                Err(error) => return Err(Error::trying("publish pages")(error)),
+            };
+        }
+        Ok(())
+    }
+
+    /// Pages that the guest has begun to wait for. Waits up to `patience` for the first.
+    pub fn faults(&self, patience: Duration) -> Result<Vec<Page>, Error> {
+        if !patience.is_zero() {
+            let mut readable = [PollFd::new(&self.userfault, PollFlags::IN)];
+            // The read below tells what there is to know.
+            _ = rustix::event::poll(&mut readable, Timespec::try_from(patience).ok().as_ref());
+        }
+        let addresses =
+            self.userfault.faults().map_err(Error::trying("read the guest's faults"))?;
+        let ours =
+            addresses.into_iter().filter(|address| self.addresses(self.all).contains(address));
+        Ok(ours.map(|address| self.page_at(address)).collect())
+    }
+
+    /// Makes every waiting thread fault again. The kernel reports a fault only once, so this is how
+    /// to recover those that a dead agent or a dead connection had taken.
+    pub fn repeat_faults(&self) -> Result<(), Error> {
+        self.userfault.wake(self.addresses(self.all)).map_err(Error::trying("wake the guest"))
+    }
+
+    /// Stops tracking or holding the guest: from now on it sees whatever the file holds.
+    pub fn release(&self) -> Result<(), Error> {
+        let unregistered = self.userfault.unregister(self.addresses(self.all));
+        unregistered.map_err(Error::trying("release the guest's memory"))?;
+        self.repeat_faults()
+    }
+
+    /// Gives a [released](Self::release) guest its huge mappings back. Holes stay holes.
+    pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        // One call for each chunk, because the kernel stops at the first that it cannot do.
+        for chunk in ram.data()?.into_iter().flat_map(|extent| extent.split(CHUNK_PAGES)) {
+            if chunk.len() == CHUNK_PAGES {
+                // The kernel asks for another try when it finds a page busy.
+                let mut tries = std::iter::repeat_with(|| self.collapse_chunk(chunk)).take(4);
+                let result = tries.find(|result| *result != Err(Errno::AGAIN));
+                outcome = outcome.and(result.unwrap_or(Err(Errno::AGAIN)));
+            }
+        }
+        outcome.map_err(Error::trying("restore the guest's huge mappings"))
+    }
+
+    fn collapse_chunk(&self, chunk: Span) -> Result<(), Errno> {
+        let start = self.addresses(chunk).start;
+        let range = libc::iovec { iov_base: start as *mut _, iov_len: chunk.bytes().len() };
+        let process = self.process.as_fd().as_raw_fd();
+        // SAFETY: the kernel reads one `iovec`, and this advice changes no contents.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_process_madvise,
+                process,
+                &raw const range,
+                1,
+                libc::MADV_COLLAPSE,
+                0,
+            )
+        };
+        if result < 0 { Err(last_errno()) } else { Ok(()) }
+    }
+
+    pub(crate) fn register(&self, mode: Mode) -> Result<(), Error> {
+        let registered = self.userfault.register(self.addresses(self.all), mode);
+        registered.map_err(Error::trying("register the guest's memory"))
+    }
+
+    pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {
+        self.userfault.write_protect(self.addresses(span)).map_err(Error::trying("protect pages"))
+    }
+
+    pub(crate) fn addresses(&self, span: Span) -> Range<u64> {
+        assert!(span.end <= self.all.end, "{span:?} is outside the guest");
+        let bytes = span.bytes();
+        self.address + bytes.start as u64..self.address + bytes.end as u64
+    }
+
+    pub(crate) fn page_at(&self, address: u64) -> Page {
+        ((address - self.address) / PAGE_BYTES as u64) as Page
+    }
+}

@@ -1,0 +1,284 @@
+//! The source's account of what the destination lacks.
+//!
+//! A page is *owed*, or in a batch that is *queued* or *in flight*, or else the destination has
+//! placed its latest copy.
+//!
+//! # The hazard
+//!
+//! Re-protecting a page erases the kernel's knowledge that it was written. So whatever a
+//! re-protecting scan finds must go to [`Backlog::written`] before the next call on the backlog,
+//! and a page is read only after its batch was taken. Then the copy with the highest round was read
+//! after the page's last re-protection, and any later write is still there for the last scan to
+//! find. The account dies with its process, so no later attempt may rely on an earlier one's scans.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, Run};
+use crate::{BatchId, PageSet, Round, Span, StreamId};
+
+/// The pages of one frame.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Batch {
+    /// The round that they belong to.
+    pub round: Round,
+    /// `Data` pages are to be read; `Zero` pages are holes, which reading would fill.
+    pub runs: Vec<Run>,
+    pages: u32,
+    data_pages: u32,
+}
+
+impl Batch {
+    /// A batch of no pages, as a fence is.
+    pub fn empty(round: Round) -> Self {
+        Self { round, runs: Vec::new(), pages: 0, data_pages: 0 }
+    }
+
+    /// How many pages are to be read for it.
+    pub fn data_pages(&self) -> u32 {
+        self.data_pages
+    }
+
+    /// Adds as much of `run` as fits, and gives back the rest.
+    fn add(&mut self, run: Run) -> Span {
+        let mut len = run.span.len().min(MAX_PAGES - self.pages);
+        if run.fill == Fill::Data {
+            len = len.min(MAX_DATA_PAGES - self.data_pages);
+            self.data_pages += len;
+        }
+        self.pages += len;
+        let middle = run.span.start + len;
+        if len > 0 {
+            self.runs.push(Run { span: Span::new(run.span.start, middle), ..run });
+        }
+        Span::new(middle, run.span.end)
+    }
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Backlog {
+    round: Round,
+    owed: PageSet,
+    /// Holes in the RAM file when tracking began, and not seen written since.
+    hollow: PageSet,
+    /// The stretches that the last scan has yet to cover.
+    unjudged: usize,
+    queued: VecDeque<Batch>,
+    in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
+    last_batch: BatchId,
+}
+
+impl Backlog {
+    /// Owes every page, in the first round.
+    pub fn new(hollow: PageSet) -> Self {
+        let all = hollow.bounds();
+        Self {
+            round: Round::FIRST,
+            owed: PageSet::of(all.end, [all]),
+            hollow,
+            unjudged: 0,
+            queued: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            last_batch: BatchId::default(),
+        }
+    }
+
+    /// Owes every page of a paused guest that is not final on the destination. This is how a
+    /// session starts after the pause, since it cannot know what became of earlier verdicts.
+    pub fn missing(finals: &PageSet, hollow: PageSet) -> Self {
+        let all = finals.bounds();
+        let owed = PageSet::of(all.end, finals.gaps(all));
+        Self { round: Round::FINAL, owed, ..Self::new(hollow) }
+    }
+
+    /// The round of the batches being cut.
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// The pages that are in no batch yet.
+    pub fn owed(&self) -> &PageSet {
+        &self.owed
+    }
+
+    /// The pages known to be holes.
+    pub fn hollow(&self) -> &PageSet {
+        &self.hollow
+    }
+
+    /// How many pages are to be read for the batches that are queued.
+    pub fn queued_pages(&self) -> u32 {
+        self.queued.iter().map(Batch::data_pages).sum()
+    }
+
+    /// The batch that the next `take` will give.
+    pub fn peek(&self) -> Option<&Batch> {
+        self.queued.front()
+    }
+
+    /// The batch in flight that holds up the rest: the first of the earliest round.
+    pub fn oldest_in_flight(&self) -> Option<(BatchId, StreamId)> {
+        let oldest = self.in_flight.iter().min_by_key(|(_, (_, batch))| batch.round);
+        oldest.map(|(&id, &(stream, _))| (id, stream))
+    }
+
+    /// Whether the last scan has covered every page.
+    pub fn is_judged(&self) -> bool {
+        self.round == Round::FINAL && self.unjudged == 0
+    }
+
+    /// Whether the destination has acknowledged a final copy of every page.
+    pub fn is_settled(&self) -> bool {
+        self.is_judged()
+            && self.owed.is_empty()
+            && self.queued.is_empty()
+            && self.in_flight.is_empty()
+    }
+
+    /// A scan found these pages written.
+    pub fn written(&mut self, span: Span) {
+        self.owed.insert(span);
+        self.hollow.remove(span);
+    }
+
+    /// Queues the pages of `span` that are owed. Each round may cut a page once.
+    pub fn cut(&mut self, span: Span) {
+        assert_eq!(self.unjudged, 0, "a verdict would take a page that was cut for a clean one");
+        let mut runs = Vec::new();
+        for owed in self.owed.runs(span) {
+            runs.extend(self.hollow.gaps(owed).map(|span| Run { span, fill: Fill::Data }));
+            runs.extend(self.hollow.runs(owed).map(|span| Run { span, fill: Fill::Zero }));
+        }
+        self.owed.remove(span);
+        for mut run in runs {
+            if let Some(last) = self.queued.back_mut().filter(|last| last.round == self.round) {
+                run.span = last.add(run);
+            }
+            while !run.span.is_empty() {
+                run.span = self.queued.push_back_mut(Batch::empty(self.round)).add(run);
+            }
+        }
+    }
+
+    /// Takes the next batch off the queue. It must be [launched](Self::launch) at once.
+    pub fn take(&mut self) -> Option<Batch> {
+        self.queued.pop_front()
+    }
+
+    /// `batch` is about to be read and sent on `stream`.
+    pub fn launch(&mut self, stream: StreamId, batch: Batch) -> BatchId {
+        self.last_batch.0 = self.last_batch.0.wrapping_add(1);
+        self.in_flight.insert(self.last_batch, (stream, batch));
+        self.last_batch
+    }
+
+    /// The destination has placed a batch. Gives it back, unless it had been written off.
+    pub fn placed(&mut self, id: BatchId) -> Option<Batch> {
+        self.in_flight.remove(&id).map(|(_, batch)| batch)
+    }
+
+    /// Owes again whatever is in flight on the streams that are `lost`.
+    pub fn write_off(&mut self, lost: impl Fn(StreamId) -> bool) {
+        for (_, (_, batch)) in self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream)) {
+            batch.runs.iter().for_each(|run| self.owed.insert(run.span));
+        }
+    }
+
+    /// Starts the next round of precopy.
+    pub fn next_round(&mut self) {
+        assert!(self.round < Round::LAST);
+        self.round = self.round.next();
+    }
+
+    /// The guest is paused: whatever has not been acknowledged is missing. Gives the stretches to
+    /// scan a last time and [judge](Self::judge), each once, in any order.
+    pub fn pause(&mut self) -> Vec<Span> {
+        assert!(self.round.is_precopy());
+        self.round = Round::FINAL;
+        self.write_off(|_| true);
+        for run in self.queued.drain(..).flat_map(|batch| batch.runs) {
+            self.owed.insert(run.span);
+        }
+        let stretches: Vec<_> = self.owed.bounds().split(MAX_PAGES).collect();
+        self.unjudged = stretches.len();
+        stretches
+    }
+
+    /// Gives the verdict on a stretch in which the last scan found `written`: the batch that tells
+    /// the destination which staged copies to keep. It must be [launched](Self::launch) at once.
+    pub fn judge(&mut self, stretch: Span, written: &[Span]) -> Batch {
+        self.unjudged -= 1;
+        written.iter().for_each(|&span| self.written(span));
+        let mut verdict = Batch::empty(Round::FINAL);
+        for span in self.owed.gaps(stretch) {
+            verdict.add(Run { span, fill: Fill::Keep });
+        }
+        verdict
+    }
+
+    /// These pages went on the urgent connection, whose loss ends the session.
+    pub fn fetched(&mut self, span: Span) {
+        // Until its verdict, a page that is not owed would pass for clean.
+        if self.is_judged() {
+            self.owed.remove(span);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 200);
+    const STREAM: StreamId = StreamId(0);
+
+    fn launch_all(backlog: &mut Backlog) -> Vec<BatchId> {
+        backlog.cut(ALL);
+        std::iter::from_fn(|| backlog.take().map(|batch| backlog.launch(STREAM, batch))).collect()
+    }
+
+    fn kept(verdict: &Batch) -> Vec<Span> {
+        verdict.runs.iter().map(|run| run.span).collect()
+    }
+
+    #[test]
+    fn holes_take_no_room_in_a_batch_until_they_are_written() {
+        let mut backlog = Backlog::new(PageSet::of(200, [Span::new(63, 200)]));
+        backlog.written(Span::page(100));
+        backlog.cut(ALL);
+        let batch = backlog.take().unwrap();
+        assert_eq!((batch.pages, batch.data_pages, backlog.take()), (200, 64, None));
+        assert!(batch.runs.contains(&Run { span: Span::page(100), fill: Fill::Data }));
+    }
+
+    #[test]
+    fn only_pages_that_were_acknowledged_and_not_written_are_kept() {
+        let mut backlog = Backlog::new(PageSet::empty(200));
+        let sent = launch_all(&mut backlog);
+        for id in [sent[0], sent[2], sent[3]] {
+            backlog.placed(id);
+        }
+        assert_eq!(backlog.pause(), [ALL]);
+        assert_eq!(backlog.placed(sent[1]), None, "too late: it may have been dropped");
+        backlog.fetched(Span::page(70));
+        let verdict = backlog.judge(ALL, &[Span::page(199)]);
+        assert_eq!(kept(&verdict), [Span::new(0, 64), Span::new(128, 199)]);
+        assert_eq!(backlog.owed().len(), 65);
+    }
+
+    #[test]
+    fn a_lost_verdict_is_made_good_with_data() {
+        let mut backlog = Backlog::new(PageSet::empty(200));
+        launch_all(&mut backlog).into_iter().for_each(|id| drop(backlog.placed(id)));
+        backlog.pause();
+        let verdict = backlog.judge(ALL, &[]);
+        backlog.launch(STREAM, verdict);
+        backlog.write_off(|stream| stream == STREAM);
+        assert_eq!(backlog.owed().len(), 200);
+
+        let resent = launch_all(&mut backlog);
+        assert!(!backlog.is_settled());
+        resent.into_iter().for_each(|id| drop(backlog.placed(id)));
+        assert!(backlog.is_settled());
+    }
+}

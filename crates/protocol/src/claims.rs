@@ -1,0 +1,103 @@
+//! Which copy of each page the destination holds.
+//!
+//! One rule: **a page's round only rises, and final is the highest.** So a late copy cannot replace
+//! a newer one, and nothing from the network can touch a page once the guest may see it.
+
+use crate::frame::Malformed;
+use crate::pages::{Fill, Run};
+use crate::{CHUNK_PAGES, Page, Round, Span};
+
+/// Nothing was ever staged, so the fresh file holds zeros.
+const BLANK: Round = Round(0);
+
+/// An earlier agent may have staged anything here, or half of it. Only a final copy replaces it.
+const UNKNOWN: Round = Round(Round::FINAL.0 - 1);
+
+/// The round of each page of one chunk. Its holder has the chunk to itself while it copies.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Claims([Round; CHUNK_PAGES as usize]);
+
+/// Pages that a frame may overwrite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// Which.
+    pub span: Span,
+    /// Whether they are known to hold zeros already.
+    pub blank: bool,
+}
+
+impl Claims {
+    /// The claims on a chunk of a fresh file.
+    pub fn fresh() -> Self {
+        Self([BLANK; _])
+    }
+
+    /// The claims on a chunk of which nothing is known but which pages are final.
+    pub fn recovered(finals: impl IntoIterator<Item = Span>) -> Self {
+        let mut claims = Self([UNKNOWN; _]);
+        finals.into_iter().for_each(|span| claims.rounds(span).fill(Round::FINAL));
+        claims
+    }
+
+    /// Claims for `round` those pages of `run`, which lies in this chunk, that hold an older copy.
+    pub fn claim(&mut self, run: Run, round: Round) -> Result<Vec<Claim>, Malformed> {
+        let rounds = self.rounds(run.span);
+        let unstaged = |held: &Round| matches!(*held, BLANK | UNKNOWN);
+        if run.fill == Fill::Keep && rounds.iter().any(unstaged) {
+            return Err(Malformed::Invalid("it calls a page clean that was never staged"));
+        }
+        let mut claims = Vec::new();
+        let mut next: Page = run.span.start;
+        for alike in rounds.chunk_by_mut(|a, b| a == b) {
+            let span = Span::new(next, next + alike.len() as u32);
+            next = span.end;
+            if alike[0] < round {
+                claims.push(Claim { span, blank: alike[0] == BLANK });
+                alike.fill(round);
+            }
+        }
+        Ok(claims)
+    }
+
+    fn rounds(&mut self, span: Span) -> &mut [Round] {
+        &mut self.0[(span.start % CHUNK_PAGES) as usize..][..span.len() as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(claims: &mut Claims, span: Span, fill: Fill, round: Round) -> Option<Vec<Page>> {
+        let claimed = claims.claim(Run { span, fill }, round).ok()?;
+        Some(claimed.iter().flat_map(|claim| claim.span.pages()).collect())
+    }
+
+    #[test]
+    fn an_older_copy_gets_only_the_pages_that_no_newer_one_has() {
+        let mut claims = Claims::fresh();
+        claim(&mut claims, Span::page(513), Fill::Zero, Round(6));
+        let late = claim(&mut claims, Span::new(512, 515), Fill::Data, Round(5));
+        assert_eq!(late, Some(vec![512, 514]));
+    }
+
+    #[test]
+    fn a_final_page_is_claimed_once() {
+        let mut claims = Claims::fresh();
+        assert_eq!(claim(&mut claims, Span::page(3), Fill::Data, Round::FINAL), Some(vec![3]));
+        assert_eq!(claim(&mut claims, Span::page(3), Fill::Data, Round::FINAL), Some(vec![]));
+    }
+
+    #[test]
+    fn only_a_page_that_this_agent_staged_can_be_kept() {
+        let mut claims = Claims::fresh();
+        claim(&mut claims, Span::page(0), Fill::Data, Round::FIRST);
+        assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Keep, Round::FINAL), None);
+        assert_eq!(claim(&mut claims, Span::page(0), Fill::Keep, Round::FINAL), Some(vec![0]));
+
+        let mut claims = Claims::recovered([Span::page(0)]);
+        assert_eq!(claim(&mut claims, Span::page(1), Fill::Keep, Round::FINAL), None);
+        assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Data, Round::LAST), Some(vec![]));
+        assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Data, Round::FINAL), Some(vec![1]));
+    }
+}

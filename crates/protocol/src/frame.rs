@@ -1,0 +1,225 @@
+//! The envelope of everything on every connection: a header, then a body.
+//!
+//! ```text
+//!  0  magic "DCNT"        8  migration  u64    28  body length    u32
+//!  4  kind          u8   16  epoch      u64    32  body CRC-32C   u32
+//!  5  round         u8   24  batch      u32    36  header CRC-32C u32
+//!  6  zero          u16
+//! ```
+//!
+//! Integers are little-endian. The header has a checksum of its own, so that a length is trusted
+//! before anything is allocated for it.
+
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{BatchId, Round, pages};
+
+/// Bytes in a header.
+pub const HEADER_BYTES: usize = 40;
+
+const MAGIC: [u8; 4] = *b"DCNT";
+
+/// Why bytes from a peer were not understood. The connection is of no further use.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// The peer speaks something else.
+    #[error("the peer does not speak decant's protocol; do both hosts agree on TLS or plain TCP?")]
+    Magic,
+    /// Bits changed on the way.
+    #[error("a frame failed its checksum")]
+    Checksum,
+    /// It belongs to another migration, or another epoch.
+    #[error("a frame belongs to another attempt")]
+    Foreign,
+    /// It is intact, but breaks the rule named.
+    #[error("a frame is invalid: {0}")]
+    Invalid(&'static str),
+}
+
+/// The attempt that a frame belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// The migration's id.
+    pub migration: u64,
+    /// The VM's epoch.
+    pub epoch: u64,
+}
+
+/// What a body holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A [`Hello`](crate::handshake::Hello) or its reply.
+    Handshake = 1,
+    /// A [`message`](crate::message).
+    Message = 2,
+    /// [`pages`].
+    Pages = 3,
+    /// Nothing: this stream has sent all that it will of the header's round and those before.
+    Fence = 4,
+}
+
+impl Kind {
+    const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::Fence];
+
+    /// The longest body of this kind.
+    pub const fn max_bytes(self) -> usize {
+        match self {
+            Kind::Handshake => 16 << 10,
+            Kind::Message => 256 << 20,
+            Kind::Pages => pages::MAX_BODY_BYTES,
+            Kind::Fence => 0,
+        }
+    }
+}
+
+/// What a header says about its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// What the body holds.
+    pub kind: Kind,
+    /// Whose it is.
+    pub label: Label,
+    /// The round of pages or of a fence.
+    pub round: Round,
+    /// What to acknowledge, on a bulk stream.
+    pub batch: BatchId,
+}
+
+/// A header that has passed its checks, and waits for its body.
+#[derive(Clone, Copy, Debug)]
+pub struct Expected {
+    /// What it says.
+    pub header: Header,
+    /// How long the body is.
+    pub body_bytes: usize,
+    body_checksum: u32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Wire {
+    magic: [u8; 4],
+    kind: u8,
+    round: u8,
+    zero: U16,
+    migration: U64,
+    epoch: U64,
+    batch: U32,
+    body_bytes: U32,
+    body_checksum: U32,
+    checksum: U32,
+}
+
+impl Wire {
+    fn own_checksum(&self) -> u32 {
+        checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<U32>()])
+    }
+}
+
+impl Header {
+    /// The header of a frame that has no round or batch.
+    pub fn plain(kind: Kind, label: Label) -> Self {
+        Self { kind, label, round: Round(0), batch: BatchId(0) }
+    }
+
+    /// The bytes to send before `body`.
+    pub fn seal(self, body: &[u8]) -> [u8; HEADER_BYTES] {
+        assert!(body.len() <= self.kind.max_bytes(), "an oversized {:?} frame", self.kind);
+        let mut wire = Wire {
+            magic: MAGIC,
+            kind: self.kind as u8,
+            round: self.round.0,
+            zero: U16::ZERO,
+            migration: self.label.migration.into(),
+            epoch: self.label.epoch.into(),
+            batch: self.batch.0.into(),
+            body_bytes: (body.len() as u32).into(),
+            body_checksum: checksum(body).into(),
+            checksum: U32::ZERO,
+        };
+        wire.checksum = wire.own_checksum().into();
+        zerocopy::transmute!(wire)
+    }
+
+    /// Checks a header that must be of one of `kinds`.
+    pub fn open(bytes: [u8; HEADER_BYTES], kinds: &[Kind]) -> Result<Expected, Malformed> {
+        let wire: Wire = zerocopy::transmute!(bytes);
+        if wire.magic != MAGIC {
+            return Err(Malformed::Magic);
+        }
+        if wire.checksum != wire.own_checksum() {
+            return Err(Malformed::Checksum);
+        }
+        // A field that a later release may use must stop this one, not be ignored by it.
+        if wire.zero != 0 {
+            return Err(Malformed::Invalid("a reserved field is set"));
+        }
+        let kind = Kind::ALL.into_iter().find(|&kind| kind as u8 == wire.kind);
+        let kind = kind
+            .filter(|kind| kinds.contains(kind))
+            .ok_or(Malformed::Invalid("its kind does not belong here"))?;
+        let body_bytes = wire.body_bytes.get() as usize;
+        if body_bytes > kind.max_bytes() {
+            return Err(Malformed::Invalid("it is too long"));
+        }
+        let label = Label { migration: wire.migration.get(), epoch: wire.epoch.get() };
+        let (round, batch) = (Round(wire.round), BatchId(wire.batch.get()));
+        let header = Header { kind, label, round, batch };
+        Ok(Expected { header, body_bytes, body_checksum: wire.body_checksum.get() })
+    }
+}
+
+impl Expected {
+    /// Checks the body.
+    pub fn verify(&self, body: &[u8]) -> Result<(), Malformed> {
+        let intact = body.len() == self.body_bytes && checksum(body) == self.body_checksum;
+        if intact { Ok(()) } else { Err(Malformed::Checksum) }
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: Header = Header {
+        kind: Kind::Pages,
+        label: Label { migration: 0x1122_3344_5566_7788, epoch: 3 },
+        round: Round(5),
+        batch: BatchId(9),
+    };
+
+    fn open(frame: &[u8]) -> Result<Header, Malformed> {
+        let (header, body) = frame.split_first_chunk().unwrap();
+        let expected = Header::open(*header, &[Kind::Pages])?;
+        expected.verify(body).map(|()| expected.header)
+    }
+
+    #[test]
+    fn every_flipped_bit_is_caught() {
+        let frame = [&HEADER.seal(b"a body")[..], b"a body"].concat();
+        assert_eq!(open(&frame), Ok(HEADER));
+        for bit in 0..frame.len() * 8 {
+            let mut damaged = frame.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(open(&damaged).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_length_is_bounded_by_the_kinds_expected() {
+        let long = vec![0; Kind::Handshake.max_bytes() + 1];
+        let sealed = Header { kind: Kind::Message, ..HEADER }.seal(&long);
+        assert!(Header::open(sealed, &[Kind::Handshake]).is_err());
+
+        let mut wire: Wire = zerocopy::transmute!(sealed);
+        wire.kind = Kind::Handshake as u8;
+        wire.checksum = wire.own_checksum().into();
+        let refusal = Header::open(zerocopy::transmute!(wire), &[Kind::Handshake]).unwrap_err();
+        assert_eq!(refusal, Malformed::Invalid("it is too long"));
+    }
+}

@@ -1,0 +1,219 @@
+//! The first exchange on every connection: a [`Hello`] from the source and a [`Reply`].
+//!
+//! Both are JSON and ignore unknown fields, so that any two releases can at least tell each other
+//! why they disagree.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+
+use crate::frame::Malformed;
+use crate::{PAGE_BYTES, Round, StreamId};
+
+/// The protocol versions that this release speaks.
+pub const VERSIONS: [u32; 1] = [1];
+
+/// How a host sends pages that hold only zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ZeroPages {
+    /// As markers.
+    #[default]
+    Markers,
+    /// Like any other page.
+    Literal,
+}
+
+/// What one host's bytes mean.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Format {
+    /// The protocol versions that it speaks.
+    pub versions: BTreeSet<u32>,
+    /// Bytes in a page.
+    pub page_bytes: u32,
+    /// Features that it cannot do without.
+    pub requires: BTreeSet<String>,
+    /// Further features that it can use.
+    pub offers: BTreeSet<String>,
+}
+
+impl Format {
+    /// This release's format.
+    pub fn ours(zero_pages: ZeroPages) -> Self {
+        let zero_pages = match zero_pages {
+            ZeroPages::Markers => "zero-markers",
+            ZeroPages::Literal => "zero-literal",
+        };
+        Self {
+            versions: VERSIONS.into(),
+            page_bytes: PAGE_BYTES as u32,
+            requires: ["crc32c", zero_pages].map(String::from).into(),
+            offers: BTreeSet::new(),
+        }
+    }
+
+    /// Everything that it requires or offers.
+    pub fn features(&self) -> BTreeSet<String> {
+        &self.requires | &self.offers
+    }
+
+    /// The features that a source of this format and `destination` will use. Both sides work this
+    /// out, so neither relies on the other to notice a difference.
+    pub fn agree(&self, destination: &Format) -> Result<BTreeSet<String>, Refusal> {
+        let common = &self.features() & &destination.features();
+        let compatible = !self.versions.is_disjoint(&destination.versions)
+            && self.page_bytes == destination.page_bytes
+            && self.requires.is_subset(&common)
+            && destination.requires.is_subset(&common);
+        if compatible {
+            return Ok(common);
+        }
+        Err(Refusal::Format { ours: destination.to_string(), theirs: self.to_string() })
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { versions, page_bytes, requires, offers } = self;
+        write!(f, "versions {versions:?} with {page_bytes}-byte pages, ")?;
+        write!(f, "requiring {requires:?} and offering {offers:?}")
+    }
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Lane {
+    /// Steps and acknowledgements. It opens a session, which ends the one before.
+    Control,
+    /// Pages that the guest waits for.
+    Urgent,
+    /// All other pages.
+    Bulk {
+        /// Its number.
+        stream: StreamId,
+        /// The earliest round that it may carry.
+        round: Round,
+    },
+}
+
+/// The source's opening. Its frame's header names the attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// What the source's bytes mean.
+    pub format: Format,
+    /// The attempt's secret.
+    pub ticket: String,
+    /// The size of the guest's RAM.
+    pub pages: u32,
+    /// The control connection that this one belongs with.
+    pub session: u64,
+    /// What this connection is for.
+    pub lane: Lane,
+}
+
+/// The destination's answer: its own format, or why not.
+pub type Reply = Result<Format, Refusal>;
+
+/// Why a destination turns a connection away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+pub enum Refusal {
+    /// One answer for a wrong id, epoch, ticket or host, so that a stranger learns nothing.
+    #[error("the destination does not know this attempt; it may have been rebooted")]
+    Unknown,
+    /// The bytes would not mean the same to both.
+    #[error(
+        "the hosts' stream formats differ: the source has {theirs}; the destination has {ours}"
+    )]
+    Format {
+        /// The destination's.
+        ours: String,
+        /// The source's.
+        theirs: String,
+    },
+    /// They disagree about the guest.
+    #[error("the guest has {theirs} pages on the source but {ours} on the destination")]
+    Size {
+        /// On the destination.
+        ours: u32,
+        /// On the source.
+        theirs: u32,
+    },
+    /// Its session is over, or has all the connections that it may.
+    #[error("the destination has no place for this connection in its session")]
+    Session,
+}
+
+impl Hello {
+    /// Checks it against what the destination was told to expect, and gives the features agreed.
+    pub fn check(
+        &self,
+        ticket: &str,
+        pages: u32,
+        ours: &Format,
+    ) -> Result<BTreeSet<String>, Refusal> {
+        if !bool::from(self.ticket.as_bytes().ct_eq(ticket.as_bytes())) {
+            return Err(Refusal::Unknown);
+        }
+        let features = self.format.agree(ours)?;
+        if self.pages != pages {
+            return Err(Refusal::Size { ours: pages, theirs: self.pages });
+        }
+        Ok(features)
+    }
+}
+
+/// The body of a frame that holds a [`Hello`] or a [`Reply`].
+pub fn encode(greeting: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(greeting).expect("greetings are plain data")
+}
+
+/// The [`Hello`] or [`Reply`] that `body` holds.
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
+    serde_json::from_slice(body).map_err(|_| Malformed::Invalid("it is no handshake"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ours() -> Format {
+        Format::ours(ZeroPages::Markers)
+    }
+
+    #[test]
+    fn another_zero_page_format_is_refused_with_both_lists() {
+        let error = ours().agree(&Format::ours(ZeroPages::Literal)).unwrap_err().to_string();
+        assert!(error.contains("zero-markers") && error.contains("zero-literal"), "{error}");
+    }
+
+    #[test]
+    fn a_later_release_may_offer_more_but_not_require_it() {
+        let mut later = ours();
+        later.versions.insert(2);
+        later.offers.insert("telepathy".into());
+        assert_eq!(ours().agree(&later), Ok(ours().features()));
+        assert_eq!(later.agree(&ours()), Ok(ours().features()));
+
+        later.requires.insert("telepathy".into());
+        assert!(ours().agree(&later).is_err() && later.agree(&ours()).is_err());
+    }
+
+    #[test]
+    fn versions_and_page_sizes_must_meet() {
+        assert!(ours().agree(&Format { versions: [2].into(), ..ours() }).is_err());
+        assert!(ours().agree(&Format { page_bytes: 16384, ..ours() }).is_err());
+    }
+
+    #[test]
+    fn a_wrong_ticket_learns_nothing_else() {
+        let format = Format::ours(ZeroPages::Literal);
+        let hello =
+            Hello { format, ticket: "guess".into(), pages: 1, session: 1, lane: Lane::Control };
+        assert_eq!(hello.check("secret", 2, &ours()), Err(Refusal::Unknown));
+    }
+}

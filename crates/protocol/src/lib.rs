@@ -1,0 +1,20 @@
+//! The migration protocol, without sockets, clocks, threads or page contents.
+//!
+//! - [`frame`], [`pages`] and [`message`] say what the bytes mean, and [`handshake`] agrees on it.
+//! - [`backlog`] is the source's account of what the destination lacks.
+//! - [`fence`] and [`claims`] keep an older copy of a page from landing on a newer one.
+//! - [`handover`] decides which host may run the guest.
+
+pub mod backlog;
+pub mod claims;
+pub mod fence;
+pub mod frame;
+pub mod handover;
+pub mod handshake;
+pub mod message;
+mod page_set;
+pub mod pages;
+mod units;
+
+pub use page_set::PageSet;
+pub use units::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span, StreamId};

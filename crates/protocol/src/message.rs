@@ -1,0 +1,71 @@
+//! What the two hosts say to each other apart from pages, encoded with `postcard`.
+//!
+//! Each side tells its [step](crate::handover) whenever it changes and on every new connection, so
+//! a lost or repeated message needs no handling of its own.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{Kind, Malformed};
+use crate::handover::{destination, source};
+use crate::{BatchId, Page, Span, StreamId};
+
+/// The longest device state that fits in a message.
+pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
+
+/// From the source, on the control connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToDestination {
+    /// Asks for a `Pong`.
+    Ping,
+    /// The source's step, and why if it has given up. `Committed` is the commit.
+    Step(source::Step, Option<Reason>),
+    /// These pages hold data, so their memory is worth allocating ahead of the streams.
+    Allocate(Vec<Span>),
+    /// This stream has been given up. Nothing more from it may be placed.
+    Retire(StreamId),
+    /// The guest is paused, and this is its device state.
+    State(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+/// From the destination, on the control connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToSource {
+    /// Answers a `Ping`.
+    Pong,
+    /// The destination's step, and why if it has given up.
+    Step(destination::Step, Option<Reason>),
+    /// Every page of this batch has been placed, or was superseded.
+    Placed(BatchId),
+    /// This stream has broken.
+    StreamLost(StreamId),
+    /// The bitmap of final pages. It follows the first `Step` of each control connection if that
+    /// is `Loaded` or `Running`.
+    Finals(Vec<u64>),
+}
+
+/// From the destination, on the urgent connection. The answer is a frame of final pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch(pub Page);
+
+/// Why a host gave up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reason {
+    /// Whether an operator asked it to.
+    pub cancelled: bool,
+    /// For people.
+    pub text: String,
+}
+
+/// The body of a frame that holds `message`.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages are plain data")
+}
+
+/// The message that `body` holds.
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(body) {
+        Ok((message, [])) => Ok(message),
+        _ => Err(Malformed::Invalid("it is no known message")),
+    }
+}
