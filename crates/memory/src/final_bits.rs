@@ -18,7 +18,6 @@ use crate::{Error, Mapping};
 #[derive(Debug)]
 pub struct FinalBits {
     mapping: Mapping,
-    pages: u32,
 }
 
 impl FinalBits {
@@ -56,7 +55,7 @@ impl FinalBits {
         if file.metadata()?.len() != file_bytes(pages) {
             return Err(io::Error::other("it has the wrong size"));
         }
-        Ok(Self { mapping: Mapping::new(file)?, pages })
+        Ok(Self { mapping: Mapping::new(file)? })
     }
 
     /// Marks pages final.
@@ -66,18 +65,22 @@ impl FinalBits {
         }
     }
 
+    /// The stretches of `span` that are final, in order.
+    pub fn runs(&self, span: Span) -> Vec<Span> {
+        let base = Span::around(span.start, PageSet::WORD_PAGES).start;
+        let load =
+            |(word, mask): (usize, u64)| self.mapping.words()[word].load(Ordering::Acquire) & mask;
+        let words = PageSet::masks(span).map(load).collect();
+        let finals = PageSet::from_words(span.end - base, words).expect("masked to the span");
+        finals
+            .runs(finals.bounds())
+            .map(|run| Span::new(base + run.start, base + run.end))
+            .collect()
+    }
+
     /// A copy of the bitmap.
     pub fn words(&self) -> Vec<u64> {
         self.mapping.words().iter().map(|word| word.load(Ordering::Acquire)).collect()
-    }
-
-    /// The final pages, unless the file has been damaged.
-    pub fn pages(&self) -> Result<PageSet, Error> {
-        PageSet::from_words(self.pages, self.words()).ok_or_else(|| {
-            Error::trying("read the record of final pages")(io::Error::from(
-                io::ErrorKind::InvalidData,
-            ))
-        })
     }
 }
 

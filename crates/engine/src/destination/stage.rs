@@ -1,0 +1,182 @@
+//! Where pages land. **The network never writes to a page that the guest can see.**
+//!
+//! A page is staged, perhaps many times; then marked final, once; and only then published. A frame
+//! is placed under its chunks' locks, which are taken only when the whole frame is at hand. So a
+//! stuck stream holds nothing that an urgent copy of the same page needs.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use decant_memory::Error as MemoryError;
+use decant_protocol::claims::{Claim, Claims};
+use decant_protocol::frame::Malformed;
+use decant_protocol::pages::{Fill, Pages, Run};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
+use parking_lot::Mutex;
+
+/// A fault on a final page also publishes the final pages in this many around it.
+const NEIGHBOURS: u32 = 64;
+
+/// What the stage needs of a guest's memory.
+pub trait Memory {
+    fn all(&self) -> Span;
+    fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
+    fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
+    fn write(&self, span: Span, contents: &[u8]);
+    fn zero(&self, span: Span);
+    fn set_final(&self, span: Span);
+    /// The stretches of `span` that are final.
+    fn finals(&self, span: Span) -> Vec<Span>;
+    fn publish(&self, span: Span) -> Result<(), MemoryError>;
+}
+
+/// Why a frame was not placed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The peer is at fault, and its connection should end.
+    #[error(transparent)]
+    Frame(#[from] Malformed),
+    /// This host is, and the attempt should end.
+    #[error(transparent)]
+    Memory(#[from] MemoryError),
+}
+
+/// What came of a frame.
+#[derive(Debug, Default)]
+pub struct Placed {
+    /// Pages that it made final by a verdict. They are not published yet.
+    pub kept: Vec<Span>,
+    /// Pages that it had to leave, because a newer or final copy was there.
+    pub stale: u32,
+}
+
+pub struct Stage<M> {
+    memory: M,
+    chunks: Vec<Mutex<Chunk>>,
+    /// Pages that are not final.
+    missing: AtomicU32,
+}
+
+struct Chunk {
+    claims: Claims,
+    allocated: bool,
+}
+
+impl<M: Memory> Stage<M> {
+    /// The stage of a guest whose file is empty.
+    pub fn fresh(memory: M) -> Self {
+        let chunks = memory.all().split(CHUNK_PAGES).map(|_| Claims::fresh()).collect();
+        Self::new(memory, chunks)
+    }
+
+    /// The stage of a guest that an earlier agent was filling.
+    pub fn recovered(memory: M) -> Self {
+        let chunks = memory
+            .all()
+            .split(CHUNK_PAGES)
+            .map(|it| Claims::recovered(memory.finals(it)))
+            .collect();
+        Self::new(memory, chunks)
+    }
+
+    fn new(memory: M, claims: Vec<Claims>) -> Self {
+        let finals: u32 = memory.finals(memory.all()).iter().map(|span| span.len()).sum();
+        let chunks =
+            claims.into_iter().map(|claims| Mutex::new(Chunk { claims, allocated: false }));
+        Self { missing: (memory.all().len() - finals).into(), chunks: chunks.collect(), memory }
+    }
+
+    pub fn memory(&self) -> &M {
+        &self.memory
+    }
+
+    pub fn all(&self) -> Span {
+        self.memory.all()
+    }
+
+    /// Whether every page is final.
+    pub fn is_whole(&self) -> bool {
+        self.missing.load(Ordering::Acquire) == 0
+    }
+
+    /// Places a frame, and publishes the final copies in it.
+    pub fn place(&self, pages: &Pages) -> Result<Placed, Error> {
+        let mut placed = Placed::default();
+        for (run, contents) in pages.runs() {
+            for span in run.span.split(CHUNK_PAGES) {
+                let contents =
+                    |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
+                let (claims, allocated) =
+                    self.fill(Run { span, ..run }, pages.round(), contents)?;
+                placed.stale +=
+                    span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
+                // A hole cannot be published. The guest's first fault on it gives it memory.
+                for claim in claims.iter().filter(|_| allocated && pages.round() == Round::FINAL) {
+                    match run.fill {
+                        Fill::Keep => placed.kept.push(claim.span),
+                        Fill::Data | Fill::Zero => self.memory.publish(claim.span)?,
+                    }
+                }
+            }
+        }
+        Ok(placed)
+    }
+
+    /// Claims and fills a run that lies in one chunk. Also says whether the chunk has memory.
+    fn fill<'a>(
+        &self,
+        run: Run,
+        round: Round,
+        contents: impl Fn(Span) -> &'a [u8],
+    ) -> Result<(Vec<Claim>, bool), Error> {
+        let chunk = &mut *self.chunks[run.span.chunk()].lock();
+        // Before claiming, since a claim that is not followed by its copy would be a lie.
+        if !chunk.allocated && (run.fill == Fill::Data || !self.memory.is_hole(run.span)?) {
+            self.allocate_locked(chunk, run.span.start)?;
+        }
+        let claims = chunk.claims.claim(run, round)?;
+        for &Claim { span, blank } in &claims {
+            match run.fill {
+                Fill::Data => self.memory.write(span, contents(span)),
+                Fill::Zero if chunk.allocated && !blank => self.memory.zero(span),
+                Fill::Zero | Fill::Keep => {}
+            }
+            if round == Round::FINAL {
+                self.memory.set_final(span);
+                self.missing.fetch_sub(span.len(), Ordering::Release);
+            }
+        }
+        Ok((claims, chunk.allocated))
+    }
+
+    /// Gives memory to the chunk that holds `page`.
+    pub fn allocate(&self, page: Page) -> Result<(), MemoryError> {
+        self.allocate_locked(&mut self.chunks[Span::page(page).chunk()].lock(), page)
+    }
+
+    fn allocate_locked(&self, chunk: &mut Chunk, page: Page) -> Result<(), MemoryError> {
+        if !chunk.allocated {
+            self.memory.allocate(Span::around(page, CHUNK_PAGES).within(self.all()))?;
+            chunk.allocated = true;
+        }
+        Ok(())
+    }
+
+    /// Answers a fault on `page` if it is final, and says whether it was.
+    ///
+    /// Never by fetching: the guest may have written the page, and the kernel unmapped it since.
+    pub fn answer(&self, page: Page) -> Result<bool, MemoryError> {
+        let finals = self.memory.finals(Span::around(page, NEIGHBOURS).within(self.all()));
+        if !finals.iter().any(|span| span.pages().contains(&page)) {
+            return Ok(false);
+        }
+        self.allocate(page)?;
+        self.memory.publish(Span::page(page))?;
+        finals.into_iter().try_for_each(|span| self.memory.publish(span))?;
+        Ok(true)
+    }
+}
+
+/// Where `part` starts in the contents of `whole`.
+fn offset(whole: Span, part: Span) -> usize {
+    (part.start - whole.start) as usize * PAGE_BYTES
+}

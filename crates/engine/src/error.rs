@@ -1,0 +1,104 @@
+//! Why a migration could not start, or did not complete.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use decant_api::{FailureKind, MigrationId};
+use decant_protocol::handshake::Refusal;
+use decant_protocol::message::Reason;
+
+use crate::{MAX_STREAMS, net};
+
+/// Why a migration could not start, or did not complete.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The stream port is not to be had.
+    #[error("cannot take streams on {0}: {1}; choose another `stream_port`")]
+    Listen(SocketAddr, io::Error),
+    /// A record could not be written or read.
+    #[error("cannot keep the records of migrations: {0}; check `state_dir`")]
+    Record(io::Error),
+    /// Too few streams were asked for, or too many.
+    #[error("a migration has 1 to {MAX_STREAMS} streams, not {0}")]
+    Streams(u8),
+    /// The id has been used.
+    #[error("migration {0} exists already")]
+    Duplicate(MigrationId),
+    /// It is too late for what was asked.
+    #[error("the migration has {0}")]
+    TooLate(&'static str),
+    /// It is for the other host to do.
+    #[error("only the source can start postcopy")]
+    NotSource,
+    /// The guest's memory failed.
+    #[error(transparent)]
+    Memory(#[from] decant_memory::Error),
+    /// The VMM failed.
+    #[error(transparent)]
+    Vmm(#[from] decant_vmm::Error),
+    /// The device state is too big to send.
+    #[error("the VMM's device state, of {0} bytes, is too big to send")]
+    StateTooBig(usize),
+    /// An operator cancelled.
+    #[error("cancelled by an operator")]
+    Cancelled,
+    /// The handshake failed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A connection failed when it could not be replaced.
+    #[error("the connection to the other host failed: {0}")]
+    Connection(#[from] net::Error),
+    /// The peer has been silent for too long.
+    #[error("the other host was silent for {0:.0?}{cause}", cause = .1.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
+    Silent(Duration, Option<Box<Error>>),
+    /// The peer answers, but the pause has gone on for too long.
+    #[error("the destination was not ready after a pause of {0:.0?}")]
+    PauseTooLong(Duration),
+    /// The peer ended the attempt.
+    #[error("the other host gave up: {}", .0.text)]
+    PeerGaveUp(Reason),
+    /// The peer told a step that cannot follow.
+    #[error("the other host broke the handover's rules")]
+    PeerConfused,
+    /// The agent died during the attempt.
+    #[error("the agent was restarted during the migration")]
+    Restarted,
+    /// Precopy cannot end.
+    #[error(
+        "the guest writes too fast: after {rounds} rounds the pause would still be {pause:.0?}; \
+         allow postcopy or a longer pause"
+    )]
+    NotConverging {
+        /// Rounds tried.
+        rounds: usize,
+        /// The shortest pause that any of them offered.
+        pause: Duration,
+    },
+}
+
+impl Error {
+    /// What a peer's step means, if it ends the attempt.
+    pub(crate) fn from_peer(reason: Option<Reason>) -> Self {
+        reason.map_or(Self::PeerConfused, |mut reason| {
+            // It goes to logs and terminals.
+            reason.text = reason.text.chars().filter(|it| !it.is_control()).take(500).collect();
+            Self::PeerGaveUp(reason)
+        })
+    }
+
+    pub(crate) fn kind(&self) -> FailureKind {
+        match self {
+            Self::Cancelled | Self::PeerGaveUp(Reason { cancelled: true, .. }) => {
+                FailureKind::Cancelled
+            }
+            Self::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
+                FailureKind::Incompatible
+            }
+            Self::Refused(_) | Self::Connection(_) | Self::Silent(..) => FailureKind::PeerLost,
+            Self::NotConverging { .. } => FailureKind::NotConverging,
+            Self::Vmm(decant_vmm::Error::Exited) => FailureKind::GuestExited,
+            _ => FailureKind::Host,
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Moves a running guest's memory between hosts, with plain threads.
+//!
+//! One [`Engine`] serves all of a host's migrations, in and out. `decant-protocol` makes the
+//! decisions that safety rests on; this crate gives them sockets, clocks and memory.
+
+mod destination;
+mod error;
+mod link;
+mod moves;
+mod net;
+mod record;
+mod silence;
+mod source;
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{JoinHandle, Scope};
+
+use decant_api::MigrationId;
+use decant_api::agent::{Attempt, Outgoing};
+use decant_memory::{GuestView, Ram};
+use decant_protocol::handshake::Format;
+pub use decant_protocol::handshake::ZeroPages;
+use decant_trust::Identity;
+use decant_vmm::Vmm;
+use parking_lot::Mutex;
+
+use crate::destination::Arrival;
+pub use crate::error::Error;
+use crate::link::Link;
+pub use crate::moves::{Custody, Move};
+use crate::record::{Record, Step};
+
+/// The most bulk streams that a migration may have.
+pub const MAX_STREAMS: u8 = 64;
+
+/// Ended migrations that are kept for people to look at.
+const HISTORY: usize = 64;
+
+/// Outcomes that are kept for a source that has not acknowledged them.
+const UNACKNOWLEDGED: usize = 1024;
+
+/// How an engine works.
+pub struct Settings {
+    /// Where it takes streams.
+    pub listen: SocketAddr,
+    /// Its certificate. `None` is plain TCP.
+    pub identity: Option<Identity>,
+    /// A cap on the bytes a second that all its migrations send together.
+    pub bandwidth: Option<u64>,
+    /// How it sends empty pages.
+    pub zero_pages: ZeroPages,
+    /// A directory of its own on a tmpfs, where the handover's records outlive it.
+    pub records: PathBuf,
+    /// Called at every change of a migration's phase, milestones or custody. It must not wait.
+    pub on_change: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// One copy of a VM.
+#[derive(Clone)]
+pub struct Guest {
+    /// Its process.
+    pub vmm: Arc<dyn Vmm>,
+    /// Its RAM file.
+    pub ram: PathBuf,
+}
+
+impl Guest {
+    fn memory(&self) -> Result<(Ram, GuestView), Error> {
+        let (ram, vmm) = (Ram::open(&self.ram)?, self.vmm.attachment());
+        let view = GuestView::new(vmm.process, vmm.userfaultfd, vmm.address, &ram)?;
+        Ok((ram, view))
+    }
+
+    /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
+    fn resume(&self) -> Result<(), Error> {
+        loop {
+            match self.vmm.resume() {
+                Err(error @ decant_vmm::Error::Failed { .. }) => {
+                    tracing::warn!(%error, "trying again")
+                }
+                outcome => return Ok(outcome?),
+            }
+            std::thread::sleep(10 * silence::TICK);
+        }
+    }
+
+    /// Lets it see all its RAM, untracked and through huge mappings, as if it had never moved.
+    fn restore(&self) {
+        let restored = self.memory().and_then(|(ram, view)| {
+            view.release()?;
+            Ok(view.collapse(&ram)?)
+        });
+        if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
+            tracing::warn!(%error, "the guest may run slower than before");
+        }
+    }
+}
+
+/// See the [crate].
+#[derive(Clone)]
+pub struct Engine(Arc<Host>);
+
+/// What all of a host's migrations share.
+struct Host {
+    settings: Settings,
+    format: Format,
+    listener: TcpListener,
+    link: Link,
+    moves: Mutex<BTreeMap<MigrationId, Move>>,
+    /// The incoming migrations that still take connections.
+    arrivals: Mutex<BTreeMap<MigrationId, Arc<Arrival>>>,
+}
+
+impl Engine {
+    /// Binds the port. Call [`recover`](Self::recover), then [`open`](Self::open).
+    pub fn start(settings: Settings) -> Result<Self, Error> {
+        std::fs::create_dir_all(&settings.records).map_err(Error::Record)?;
+        let listener =
+            net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
+        Ok(Self(Arc::new(Host {
+            format: Format::ours(settings.zero_pages),
+            link: Link::new(settings.bandwidth),
+            settings,
+            listener,
+            moves: Mutex::default(),
+            arrivals: Mutex::default(),
+        })))
+    }
+
+    /// Carries on with every attempt that an earlier agent recorded. `guest` gives the live copy
+    /// whose latest attempt is the one named.
+    pub fn recover(
+        &self,
+        mut guest: impl FnMut(MigrationId) -> Option<Guest>,
+    ) -> Result<Vec<Move>, Error> {
+        for (record, step, files) in
+            record::load_all(&self.0.settings.records).map_err(Error::Record)?
+        {
+            let this = Move::new(record, step, files, self.0.settings.on_change.clone());
+            self.0.moves.lock().insert(this.id(), this.clone());
+            match (step, guest(this.id())) {
+                (Step::Source(step), guest) => source::recover(&self.0, this, step, guest),
+                (Step::Destination(step), guest) => {
+                    destination::recover(&self.0, this, step, guest)
+                }
+            }
+        }
+        Ok(self.moves())
+    }
+
+    /// Starts to accept connections.
+    pub fn open(&self) {
+        let host = self.0.clone();
+        spawn("listen", move || destination::listen(&host));
+    }
+
+    /// The port on which it takes streams.
+    pub fn port(&self) -> u16 {
+        self.0.listener.local_addr().expect("it is bound").port()
+    }
+
+    /// The stream features that it speaks.
+    pub fn features(&self) -> Vec<String> {
+        self.0.format.features().into_iter().collect()
+    }
+
+    /// Starts to move a running guest away.
+    pub fn send(&self, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
+        self.0.check(&outgoing.attempt)?;
+        source::start(&self.0, outgoing, guest)
+    }
+
+    /// Prepares for a guest, whose VMM waits on a fresh file.
+    pub fn receive(&self, attempt: Attempt, guest: Guest) -> Result<Move, Error> {
+        self.0.check(&attempt)?;
+        destination::start(&self.0, attempt, guest)
+    }
+
+    /// The migrations under way, and the latest that ended.
+    pub fn moves(&self) -> Vec<Move> {
+        self.0.moves.lock().values().cloned().collect()
+    }
+}
+
+impl Host {
+    fn check(&self, attempt: &Attempt) -> Result<(), Error> {
+        if !(1..=MAX_STREAMS).contains(&attempt.goals.streams) {
+            return Err(Error::Streams(attempt.goals.streams));
+        }
+        if self.moves.lock().contains_key(&attempt.id) {
+            return Err(Error::Duplicate(attempt.id));
+        }
+        Ok(())
+    }
+
+    /// Records a new attempt, and forgets the oldest that nobody needs.
+    fn admit(&self, record: Record, step: Step) -> Result<Move, Error> {
+        let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
+        let this = Move::new(record, step, files, self.settings.on_change.clone());
+        let mut moves = self.moves.lock();
+        let mut ended: Vec<_> = moves.values().filter(|it| it.is_finished()).cloned().collect();
+        ended.sort_by_cached_key(|it| std::cmp::Reverse(it.started_us()));
+        for (age, old) in ended.iter().enumerate() {
+            if age >= if old.is_awaited() { UNACKNOWLEDGED } else { HISTORY } {
+                old.forget();
+                moves.remove(&old.id());
+            }
+        }
+        moves.insert(this.id(), this.clone());
+        Ok(this)
+    }
+}
+
+/// Starts a named thread that logs under its parent's migration.
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let span = tracing::Span::current();
+    let thread = std::thread::Builder::new().name(name.into());
+    thread.spawn(move || span.in_scope(work)).expect("the host has run out of threads")
+}
+
+/// The same, in a scope.
+fn spawn_scoped<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() + Send + 'scope,
+) {
+    let span = tracing::Span::current();
+    let thread = std::thread::Builder::new().name(name.into());
+    thread
+        .spawn_scoped(scope, move || span.in_scope(work))
+        .expect("the host has run out of threads");
+}

@@ -1,0 +1,182 @@
+//! Frames over TCP, with or without TLS.
+
+mod transport;
+
+use std::io::{self, IoSlice};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label, Malformed};
+use decant_protocol::handshake::{self, Hello, Reply};
+use decant_protocol::message;
+use decant_trust::{Identity, Principal};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::transport::{Reader, Transport, Wait};
+use crate::silence;
+
+/// Why a connection is of no further use.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It broke, was closed, timed out or failed TLS.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The peer sent nonsense.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+/// The sending half of a connection, which threads may share. It can also close the whole.
+#[derive(Clone)]
+pub struct Sender {
+    transport: Arc<Transport>,
+    label: Label,
+    wait: Wait,
+}
+
+/// The receiving half of a connection.
+pub struct Receiver {
+    reader: Reader,
+    label: Label,
+    wait: Wait,
+    /// Never shrinks, so that reusing it costs no zeroing.
+    body: Vec<u8>,
+}
+
+/// A connection that has been through its handshake.
+pub struct Connection {
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    // Several migrations open all their streams at once, and a dropped SYN costs a second.
+    rustix::net::listen(&listener, 4096)?;
+    Ok(listener)
+}
+
+impl Connection {
+    /// Connects to the host `name`, and exchanges greetings.
+    pub fn dial(
+        address: SocketAddr,
+        name: &str,
+        identity: Option<&Identity>,
+        label: Label,
+        hello: &Hello,
+    ) -> Result<(Self, Reply), Error> {
+        let wait = Wait::Until(Instant::now() + silence::CONNECTION);
+        let tls = identity.map(|identity| {
+            let server = Principal::Host(name.into()).server_name();
+            rustls::ClientConnection::new(identity.client_config(), server).map(Into::into)
+        });
+        let socket = TcpStream::connect_timeout(&address, silence::CONNECTION / 3)?;
+        let mut this = Self::new(socket, tls, label, wait)?;
+        this.sender.greet(hello)?;
+        let reply = handshake::decode(this.receiver.frame(&[Kind::Handshake])?.1)?;
+        Ok((this, reply))
+    }
+
+    /// Takes a caller's greeting. The caller has a few seconds in all, however slowly it speaks.
+    pub fn answer(socket: TcpStream, identity: Option<&Identity>) -> Result<(Self, Hello), Error> {
+        let wait = Wait::Until(Instant::now() + silence::CONNECTION);
+        let tls =
+            identity.map(|it| rustls::ServerConnection::new(it.server_config()).map(Into::into));
+        let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
+        let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
+        let hello = handshake::decode(body)?;
+        (this.sender.label, this.receiver.label) = (header.label, header.label);
+        Ok((this, hello))
+    }
+
+    fn new(
+        socket: TcpStream,
+        tls: Option<Result<rustls::Connection, rustls::Error>>,
+        label: Label,
+        wait: Wait,
+    ) -> io::Result<Self> {
+        let transport = Transport::open(socket, tls.transpose().map_err(io::Error::other)?, wait)?;
+        let receiver =
+            Receiver { reader: Reader::new(transport.clone()), label, wait, body: Vec::new() };
+        Ok(Self { sender: Sender { transport, label, wait }, receiver })
+    }
+
+    /// From now on, gives up only after this long without progress. `None` is never.
+    pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
+        self.sender.wait = Wait::Each(patience);
+        self.receiver.wait = Wait::Each(patience);
+        self
+    }
+
+    /// Whose certificate the peer showed, if the connection has TLS.
+    pub fn peer(&self) -> Option<Principal> {
+        Principal::of(&self.sender.transport.peer_certificate()?).ok()
+    }
+}
+
+impl Sender {
+    pub fn label(&self) -> Label {
+        self.label
+    }
+
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        self.transport.socket().local_addr()
+    }
+
+    /// Sends a frame, whole, and gives its size.
+    pub fn frame(&self, header: Header, body: &[u8]) -> Result<usize, Error> {
+        let sealed = header.seal(body);
+        let written =
+            self.transport.write(&mut [IoSlice::new(&sealed), IoSlice::new(body)], self.wait);
+        // Half a frame may have gone, so nothing can follow it.
+        written.inspect_err(|_| self.close())?;
+        Ok(HEADER_BYTES + body.len())
+    }
+
+    /// Sends a [`Hello`] or a [`Reply`].
+    pub fn greet(&self, greeting: &impl Serialize) -> Result<(), Error> {
+        self.frame(Header::plain(Kind::Handshake, self.label), &handshake::encode(greeting))
+            .map(drop)
+    }
+
+    /// Sends a message. A failure closes the connection, which is how its reader hears of it.
+    pub fn tell(&self, message: &impl Serialize) {
+        _ = self.frame(Header::plain(Kind::Message, self.label), &message::encode(message));
+    }
+
+    /// Ends the connection, and wakes the threads that wait on it.
+    pub fn close(&self) {
+        _ = self.transport.socket().shutdown(std::net::Shutdown::Both);
+    }
+}
+
+impl Receiver {
+    /// The next frame, whole and verified, which must be of one of `kinds`.
+    pub fn frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
+        let label = self.label;
+        let (header, body) = self.any_frame(kinds)?;
+        if header.label == label { Ok((header, body)) } else { Err(Malformed::Foreign.into()) }
+    }
+
+    pub fn message<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        Ok(message::decode(self.frame(&[Kind::Message])?.1)?)
+    }
+
+    fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
+        let mut header = [0; HEADER_BYTES];
+        self.reader.read_exact(&mut header, self.wait)?;
+        let expected = Header::open(header, kinds)?;
+        // The buffer grows only as the body really comes, whatever length the header claims.
+        let mut filled = 0;
+        while filled < expected.body_bytes {
+            let end = expected.body_bytes.min(filled + (1 << 20));
+            self.body.resize(self.body.len().max(end), 0);
+            self.reader.read_exact(&mut self.body[filled..end], self.wait)?;
+            filled = end;
+        }
+        expected.verify(&self.body[..filled])?;
+        Ok((expected.header, &self.body[..filled]))
+    }
+}

@@ -1,0 +1,327 @@
+//! Takes the source through the handover.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use decant_api::{Fate, Milestone, Phase, Postcopy};
+use decant_protocol::handover::destination::Step as Peer;
+use decant_protocol::handover::source::{Action, Event, Step};
+use decant_protocol::handshake::Refusal;
+use decant_protocol::message::{MAX_STATE_BYTES, Reason, ToDestination};
+
+use super::outbox::Outbox;
+use super::precopy;
+use super::session::Dialer;
+use crate::net::Sender;
+use crate::silence::{self, Ear, Silence, TICK};
+use crate::{Custody, Error, Guest, Host, Move, record};
+
+/// A paused guest that is not committed resumes after this much silence.
+const SILENT_PAUSE: Duration = Duration::from_secs(1);
+
+/// It also resumes after this long, however well the destination answers.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// What the source's other threads tell the driver.
+pub enum Input {
+    /// A session has begun, with this control connection.
+    Connected(Sender),
+    /// A session has ended, or could not begin.
+    Disconnected(Error),
+    /// The destination told its step.
+    Heard(Peer, Option<Reason>),
+    /// Precopy is over, for the reason given, or has failed.
+    Precopied(Result<String, Error>),
+    /// The destination has a final copy of every page.
+    Settled,
+}
+
+pub type Inbox = crossbeam_channel::Sender<Input>;
+
+pub struct Driver {
+    this: Move,
+    step: Step,
+    guest: Option<Guest>,
+    outbox: Option<Arc<Outbox>>,
+    dialer: Arc<Dialer>,
+    inputs: crossbeam_channel::Receiver<Input>,
+    silence: Silence,
+    control: Option<Sender>,
+    precopy: Option<JoinHandle<()>>,
+    precopied: bool,
+    loaded: bool,
+    paused_at: Option<Instant>,
+    /// Why there is no session.
+    last_trouble: Option<Error>,
+    /// Why the attempt ended.
+    cause: Error,
+}
+
+impl Driver {
+    pub fn new(
+        host: &Arc<Host>,
+        this: Move,
+        step: Step,
+        guest: Option<Guest>,
+        outbox: Option<Outbox>,
+    ) -> Self {
+        let (inbox, inputs) = crossbeam_channel::unbounded();
+        let ear = Ear::default();
+        Self {
+            dialer: Arc::new(Dialer::new(host.clone(), this.clone(), inbox, ear.clone())),
+            this,
+            step,
+            guest,
+            outbox: outbox.map(Arc::new),
+            inputs,
+            silence: Silence::new(ear),
+            control: None,
+            precopy: None,
+            precopied: false,
+            loaded: false,
+            paused_at: None,
+            last_trouble: None,
+            cause: Error::Restarted,
+        }
+    }
+
+    /// Carries on from a record.
+    pub fn restart(mut self) {
+        if self.step.is_over() && self.guest.is_none() {
+            return self.conclude();
+        }
+        crate::spawn("source", move || {
+            self.apply(Event::Restarted { guest: self.guest.is_some() });
+            self.run();
+        });
+    }
+
+    pub fn run(mut self) {
+        if let Some(outbox) = self.outbox.clone().filter(|_| !self.step.is_over()) {
+            let dialer = self.dialer.clone();
+            crate::spawn("control", move || dialer.keep_connected(&outbox));
+        }
+        while !self.step.is_over() {
+            if let Ok(input) = self.inputs.recv_timeout(TICK) {
+                self.receive(input);
+            }
+            self.check();
+            self.advance();
+        }
+        self.finish();
+    }
+
+    fn receive(&mut self, input: Input) {
+        match input {
+            Input::Connected(control) => {
+                (self.control, self.last_trouble) = (Some(control), None);
+                self.tell();
+                self.start_precopy();
+            }
+            Input::Disconnected(error) => self.disconnected(error),
+            Input::Heard(peer, reason) => {
+                self.loaded |= peer == Peer::Loaded;
+                if let Some(paused_at) =
+                    self.paused_at.filter(|_| matches!(peer, Peer::Running | Peer::Completed))
+                {
+                    let pause = paused_at.elapsed().as_micros() as u64;
+                    self.this.figures(|figures| *figures.pause_us.get_or_insert(pause));
+                }
+                self.suffer(Event::Heard(peer), Error::from_peer(reason));
+            }
+            Input::Precopied(Ok(reason)) => {
+                self.precopied = true;
+                self.this.figures(|figures| figures.switchover = Some(reason));
+            }
+            Input::Precopied(Err(error)) => self.fail(error),
+            Input::Settled => {}
+        }
+    }
+
+    fn disconnected(&mut self, error: Error) {
+        if self.control.take().is_some() {
+            tracing::warn!(%error, "lost the destination");
+        }
+        match error {
+            Error::Refused(Refusal::Unknown) => self.suffer(Event::Heard(Peer::Unknown), error),
+            Error::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
+                self.suffer(Event::Abort, error)
+            }
+            _ if self.step == Step::Pausing => self.suffer(Event::Disconnected, error),
+            _ => self.last_trouble = Some(error),
+        }
+    }
+
+    /// Looks for what no thread reports: requests, the guest's death, and the passing of time.
+    fn check(&mut self) {
+        let silence = self.silence.length();
+        let limit = match self.step {
+            Step::Pausing => Some(SILENT_PAUSE),
+            step => silence::limit(&self.this.attempt().goals, step == Step::Committed),
+        };
+        if limit.is_some_and(|limit| silence > limit.max(SILENT_PAUSE)) {
+            let error = Error::Silent(silence, self.last_trouble.take().map(Box::new));
+            self.suffer(Event::TimedOut, error);
+        }
+        if self.this.is_cancelled() {
+            self.suffer(Event::Abort, Error::Cancelled);
+        }
+        if self.paused_at.is_some_and(|at| at.elapsed() > LONGEST_PAUSE) {
+            self.suffer(Event::Abort, Error::PauseTooLong(LONGEST_PAUSE));
+        }
+        if !self.is_guest_alive() {
+            self.suffer(Event::GuestExited, decant_vmm::Error::Exited.into());
+        }
+    }
+
+    fn advance(&mut self) {
+        match self.step {
+            Step::Precopy if self.precopied && self.control.is_some() => {
+                self.apply(Event::Switchover)
+            }
+            Step::Pausing if self.is_ready() && self.this.try_commit() => {
+                self.apply(Event::Ready);
+                self.outbox().push_missing();
+                self.this.mark(Milestone::Committed);
+                self.this.set_phase(Phase::PostcopyActive);
+                self.this.save();
+            }
+            Step::Committed if self.control.is_some() => self.this.set_phase(Phase::PostcopyActive),
+            Step::Committed => self.this.set_phase(Phase::PostcopyPaused),
+            _ => {}
+        }
+        if let Some(outbox) = self.outbox.as_ref().filter(|_| self.step == Step::Committed) {
+            let remaining = outbox.owed_bytes();
+            self.this.figures(|figures| figures.remaining_bytes = remaining);
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.loaded && (self.is_postcopy_allowed() || self.outbox().is_settled())
+    }
+
+    fn is_postcopy_allowed(&self) -> bool {
+        self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
+    }
+
+    fn start_precopy(&mut self) {
+        if self.step == Step::Precopy && self.precopy.is_none() {
+            let (this, outbox, inbox) =
+                (self.this.clone(), self.outbox().clone(), self.dialer.inbox());
+            let control = self.control.clone().expect("just connected");
+            self.this.set_phase(Phase::Active);
+            self.precopy = Some(crate::spawn("precopy", move || {
+                _ = inbox.send(Input::Precopied(precopy::run(&this, &outbox, &control)));
+            }));
+        }
+    }
+
+    /// Something failed here. If the guest is dead, that is the cause.
+    fn fail(&mut self, error: Error) {
+        if matches!(error, Error::Vmm(decant_vmm::Error::Exited)) || !self.is_guest_alive() {
+            self.suffer(Event::GuestExited, decant_vmm::Error::Exited.into());
+        } else {
+            self.suffer(Event::Abort, error);
+        }
+    }
+
+    /// Applies an event which, if it ends the attempt, does so for `cause`.
+    fn suffer(&mut self, event: Event, cause: Error) {
+        if self.step.on(event).0 != self.step {
+            self.cause = cause;
+            self.apply(event);
+        }
+    }
+
+    /// Records, acts, and tells, in that order.
+    fn apply(&mut self, event: Event) {
+        let (step, action) = self.step.on(event);
+        self.step = step;
+        self.this.record(record::Step::Source(step));
+        let acted = match (action, self.guest.clone()) {
+            (Some(Action::Pause), Some(guest)) => self.pause(&guest),
+            (Some(Action::Resume), Some(guest)) => guest.resume(),
+            // This waits for `finish`, to let the outcome be known first.
+            (Some(Action::Kill), _) | (None, _) | (_, None) => Ok(()),
+        };
+        match acted {
+            Ok(()) if !step.is_over() => self.tell(),
+            Ok(()) => {}
+            Err(error) => self.fail(error),
+        }
+    }
+
+    fn pause(&mut self, guest: &Guest) -> Result<(), Error> {
+        self.this.set_phase(Phase::Handover);
+        self.this.mark(Milestone::Paused);
+        self.paused_at = Some(Instant::now());
+        guest.vmm.pause()?;
+        let state = guest.vmm.save()?;
+        if state.len() > MAX_STATE_BYTES {
+            return Err(Error::StateTooBig(state.len()));
+        }
+        self.outbox().pause();
+        self.control.as_ref().expect("checked before pausing").tell(&ToDestination::State(state));
+        if !self.is_postcopy_allowed() {
+            self.outbox().push_missing();
+        }
+        Ok(())
+    }
+
+    fn tell(&self) {
+        if let Some(control) = &self.control {
+            control.tell(&ToDestination::Step(self.step, None));
+        }
+    }
+
+    fn finish(mut self) {
+        self.conclude();
+        // After this nothing of ours protects a page, which would hide a write from the next attempt.
+        if let Some(outbox) = &self.outbox {
+            outbox.close();
+        }
+        if let Some(precopy) = self.precopy.take() {
+            precopy.join().expect("precopy panicked");
+        }
+        let farewell = ToDestination::Step(self.step, self.this.standing().1);
+        let (dialer, control) = (self.dialer.clone(), self.control.take());
+        crate::spawn("farewell", move || dialer.part(control, &farewell));
+
+        match (self.step, &self.guest) {
+            (Step::Completed | Step::Lost, Some(guest)) => guest.vmm.kill(),
+            (Step::Stayed | Step::InDoubt, Some(guest)) => {
+                guest.restore();
+                self.this.set_custody(if self.step == Step::Stayed {
+                    Custody::Running
+                } else {
+                    Custody::Held
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes the outcome known.
+    fn conclude(&self) {
+        let ours = if self.guest.is_some() { Custody::Leaving } else { Custody::Dead };
+        let (fate, custody) = match self.step {
+            Step::Completed => (None, Custody::Gone),
+            Step::Stayed => (Some(Fate::Stayed), ours),
+            Step::InDoubt => (Some(Fate::InDoubt), ours),
+            Step::Lost => (Some(Fate::Lost), Custody::Dead),
+            Step::Precopy | Step::Pausing | Step::Committed => unreachable!("it is over"),
+        };
+        self.this.publish(record::Step::Source(self.step));
+        self.this.end(fate.map(|fate| (fate, &self.cause)), custody);
+        self.this.save();
+    }
+
+    fn is_guest_alive(&self) -> bool {
+        self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive())
+    }
+
+    fn outbox(&self) -> &Arc<Outbox> {
+        self.outbox.as_ref().expect("an attempt that has not been committed has its outbox")
+    }
+}

@@ -1,0 +1,52 @@
+//! The side that a guest leaves.
+//!
+//! ```text
+//! precopy ── plans rounds ──> outbox ── batches ──> streams ──┐
+//!    │                          ^                             │ one session
+//!    └─ switchover ─> driver ───┴─ pause        urgent, control ┘ after another
+//! ```
+//!
+//! The [`driver`] alone changes the handover's step and touches the VMM.
+
+mod driver;
+mod outbox;
+mod policy;
+mod precopy;
+mod session;
+mod streams;
+
+use std::sync::Arc;
+
+use decant_api::Milestone;
+use decant_api::agent::Outgoing;
+use decant_protocol::handover::source::Step;
+
+use self::driver::Driver;
+use self::outbox::Outbox;
+use crate::record::{self, Record};
+use crate::{Error, Guest, Host, Move};
+
+pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
+    let outbox = Outbox::new(&guest, host.settings.zero_pages)?;
+    let record =
+        Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
+    let this =
+        host.admit(record, record::Step::Source(Step::Precopy)).inspect_err(|_| guest.restore())?;
+    this.mark(Milestone::Started);
+    let driver = Driver::new(host, this.clone(), Step::Precopy, Some(guest), Some(outbox));
+    this.span().in_scope(|| crate::spawn("source", move || driver.run()));
+    Ok(this)
+}
+
+pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
+    if matches!(step, Step::Committed | Step::Completed | Step::InDoubt) {
+        this.try_commit();
+    }
+    let serving = guest.as_ref().filter(|_| step == Step::Committed);
+    let outbox = serving.and_then(|guest| {
+        let outbox = Outbox::paused(guest, host.settings.zero_pages);
+        outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
+    });
+    let driver = Driver::new(host, this.clone(), step, guest, outbox);
+    this.span().in_scope(|| driver.restart());
+}

@@ -1,0 +1,227 @@
+//! The source's connections to the destination, one session after another.
+//!
+//! A session is a control connection, an urgent one and the bulk streams. A bulk stream is replaced
+//! by itself. Losing either of the others ends the session, and the next begins only when all its
+//! threads have stopped, so nothing that it heard can be mistaken for news.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use crossbeam_channel::RecvTimeoutError;
+use decant_protocol::frame::{Header, Kind, Malformed};
+use decant_protocol::handover::destination::Step as Peer;
+use decant_protocol::handshake::{Hello, Lane};
+use decant_protocol::message::{Fetch, ToDestination, ToSource};
+use decant_protocol::pages::Builder;
+use decant_protocol::{PageSet, Round, StreamId};
+
+use super::driver::{Inbox, Input};
+use super::outbox::Outbox;
+use super::streams::Streams;
+use crate::net::{self, Connection, Receiver, Sender};
+use crate::silence::{self, Ear, TICK};
+use crate::{Error, Host, Move};
+
+/// How often the destination is pinged and the streams are looked at.
+pub const HEARTBEAT: Duration = Duration::from_millis(50);
+
+/// The wait between two tries to connect.
+pub const REDIAL: Duration = Duration::from_millis(100);
+
+/// Opens one attempt's connections.
+pub struct Dialer {
+    pub host: Arc<Host>,
+    pub this: Move,
+    inbox: Inbox,
+    ear: Ear,
+    session: AtomicU64,
+    streams: AtomicU32,
+}
+
+impl Dialer {
+    pub fn new(host: Arc<Host>, this: Move, inbox: Inbox, ear: Ear) -> Self {
+        // It need only differ from the sessions of this attempt's earlier agents.
+        let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Self { host, this, inbox, ear, session: first.into(), streams: 0.into() }
+    }
+
+    pub fn inbox(&self) -> Inbox {
+        self.inbox.clone()
+    }
+
+    /// Runs sessions until the outbox is closed.
+    pub fn keep_connected(&self, outbox: &Outbox) {
+        while !outbox.is_closed() {
+            if let Err(error) = self.run_session(outbox) {
+                self.report(Input::Disconnected(error));
+            }
+            thread::sleep(REDIAL);
+        }
+    }
+
+    /// Tells the destination the outcome, if it can be reached at the first try.
+    pub fn part(&self, control: Option<Sender>, farewell: &ToDestination) {
+        match control {
+            // The destination closes the connection, so that nothing unread makes it a reset.
+            Some(control) => control.tell(farewell),
+            None => {
+                if let Ok(mut control) = self.dial_control() {
+                    control.sender.tell(farewell);
+                    while control.receiver.message::<ToSource>().is_ok() {}
+                }
+            }
+        }
+    }
+
+    pub fn dial_stream(&self, round: Round) -> Result<(StreamId, Sender), Error> {
+        let stream = StreamId(self.streams.fetch_add(1, Ordering::Relaxed));
+        let sender = self.dial(Lane::Bulk { stream, round })?.with_patience(None).sender;
+        self.this.add_stream(sender.local_address().map_err(net::Error::from)?);
+        Ok((stream, sender))
+    }
+
+    fn dial_control(&self) -> Result<Connection, Error> {
+        self.session.fetch_add(1, Ordering::Relaxed);
+        Ok(self.dial(Lane::Control)?.with_patience(Some(silence::CONNECTION)))
+    }
+
+    fn dial(&self, lane: Lane) -> Result<Connection, Error> {
+        let (attempt, format) = (self.this.attempt(), &self.host.format);
+        let session = self.session.load(Ordering::Relaxed);
+        let hello = Hello {
+            format: format.clone(),
+            ticket: attempt.ticket.clone(),
+            pages: self.this.pages(),
+            session,
+            lane,
+        };
+        let address = self.this.address().expect("a source has its destination's address");
+        let identity = self.host.settings.identity.as_ref();
+        let (connection, reply) =
+            Connection::dial(address, &attempt.destination, identity, self.this.label(), &hello)?;
+        format.agree(&reply?)?;
+        Ok(connection)
+    }
+
+    /// Fails if the session could not begin. The end of one that did is reported at once instead.
+    fn run_session(&self, outbox: &Outbox) -> Result<(), Error> {
+        let Connection { sender: control, mut receiver } = self.dial_control()?;
+        if !self.catch_up(&mut receiver, outbox)? {
+            return Ok(());
+        }
+        let urgent = self.dial(Lane::Urgent)?.with_patience(None);
+        let streams = Streams::new(self, outbox, control.clone());
+        let connections = streams.dial_all()?;
+        self.ear.hear();
+        self.report(Input::Connected(control.clone()));
+
+        thread::scope(|scope| {
+            let (running, ended) = crossbeam_channel::bounded::<()>(0);
+            let (urgent_sender, streams, control) = (urgent.sender.clone(), &streams, &control);
+            for connection in connections {
+                crate::spawn_scoped(scope, "stream", move || streams.run(connection));
+            }
+            crate::spawn_scoped(scope, "urgent", move || {
+                if let Err(error) = self.serve_fetches(urgent, outbox, streams) {
+                    tracing::debug!(%error, "the urgent connection ended");
+                    control.close();
+                }
+            });
+            crate::spawn_scoped(scope, "heartbeat", move || {
+                while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout)
+                    && !outbox.is_closed()
+                {
+                    control.tell(&ToDestination::Ping);
+                    streams.retire_stalled();
+                }
+            });
+
+            let Err(error) = self.listen(&mut receiver, outbox, streams);
+            self.report(Input::Disconnected(error.into()));
+            control.close();
+            urgent_sender.close();
+            streams.close();
+            drop(running);
+        });
+        Ok(())
+    }
+
+    /// Hears where the destination stands, and says whether there is anything left to send it.
+    fn catch_up(&self, control: &mut Receiver, outbox: &Outbox) -> Result<bool, Error> {
+        let unexpected =
+            || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
+        let ToSource::Step(peer, reason) = control.message()? else {
+            return Err(unexpected().into());
+        };
+        self.report(Input::Heard(peer, reason));
+        let mut finals = PageSet::empty(self.this.pages());
+        if matches!(peer, Peer::Loaded | Peer::Running) {
+            let ToSource::Finals(words) = control.message()? else {
+                return Err(unexpected().into());
+            };
+            finals = PageSet::from_words(self.this.pages(), words).ok_or_else(unexpected)?;
+        }
+        if outbox.round() == Round::FINAL {
+            outbox.resume_from(&finals)?;
+        }
+        Ok(!peer.is_over())
+    }
+
+    fn listen(
+        &self,
+        control: &mut Receiver,
+        outbox: &Outbox,
+        streams: &Streams,
+    ) -> Result<std::convert::Infallible, net::Error> {
+        loop {
+            let message = control.message()?;
+            self.ear.hear();
+            match message {
+                ToSource::Pong => {}
+                ToSource::Step(peer, reason) => self.report(Input::Heard(peer, reason)),
+                ToSource::Placed(batch) => {
+                    if outbox.placed(batch) {
+                        self.report(Input::Settled);
+                    }
+                }
+                ToSource::StreamLost(stream) => streams.retire(stream),
+                ToSource::Finals(_) => {
+                    return Err(Malformed::Invalid("final pages out of turn").into());
+                }
+            }
+        }
+    }
+
+    fn serve_fetches(
+        &self,
+        mut urgent: Connection,
+        outbox: &Outbox,
+        streams: &Streams,
+    ) -> Result<(), net::Error> {
+        let mut body = Builder::default();
+        loop {
+            let Fetch(page) = urgent.receiver.message()?;
+            if page >= outbox.all().end {
+                return Err(Malformed::Invalid("it asks for a page outside the guest").into());
+            }
+            // Only a paused guest's pages are final.
+            while !outbox.await_pause(TICK) {
+                if streams.is_over() {
+                    return Ok(());
+                }
+            }
+            outbox.read(&outbox.fetch(page), &mut body);
+            let header =
+                Header { round: Round::FINAL, ..Header::plain(Kind::Pages, self.this.label()) };
+            let sent = urgent.sender.frame(header, body.finish())?;
+            self.this.figures(|figures| figures.sent_bytes += sent as u64);
+        }
+    }
+
+    fn report(&self, input: Input) {
+        // The driver may have finished.
+        _ = self.inbox.send(input);
+    }
+}
