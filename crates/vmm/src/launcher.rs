@@ -6,7 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::attach::Client;
-use crate::{Error, Process, Vmm};
+use crate::qemu::Qemu;
+use crate::{Error, Installation, Process, Vmm};
 
 /// One `[vmm.NAME]` table of an agent's configuration.
 #[derive(Clone, Debug, Deserialize)]
@@ -17,6 +18,8 @@ pub enum Launcher {
         /// The program and its arguments.
         command: Vec<String>,
     },
+    /// A stock QEMU.
+    Qemu(Installation),
 }
 
 /// Which adapter drives a VMM. Kept with the VM, since the configuration may change under it.
@@ -25,6 +28,8 @@ pub enum Launcher {
 pub enum Kind {
     /// The attach protocol.
     Process,
+    /// QEMU's monitor.
+    Qemu,
 }
 
 /// What to launch, and where.
@@ -47,6 +52,24 @@ impl Launcher {
     pub fn kind(&self) -> Kind {
         match self {
             Self::Process { .. } => Kind::Process,
+            Self::Qemu(_) => Kind::Qemu,
+        }
+    }
+
+    /// Whether the table makes sense.
+    pub fn validate(&self) -> Result<(), String> {
+        match self {
+            Self::Process { command } if command.is_empty() => Err("`command` is empty".into()),
+            Self::Process { .. } => Ok(()),
+            Self::Qemu(installation) => installation.validate(),
+        }
+    }
+
+    /// Whether a VM with these settings can run here and be moved safely, as far as can be told.
+    pub fn check(&self, settings: &serde_json::Value) -> Result<(), String> {
+        match self {
+            Self::Process { .. } => Ok(()),
+            Self::Qemu(installation) => installation.accept(settings).map(drop),
         }
     }
 
@@ -54,6 +77,7 @@ impl Launcher {
     pub fn launch(&self, plan: Plan<'_>) -> Result<Arc<dyn Vmm>, Error> {
         match self {
             Self::Process { command } => Ok(Arc::new(Client::launch(command, plan)?)),
+            Self::Qemu(installation) => Ok(Arc::new(Qemu::launch(installation, plan)?)),
         }
     }
 }
@@ -65,6 +89,7 @@ impl Kind {
         let process = found.filter(Process::is_alive).ok_or(Error::Exited)?;
         match self {
             Self::Process => Ok(Arc::new(Client::reattach(process, directory, ram)?)),
+            Self::Qemu => Ok(Arc::new(Qemu::reattach(process, directory, ram)?)),
         }
     }
 }

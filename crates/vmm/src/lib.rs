@@ -1,14 +1,17 @@
 //! What decant asks of a virtual machine monitor. Nothing here knows about pages.
 
 pub mod attach;
+pub mod console;
 mod launcher;
 mod process;
+mod qemu;
 mod socket;
 
 use std::os::fd::BorrowedFd;
 
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
+pub use qemu::Installation;
 
 /// Why a VMM did not do as asked.
 #[derive(Debug, thiserror::Error)]

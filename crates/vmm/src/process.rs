@@ -120,13 +120,15 @@ impl Process {
         let _ = process::waitid(WaitId::PidFd(self.as_fd()), WaitIdOptions::EXITED);
     }
 
-    /// The last line that the process launched in `directory` printed.
+    /// The last three lines that the process launched in `directory` printed.
     pub fn last_words(directory: &Path) -> Option<String> {
         let mut log = File::open(directory.join(LOG)).ok()?;
         log.seek(SeekFrom::Start(log.metadata().ok()?.len().saturating_sub(1024))).ok()?;
         let mut tail = Vec::new();
         log.take(1024).read_to_end(&mut tail).ok()?;
-        String::from_utf8_lossy(&tail).trim().lines().last().map(str::to_owned)
+        let tail = String::from_utf8_lossy(&tail);
+        let lines: Vec<_> = tail.trim().lines().collect();
+        lines.rchunks(3).next().map(|last| last.join("; "))
     }
 
     /// Repeats `attempt` until the starting process is ready for it.

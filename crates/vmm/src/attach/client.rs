@@ -1,7 +1,6 @@
 //! The agent's end of the attach protocol.
 
 use std::io::{self, Write};
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -34,8 +33,7 @@ impl Client {
         let text = serde_json::to_string(&launch).map_err(|e| Error::failed("start", e))?;
         let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan.directory)
             .map_err(|e| Error::failed("start", e))?;
-        let stream = process.await_start(|| UnixStream::connect(&launch.socket))?;
-        let socket = Mutex::new(Some(Socket::new(stream)));
+        let socket = Mutex::new(Some(process.await_start(|| Socket::connect(&launch.socket))?));
         let line = Line { process, path: launch.socket, socket };
         Ok(Self { memory: line.attach(CALL_TIME)?, line })
     }
@@ -130,7 +128,7 @@ impl Line {
         let mut exchange = || {
             let mut socket = match kept.take() {
                 Some(socket) => socket,
-                None => Socket::new(UnixStream::connect(&self.path)?),
+                None => Socket::connect(&self.path)?,
             };
             socket.allow(time);
             socket.write_all(&request.encode())?;

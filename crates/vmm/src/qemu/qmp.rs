@@ -1,0 +1,97 @@
+//! QEMU's monitor protocol: a JSON object a line, with events among the replies.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::socket::Socket;
+
+const MAX_LINE_BYTES: u64 = 1 << 20;
+
+/// A connection to the monitor. After any error it must be dropped.
+#[derive(Debug)]
+pub struct Monitor {
+    socket: BufReader<Socket>,
+    /// QEMU's major and minor version.
+    pub version: (u64, u64),
+    /// The status that QEMU's own migration last announced.
+    migration: Option<String>,
+}
+
+impl Monitor {
+    /// Everything on this connection must be over within `time`, until [`Self::allow`] gives more.
+    pub fn connect(path: &Path, time: Duration) -> io::Result<Self> {
+        let socket = BufReader::new(Socket::connect(path)?);
+        let mut monitor = Self { socket, version: (0, 0), migration: None };
+        monitor.allow(time);
+        let greeting = monitor.receive_until(|message| message.get("QMP").is_some())?;
+        let part = |name| greeting["QMP"]["version"]["qemu"][name].as_u64().unwrap_or_default();
+        monitor.version = (part("major"), part("minor"));
+        monitor.call("qmp_capabilities", json!({}))?;
+        Ok(monitor)
+    }
+
+    pub fn allow(&mut self, time: Duration) {
+        self.socket.get_mut().allow(time);
+    }
+
+    pub fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        // QEMU may send us its late reply to an earlier connection, even an earlier agent's.
+        let id = RandomState::new().hash_one(()) >> 1;
+        let request = json!({ "execute": command, "arguments": arguments, "id": id });
+        self.socket.get_mut().write_all(request.to_string().as_bytes())?;
+        let mut reply = self.receive_until(|message| message["id"] == id)?;
+        match reply["error"]["desc"].as_str() {
+            Some(reason) => Err(io::Error::other(reason)),
+            None => Ok(reply["return"].take()),
+        }
+    }
+
+    /// Calls a command that starts QEMU's own migration, and waits for that to complete.
+    pub fn migrate(&mut self, command: &str, arguments: Value) -> io::Result<()> {
+        self.migration = None;
+        self.call(command, arguments)?;
+        while !self.migration.as_deref().is_some_and(is_over) {
+            self.receive_until(|_| true)?;
+        }
+        if self.migration.as_deref() == Some("completed") {
+            return Ok(());
+        }
+        let status = self.call("query-migrate", json!({}))?;
+        Err(io::Error::other(status["error-desc"].as_str().unwrap_or("it was cancelled")))
+    }
+
+    /// Ends any migration of QEMU's own, which would stop a guest that was resumed under it.
+    pub fn abandon_migration(&mut self) -> io::Result<()> {
+        self.call("migrate_cancel", json!({}))?;
+        while !self.call("query-migrate", json!({}))?["status"].as_str().is_none_or(is_over)
+            || self.call("query-status", json!({}))?["status"] == "finish-migrate"
+        {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        Ok(())
+    }
+
+    fn receive_until(&mut self, is_wanted: impl Fn(&Value) -> bool) -> io::Result<Value> {
+        loop {
+            let mut line = Vec::new();
+            if self.socket.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let message: Value = serde_json::from_slice(&line)?;
+            if message["event"] == "MIGRATION" {
+                self.migration = message["data"]["status"].as_str().map(String::from);
+            }
+            if is_wanted(&message) {
+                return Ok(message);
+            }
+        }
+    }
+}
+
+fn is_over(status: &str) -> bool {
+    matches!(status, "completed" | "failed" | "cancelled")
+}

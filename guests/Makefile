@@ -1,0 +1,16 @@
+# The guests that the lab and the tests boot in QEMU. They run `make -C guests` themselves.
+
+OUT := ../target/guests
+
+all: $(OUT)/metal.elf $(OUT)/linux.initrd
+
+$(OUT)/metal.elf: metal/start.S metal/work.c metal/layout.ld
+	mkdir -p $(OUT)
+	$(CC) -O2 -Wall -Wextra -ffreestanding -nostdlib -static -fno-pie -no-pie -mgeneral-regs-only \
+		-fno-stack-protector -fcf-protection=none -fno-asynchronous-unwind-tables \
+		-Wl,--build-id=none,--no-warn-rwx-segments -T metal/layout.ld metal/start.S metal/work.c -o $@
+
+# Also makes linux.kernel.
+$(OUT)/linux.initrd: linux/build linux/init
+	mkdir -p $(OUT)
+	linux/build $(OUT)

@@ -1,0 +1,112 @@
+/* A guest with no operating system, which fills its RAM and then rewrites pages at a set pace.
+ *
+ * A page's contents follow from its number and version, so a torn, misplaced or missing page shows
+ * by itself. A stale page is whole, but has lost writes: the versions of a vCPU's pages then no
+ * longer add up to the writes that it made. Every page is checked before each rewrite, and on demand.
+ *
+ * The host gives its orders and reads the tallies in the mailbox, which the lab's `metal.rs` mirrors. */
+
+#include <stdint.h>
+
+typedef uint64_t u64;
+
+enum { PAGE_WORDS = 512, FIRST_PAGE = 2048, FIRST_HIGH_PAGE = 1 << 20 };
+
+struct orders {
+    u64 cpus;           /* written last; vCPU n owns every page whose number is n modulo this */
+    u64 pages;          /* all of RAM */
+    u64 low_pages;      /* those of them below the hole under 4 GiB */
+    u64 hot_pages;      /* those that are rewritten, from FIRST_PAGE on */
+    u64 ticks_a_write;  /* for each vCPU */
+    u64 ticks_of_slack; /* how far a vCPU that has fallen behind catches up */
+    u64 sweeps;         /* raise it to have every page checked */
+    u64 unused[9];
+};
+
+struct tally {
+    u64 clock; /* the time stamp counter, until the orders come */
+    u64 sweeps;
+    u64 writes;
+    u64 wrong_pages;
+    u64 unused[12];
+};
+
+static volatile struct {
+    struct orders orders;
+    struct tally tallies[];
+} *const mailbox = (void *)(4 << 20);
+
+static u64 scramble(u64 x)
+{
+    x = (x ^ x >> 31) * 0xbf58476d1ce4e5b9;
+    return x ^ x >> 29;
+}
+
+static u64 *locate(u64 number)
+{
+    u64 low = mailbox->orders.low_pages;
+    return (u64 *)((number < low ? number : number - low + FIRST_HIGH_PAGE) << 12);
+}
+
+static u64 word(u64 number, u64 version, u64 index)
+{
+    return scramble((number << 38 | version << 9 | index) * 0x9e3779b97f4a7c15);
+}
+
+static void write_page(u64 number, u64 version)
+{
+    u64 *page = locate(number);
+    page[0] = version;
+    for (u64 index = 1; index < PAGE_WORDS; index++)
+        page[index] = word(number, version, index);
+}
+
+/* Returns the page's version. */
+static u64 check_page(u64 number, volatile struct tally *tally)
+{
+    const u64 *page = locate(number);
+    u64 version = page[0], difference = 0;
+    for (u64 index = 1; index < PAGE_WORDS; index++)
+        difference |= page[index] ^ word(number, version, index);
+    if (difference)
+        tally->wrong_pages++;
+    return version;
+}
+
+void work(u64 cpu)
+{
+    volatile struct orders *orders = &mailbox->orders;
+    volatile struct tally *tally = &mailbox->tallies[cpu];
+    while (!orders->cpus)
+        tally->clock = __builtin_ia32_rdtsc();
+
+    const u64 cpus = orders->cpus, pages = orders->pages, first = FIRST_PAGE + cpu;
+    const u64 hot = orders->hot_pages / cpus;
+    const int64_t pace = orders->ticks_a_write, slack = orders->ticks_of_slack;
+    for (u64 number = first; number < pages; number += cpus)
+        write_page(number, 0);
+
+    for (u64 writes = 0, due = 0;;) {
+        if (tally->sweeps < orders->sweeps) {
+            u64 versions = 0;
+            for (u64 number = first; number < pages; number += cpus)
+                versions += check_page(number, tally);
+            if (versions != writes)
+                tally->wrong_pages++;
+            tally->sweeps++;
+        }
+
+        u64 now = __builtin_ia32_rdtsc();
+        int64_t late = now - due;
+        /* The counter may step either way when the guest moves. */
+        if (late > slack || late < -slack - pace)
+            due = now - slack;
+        else if (late < 0)
+            continue;
+        due += pace;
+
+        u64 number = first + scramble(scramble(writes * cpus + cpu + 1)) % hot * cpus;
+        write_page(number, check_page(number, tally) + 1);
+        tally->writes = ++writes;
+    }
+}
