@@ -8,6 +8,7 @@
 //! | `DELETE /v1/hosts/{name}` | | |
 //! | `POST /v1/hosts/{name}/cordon`, `/uncordon`, `/drain` | | [`Host`] |
 //! | `GET /v1/hosts/{name}/watch` | | a [`Host`] a line: at once and on every change |
+//! | `GET /v1/hosts/{name}/migrations` | | the [`Migration`](crate::Migration)s that its agent remembers |
 //! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
 //! | `POST /v1/vms` | [`StartVm`] | [`Vm`](crate::Vm) |
 //! | `DELETE /v1/vms/{name}` | | |

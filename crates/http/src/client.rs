@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::{Problem, agent::Fence};
+use decant_api::{Problem, ProblemKind, agent::Fence};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
@@ -39,6 +39,18 @@ pub enum Error {
         /// What went wrong.
         cause: String,
     },
+}
+
+/// For a server that passes on the outcome of its own call.
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Refused(problem) => problem,
+            Error::Unanswered { .. } => {
+                Self { kind: ProblemKind::Unavailable, message: error.to_string() }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

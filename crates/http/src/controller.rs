@@ -89,6 +89,11 @@ impl ControllerClient {
         self.0.get(&["migrations"]).await
     }
 
+    /// The migrations, in and out, that one host remembers.
+    pub async fn host_migrations(&self, name: &str) -> Result<Vec<Migration>, Error> {
+        self.0.get(&["hosts", name, "migrations"]).await
+    }
+
     /// One migration.
     pub async fn migration(&self, id: MigrationId) -> Result<Migration, Error> {
         self.0.get(&["migrations", &id.to_string()]).await

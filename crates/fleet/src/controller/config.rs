@@ -1,0 +1,46 @@
+//! The controller's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use decant_trust::{Identity, Principal};
+use serde::Deserialize;
+
+use super::Error;
+
+/// What `decant controller --config` reads.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it serves the API.
+    pub listen: SocketAddr,
+    /// The embedded store's file.
+    pub store: PathBuf,
+    /// A certificate directory for the controller.
+    pub certs: Option<PathBuf>,
+    /// Does without TLS, so that whoever reaches the API may do anything.
+    #[serde(default)]
+    pub plaintext: bool,
+}
+
+impl Config {
+    /// Reads a TOML file.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let bad = |cause: String| Error::Config(format!("{}: {cause}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
+        toml::from_str(&text).map_err(|error| bad(error.to_string()))
+    }
+
+    pub(super) fn identity(&self) -> Result<Option<Identity>, Error> {
+        let identity = match (&self.certs, self.plaintext) {
+            (Some(dir), false) => Identity::load(dir)?,
+            (None, true) => return Ok(None),
+            _ => return Err(Error::Config("give either `certs` or `plaintext = true`".into())),
+        };
+        if *identity.principal() != Principal::controller() {
+            let holder = identity.principal();
+            return Err(Error::Config(format!("`certs` is for {holder}, not for the controller")));
+        }
+        Ok(Some(identity))
+    }
+}

@@ -1,0 +1,171 @@
+//! One term of leadership: the loops that plan and save, round a shared [`Fleet`].
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use decant_api::ProblemKind;
+use decant_http::Refusal;
+use decant_trust::Identity;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::link::Link;
+use crate::fleet::{Fleet, Intent};
+use crate::store::{self, Tenure};
+
+/// With no news, a step is still taken this often, for waits that have run out.
+const TICK: Duration = Duration::from_millis(250);
+/// After a step, the planner rests this many times as long. So however much a big fleet has to tell, planning takes
+/// a bounded share of one core, while a small fleet's steps are too short to rest after.
+const REST: u32 = 4;
+const SHORTEST_REST: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(super) struct Leader {
+    pub tenure: Tenure,
+    identity: Option<Identity>,
+    fleet: Mutex<Fleet>,
+    links: Mutex<HashMap<String, Arc<Link>>>,
+    stale: Notify,
+    unsaved: Notify,
+    /// Signals that what operators are shown may have changed.
+    news: watch::Sender<()>,
+    /// A term above ours that an agent has seen.
+    pub outranked: SetOnce<u64>,
+    /// Ends all that was started in this term.
+    pub over: CancellationToken,
+}
+
+impl Leader {
+    pub fn start(tenure: Tenure, intent: Intent, identity: Option<Identity>) -> Arc<Self> {
+        let hosts = intent.hosts.clone();
+        let leader = Arc::new(Self {
+            tenure,
+            identity,
+            fleet: Mutex::new(Fleet::new(intent, rand::make_rng())),
+            links: Mutex::default(),
+            stale: Notify::new(),
+            unsaved: Notify::new(),
+            news: watch::Sender::new(()),
+            outranked: SetOnce::new(),
+            over: CancellationToken::new(),
+        });
+        for (name, host) in hosts {
+            leader.connect(&name, host.address);
+        }
+        leader
+    }
+
+    /// Leads until the store fails, or an agent shows a later term, which is returned.
+    pub async fn run(self: &Arc<Self>) -> Result<u64, store::Error> {
+        let _over = self.over.drop_guard_ref();
+        tokio::select! {
+            never = self.keep_planning() => never,
+            error = self.keep_saving() => Err(error),
+            term = self.outranked.wait() => Ok(*term),
+        }
+    }
+
+    async fn keep_planning(self: &Arc<Self>) -> ! {
+        loop {
+            let started = Instant::now();
+            for order in self.update(|fleet| fleet.step(now_ms())) {
+                let leader = self.clone();
+                self.spawn(async move { leader.carry_out(order).await });
+            }
+            let rest = started.elapsed() * REST;
+            if rest >= SHORTEST_REST {
+                tokio::time::sleep(rest).await;
+            }
+            let _ = tokio::time::timeout(TICK, self.stale.notified()).await;
+        }
+    }
+
+    /// Changes take effect in memory first, so no move waits for a disk. What must wait for it says so.
+    async fn keep_saving(&self) -> store::Error {
+        loop {
+            self.unsaved.notified().await;
+            let (changes, count) = self.fleet.lock().take_changes();
+            if !changes.is_empty() {
+                if let Err(error) = self.tenure.save(changes).await {
+                    return error;
+                }
+                self.update(|fleet| fleet.handle_saved(count));
+            }
+        }
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {
+        read(&self.fleet.lock())
+    }
+
+    /// Changes the fleet, and wakes whoever should know.
+    pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
+        let mut fleet = self.fleet.lock();
+        let result = update(&mut fleet);
+        if fleet.is_stale() {
+            self.stale.notify_one();
+        }
+        if fleet.changes_made() > fleet.changes_saved() {
+            self.unsaved.notify_one();
+        }
+        self.news.send_replace(());
+        result
+    }
+
+    /// Waits until `find` finds something.
+    pub async fn until<T>(&self, mut find: impl FnMut(&Fleet) -> Option<T>) -> Result<T, Refusal> {
+        let mut news = self.news.subscribe();
+        while !self.over.is_cancelled() {
+            if let Some(found) = self.read(&mut find) {
+                return Ok(found);
+            }
+            self.over.run_until_cancelled(news.changed()).await;
+        }
+        let message = "the controller lost the lead; repeat the request";
+        Err(Refusal::new(ProblemKind::Unavailable, message))
+    }
+
+    /// Waits until every change so far is safe in the store.
+    pub async fn saved(&self) -> Result<(), Refusal> {
+        let made = self.read(Fleet::changes_made);
+        self.until(|fleet| (fleet.changes_saved() >= made).then_some(())).await
+    }
+
+    /// Starts to follow a host's agent, unless that is being done at this address.
+    pub fn connect(self: &Arc<Self>, host: &str, address: SocketAddr) -> Arc<Link> {
+        if let Some(link) = self.link(host).filter(|link| link.address == address) {
+            return link;
+        }
+        let link = Arc::new(Link::new(host, address, self.identity.as_ref()));
+        if let Some(earlier) = self.links.lock().insert(host.into(), link.clone()) {
+            earlier.closed.cancel();
+        }
+        let (leader, follower) = (self.clone(), link.clone());
+        self.spawn(
+            async move { follower.closed.run_until_cancelled(follower.follow(&leader)).await },
+        );
+        link
+    }
+
+    pub fn disconnect(&self, host: &str) {
+        if let Some(link) = self.links.lock().remove(host) {
+            link.closed.cancel();
+        }
+    }
+
+    pub fn link(&self, host: &str) -> Option<Arc<Link>> {
+        self.links.lock().get(host).cloned()
+    }
+
+    pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
+        tokio::spawn(self.over.clone().run_until_cancelled_owned(task));
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

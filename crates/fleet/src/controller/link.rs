@@ -1,0 +1,143 @@
+//! The leader's line to one agent.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Fence, Report};
+use decant_http::AgentClient;
+use decant_trust::Identity;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::leader::Leader;
+
+/// An agent reports every second. After this long without a report, its host is unreachable.
+const SILENCE: Duration = Duration::from_secs(3);
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Link {
+    host: String,
+    pub address: SocketAddr,
+    client: AgentClient,
+    /// The agent's boot and clock, and when they were heard.
+    clock: Mutex<Option<(String, u64, Instant)>>,
+    /// Cancelled and replaced when the host is called silent. A report asked for before that may be old.
+    contact: Mutex<CancellationToken>,
+    /// Set once the first try to reach the agent has worked or failed.
+    pub tried: SetOnce<()>,
+    pub closed: CancellationToken,
+}
+
+/// Why a host counts as unreachable.
+#[derive(Debug, thiserror::Error)]
+enum Silence {
+    #[error(transparent)]
+    Call(#[from] decant_http::Error),
+    #[error("no report came for {SILENCE:?}")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the agent at its address is `{0}`")]
+    Impostor(String),
+}
+
+impl Link {
+    pub fn new(host: &str, address: SocketAddr, identity: Option<&Identity>) -> Self {
+        Self {
+            host: host.into(),
+            address,
+            client: AgentClient::new(host, address, identity),
+            clock: Mutex::default(),
+            contact: Mutex::default(),
+            tried: SetOnce::new(),
+            closed: CancellationToken::new(),
+        }
+    }
+
+    /// A client whose requests the agent accepts only while this controller is sure to lead.
+    pub fn fenced(&self, leader: &Leader) -> AgentClient {
+        // The agent's clock has run at least as long as ours since it was read, so this errs on the early side.
+        let (boot, until_us) = match &*self.clock.lock() {
+            Some((boot, clock_us, heard)) => {
+                let ahead = heard.elapsed() + leader.tenure.certain_for();
+                (boot.clone(), clock_us.saturating_add(ahead.as_micros() as u64))
+            }
+            None => (String::new(), 0),
+        };
+        self.client.fenced(&Fence { term: leader.tenure.term(), boot, until_us })
+    }
+
+    /// Feeds the agent's reports to the fleet, for ever.
+    pub async fn follow(&self, leader: &Leader) {
+        let mut retry = FIRST_RETRY;
+        loop {
+            let contact = self.contact.lock().clone();
+            let watching = async {
+                let mut watch = timeout(SILENCE, self.fenced(leader).watch()).await??;
+                loop {
+                    self.deliver(leader, &contact, timeout(SILENCE, watch.next()).await??)?;
+                    retry = FIRST_RETRY;
+                }
+            };
+            if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await {
+                self.lose(leader, &contact, cause);
+            }
+            tokio::time::sleep(retry).await;
+            retry = SLOWEST_RETRY.min(retry * 2);
+        }
+    }
+
+    /// Afterwards the fleet knows all that the host had done before this call, or holds it to be unreachable.
+    pub async fn refresh(&self, leader: &Leader) {
+        let contact = self.contact.lock().clone();
+        let fetching = async {
+            let report = timeout(SILENCE, self.fenced(leader).report()).await??;
+            self.deliver(leader, &contact, report)
+        };
+        if let Err(cause) = fetching.await {
+            self.lose(leader, &contact, cause);
+        }
+    }
+
+    fn deliver(
+        &self,
+        leader: &Leader,
+        contact: &CancellationToken,
+        report: Report,
+    ) -> Result<(), Silence> {
+        let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
+        if let Some(other) = named.find(|&name| *name != self.host) {
+            return Err(Silence::Impostor(other.clone()));
+        }
+        if report.stamp.term > leader.tenure.term() {
+            let _ = leader.outranked.set(report.stamp.term);
+            return Ok(());
+        }
+        leader.update(|fleet| {
+            if !contact.is_cancelled() {
+                *self.clock.lock() =
+                    Some((report.boot.clone(), report.stamp.clock_us, Instant::now()));
+                fleet.handle_report(report);
+            }
+        });
+        let _ = self.tried.set(());
+        Ok(())
+    }
+
+    fn lose(&self, leader: &Leader, contact: &CancellationToken, cause: Silence) {
+        leader.update(|fleet| {
+            if contact.is_cancelled() {
+                return;
+            }
+            if !self.tried.initialized() || fleet.host(&self.host).is_ok_and(|host| host.reachable)
+            {
+                tracing::warn!(host = self.host, %cause, "unreachable");
+            }
+            std::mem::take(&mut *self.contact.lock()).cancel();
+            fleet.handle_silence(&self.host);
+        });
+        let _ = self.tried.set(());
+    }
+}

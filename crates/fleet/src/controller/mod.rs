@@ -1,0 +1,88 @@
+//! The daemon: it drives a [`Fleet`](crate::fleet::Fleet) with real agents, operators and time.
+
+mod config;
+mod leader;
+mod link;
+mod orders;
+mod routes;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use decant_trust::Identity;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::store::{self, Store};
+pub use config::Config;
+use leader::Leader;
+
+/// Why the controller could not start, or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its file is wrong.
+    #[error("bad configuration: {0}")]
+    Config(String),
+    /// Its certificates are.
+    #[error(transparent)]
+    Certificates(#[from] decant_trust::Error),
+    /// Its address is taken, or not this machine's.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, std::io::Error),
+    /// Its store failed.
+    #[error(transparent)]
+    Store(#[from] store::Error),
+}
+
+/// A controller that has its address and its store.
+#[derive(Debug)]
+pub struct Controller {
+    listener: TcpListener,
+    identity: Option<Identity>,
+    store: Store,
+}
+
+/// Holds this controller's [`Leader`] while it leads.
+type Seat = watch::Sender<Option<Arc<Leader>>>;
+
+impl Controller {
+    /// Does all that can fail for a mistake in the configuration.
+    pub async fn bind(config: Config) -> Result<Self, Error> {
+        let identity = config.identity()?;
+        let store = Store::embedded(&config.store)?;
+        let listener = TcpListener::bind(config.listen).await;
+        let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
+        Ok(Self { listener, identity, store })
+    }
+
+    /// Where it serves the API.
+    pub fn address(&self) -> SocketAddr {
+        self.listener.local_addr().expect("a bound listener has an address")
+    }
+
+    /// Serves until the store fails. Dropping the future stops the controller, but no migration.
+    pub async fn run(self) -> Result<Infallible, Error> {
+        tracing::info!(address = %self.address(), "serving");
+        let seat = Seat::new(None);
+        let router = routes::router(seat.subscribe());
+        tokio::select! {
+            never = decant_http::serve(self.listener, self.identity.clone(), router) => never,
+            outcome = lead(&self.store, self.identity, &seat) => outcome,
+        }
+    }
+}
+
+async fn lead(store: &Store, identity: Option<Identity>, seat: &Seat) -> Result<Infallible, Error> {
+    let mut floor = 0;
+    loop {
+        let (tenure, intent) = store.lead(floor).await?;
+        tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
+        let leader = Leader::start(tenure, intent, identity.clone());
+        seat.send_replace(Some(leader.clone()));
+        let outcome = leader.run().await;
+        seat.send_replace(None);
+        floor = outcome?;
+        tracing::warn!(term = floor, "an agent has seen a later term than the store");
+    }
+}

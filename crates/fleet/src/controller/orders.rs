@@ -1,0 +1,103 @@
+//! Carries out the fleet's orders.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use decant_api::agent::{Attempt, Outgoing};
+use decant_api::{Failure, FailureKind, Fate, Problem, Vm};
+use decant_http::{AgentClient, Error};
+use tokio::time::sleep;
+
+use super::leader::Leader;
+use crate::fleet::{self, Boot, Order, Repair};
+use crate::store::LEASE;
+
+/// A repair that did not help is repeated no sooner than this.
+const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Leader {
+    pub async fn carry_out(self: &Arc<Self>, order: Order) {
+        match order {
+            Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
+            Order::Repair { ref host, ref repair } => {
+                let outcome = self.command(host, async |agent| match repair {
+                    Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
+                    Repair::Release(vm, release) => agent.release_vm(vm, release).await,
+                });
+                let error = outcome.await.err().map(tracing::field::display);
+                tracing::info!(host, ?repair, error, "clearing up after a move");
+                sleep(REPAIR_INTERVAL).await;
+                self.update(|fleet| fleet.finished(&order, None));
+            }
+        }
+    }
+
+    pub async fn start_move(&self, outgoing: Outgoing) -> Result<(), Error> {
+        let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
+        tracing::info!(migration = %id, vm = vm.name, source, destination, "starting a move");
+        let outcome = self.tell_both(&outgoing).await;
+        let refusal = outcome.as_ref().err().map(|(error, fate)| {
+            tracing::warn!(migration = %id, %error, "the move did not start");
+            let kind = match error {
+                Error::Refused(_) => FailureKind::Host,
+                Error::Unanswered { .. } => FailureKind::PeerLost,
+            };
+            Failure { kind, fate: *fate, message: error.to_string() }
+        });
+        tokio::join!(self.refresh(source), self.refresh(destination));
+        self.update(|fleet| fleet.finished(&Order::Move(outgoing.into()), refusal));
+        outcome.map_err(|(error, _)| error)
+    }
+
+    /// A destination that hears of the attempt only late is harmless: no source will come, and the fleet cancels it.
+    async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
+        let attempt = &outgoing.attempt;
+        let offer = async { self.agent(&attempt.destination)?.incoming(attempt).await };
+        offer.await.map_err(|error| (error, Fate::Stayed))?;
+
+        let start = async { self.agent(&attempt.source)?.outgoing(outgoing).await };
+        let Err(error) = start.await else { return Ok(()) };
+        let cancel = async { self.agent(&attempt.destination)?.cancel(attempt.id).await };
+        let certain = cancel.await.is_ok() || matches!(error, Error::Refused(_));
+        Err((error, if certain { Fate::Stayed } else { Fate::InDoubt }))
+    }
+
+    pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {
+        let outcome =
+            self.command(&boot.host, async |agent| agent.start_vm(&boot.spec).await).await;
+        if let Err(Error::Unanswered { .. }) = outcome {
+            // The command may yet arrive. Until its fence has expired, the host cannot be called drained.
+            let leader = self.clone();
+            self.spawn(async move {
+                sleep(LEASE * 2).await;
+                leader.refresh(&boot.host).await;
+                leader.update(|fleet| fleet.booted(&boot));
+            });
+        } else {
+            self.update(|fleet| fleet.booted(&boot));
+        }
+        outcome
+    }
+
+    /// Gives an agent a command, and lets the fleet see its effect before returning.
+    pub async fn command<T>(
+        &self,
+        host: &str,
+        command: impl AsyncFnOnce(AgentClient) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let outcome = command(self.agent(host)?).await;
+        self.refresh(host).await;
+        outcome
+    }
+
+    fn agent(&self, host: &str) -> Result<AgentClient, Error> {
+        let removed = || Error::Refused(Problem::from(fleet::Error::NoSuchHost(host.into())));
+        self.link(host).map(|link| link.fenced(self)).ok_or_else(removed)
+    }
+
+    async fn refresh(&self, host: &str) {
+        if let Some(link) = self.link(host) {
+            link.refresh(self).await;
+        }
+    }
+}

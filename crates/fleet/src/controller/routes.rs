@@ -1,0 +1,189 @@
+//! The API of [`decant_api::controller`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::response::Response;
+use axum::routing::{delete, get, post};
+use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::{Migration, MigrationId, ProblemKind, Vm};
+use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
+use decant_trust::Principal;
+use futures_util::stream;
+use serde::Serialize;
+use tokio::sync::watch;
+
+use super::leader::Leader;
+use crate::fleet::{self, Fleet};
+
+/// A request waits this long for a controller that is just taking the lead.
+const SEAT_WAIT: Duration = Duration::from_secs(1);
+
+type Seat = watch::Receiver<Option<Arc<Leader>>>;
+
+pub(super) fn router(seat: Seat) -> Router {
+    Router::new()
+        .route("/v1/hosts", get(hosts))
+        .route("/v1/hosts/{name}", get(host).put(add_host).delete(remove_host))
+        .route("/v1/hosts/{name}/watch", get(watch_host))
+        .route("/v1/hosts/{name}/migrations", get(host_migrations))
+        .route("/v1/hosts/{name}/cordon", post(|at, name| amend(at, name, Fleet::cordon)))
+        .route("/v1/hosts/{name}/uncordon", post(|at, name| amend(at, name, Fleet::uncordon)))
+        .route("/v1/hosts/{name}/drain", post(|at, name| amend(at, name, Fleet::drain)))
+        .route("/v1/vms", get(vms).post(start_vm))
+        .route("/v1/vms/{name}", delete(stop_vm))
+        .route("/v1/vms/{name}/migrate", post(migrate_vm))
+        .route("/v1/vms/{name}/release", post(release_vm))
+        .route("/v1/migrations", get(migrations))
+        .route("/v1/migrations/{id}", get(migration))
+        .route("/v1/migrations/{id}/watch", get(watch_migration))
+        .route("/v1/migrations/{id}/cancel", post(cancel))
+        .route("/v1/migrations/{id}/postcopy", post(postcopy))
+        .with_state(seat)
+}
+
+/// The only way for a handler to reach the fleet: an operator is asking, and this controller leads and has caught up.
+struct Leading(Arc<Leader>);
+
+impl FromRequestParts<Seat> for Leading {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
+        let caller = Caller::from_request_parts(parts, seat).await?;
+        caller.require(|principal| matches!(principal, Principal::Operator(_)))?;
+        let _ = tokio::time::timeout(SEAT_WAIT, seat.clone().wait_for(Option::is_some)).await;
+        let vacant = || Refusal::new(ProblemKind::Unavailable, "this controller does not lead");
+        let leader = seat.borrow().clone().ok_or_else(vacant)?;
+        leader.until(|fleet| fleet.has_caught_up().then_some(())).await?;
+        Ok(Self(leader))
+    }
+}
+
+async fn hosts(Leading(leader): Leading) -> Json<Vec<Host>> {
+    Json(leader.read(Fleet::hosts))
+}
+
+async fn host(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Host> {
+    Ok(Json(leader.read(|fleet| fleet.host(&name))?))
+}
+
+async fn watch_host(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Result<Response, Refusal> {
+    watch(leader, move |fleet| fleet.host(&name))
+}
+
+async fn host_migrations(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Vec<Migration>> {
+    Ok(Json(leader.read(|fleet| fleet.host_migrations(&name))?))
+}
+
+async fn add_host(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    Json(request): Json<AddHost>,
+) -> Reply<Host> {
+    let address = request.address;
+    let link = leader
+        .update(|fleet| fleet.add_host(&name, request).map(|()| leader.connect(&name, address)))?;
+    leader.saved().await?;
+    leader.over.run_until_cancelled(link.closed.run_until_cancelled(link.tried.wait())).await;
+    host(Leading(leader), Path(name)).await
+}
+
+async fn remove_host(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+    leader.update(|fleet| fleet.remove_host(&name).map(|()| leader.disconnect(&name)))?;
+    leader.saved().await
+}
+
+async fn amend(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    change: fn(&mut Fleet, &str) -> Result<(), fleet::Error>,
+) -> Reply<Host> {
+    leader.update(|fleet| change(fleet, &name))?;
+    leader.saved().await?;
+    host(Leading(leader), Path(name)).await
+}
+
+async fn vms(Leading(leader): Leading) -> Json<Vec<Vm>> {
+    Json(leader.read(Fleet::vms))
+}
+
+async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Reply<Vm> {
+    let boot = leader.update(|fleet| fleet.start_vm(request))?;
+    Ok(Json(leader.boot(boot).await?))
+}
+
+async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+    let holders = leader.update(|fleet| fleet.stop_vm(&name))?;
+    for host in holders {
+        // Killing one copy of a moving VM may end the other, so the outcome is judged by what is left.
+        let _ = leader.command(&host, async |agent| agent.stop_vm(&name).await).await;
+    }
+    Ok(leader.read(|fleet| fleet.check_stopped(&name))?)
+}
+
+async fn migrate_vm(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    Json(request): Json<MigrateVm>,
+) -> Reply<Migration> {
+    let outgoing = leader.update(|fleet| fleet.migrate_vm(&name, request))?;
+    let id = outgoing.attempt.id;
+    leader.start_move(outgoing).await?;
+    migration(Leading(leader), Path(id)).await
+}
+
+async fn release_vm(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    Json(request): Json<ReleaseVm>,
+) -> Result<(), Refusal> {
+    let (host, release) = leader.read(|fleet| fleet.release_vm(&name, request))?;
+    Ok(leader.command(&host, async |agent| agent.release_vm(&name, &release).await).await?)
+}
+
+async fn migrations(Leading(leader): Leading) -> Json<Vec<Migration>> {
+    Json(leader.read(Fleet::migrations))
+}
+
+async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    Ok(Json(leader.read(|fleet| fleet.migration(id))?))
+}
+
+async fn watch_migration(
+    Leading(leader): Leading,
+    Path(id): Path<MigrationId>,
+) -> Result<Response, Refusal> {
+    watch(leader, move |fleet| fleet.migration(id))
+}
+
+async fn cancel(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    let source = leader.read(|fleet| fleet.migration(id))?.source;
+    leader.command(&source, async |agent| agent.cancel(id).await).await?;
+    migration(Leading(leader), Path(id)).await
+}
+
+async fn postcopy(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    let source = leader.read(|fleet| fleet.migration(id))?.source;
+    leader.command(&source, async |agent| agent.postcopy(id).await).await?;
+    migration(Leading(leader), Path(id)).await
+}
+
+/// Sends a view at once and whenever it changes, until its subject or this term is gone.
+fn watch<T: Clone + PartialEq + Serialize + Send + Sync + 'static>(
+    leader: Arc<Leader>,
+    view: impl Fn(&Fleet) -> Result<T, fleet::Error> + Send + Sync + 'static,
+) -> Result<Response, Refusal> {
+    leader.read(&view)?;
+    Ok(lines(stream::unfold((leader, view, None), async |(leader, view, last)| {
+        let changed =
+            |fleet: &Fleet| Some(view(fleet).ok()).filter(|now| now.is_none() || *now != last);
+        let next = leader.until(changed).await.ok()??;
+        Some((next.clone(), (leader, view, Some(next))))
+    })))
+}

@@ -1,0 +1,108 @@
+//! What is known of one host.
+
+use std::collections::BTreeSet;
+
+use decant_api::agent::Report;
+use decant_api::{MigrationId, Vm, VmSpec, VmState};
+
+use super::intent::HostIntent;
+use super::setbacks::Setbacks;
+use crate::planner::{self, Motion, Service};
+
+#[derive(Debug)]
+pub(super) struct Host {
+    pub intent: HostIntent,
+    /// The number of the last change to `intent`.
+    pub changed: u64,
+    pub reachable: bool,
+    /// The latest, however old. Its migrations are kept in [`Moves`](super::moves::Moves).
+    pub report: Option<Report>,
+    /// The migrations that its agent still remembers.
+    pub listed: BTreeSet<MigrationId>,
+    /// VMs that ran here until the host rebooted.
+    pub casualties: Vec<Vm>,
+    /// VMs that an unfinished order may put here.
+    pub expected: Vec<VmSpec>,
+    /// VMs that an unfinished order may take away.
+    pub summoned: Vec<String>,
+}
+
+impl Host {
+    pub fn new(intent: HostIntent) -> Self {
+        let (report, listed, casualties, expected, summoned) = Default::default();
+        Self {
+            intent,
+            changed: 0,
+            reachable: false,
+            report,
+            listed,
+            casualties,
+            expected,
+            summoned,
+        }
+    }
+
+    /// Its copies of VMs, as last reported.
+    pub fn copies(&self) -> &[Vm] {
+        self.report.as_ref().map_or(&[], |report| &report.vms)
+    }
+
+    pub fn live_copies(&self) -> impl Iterator<Item = &Vm> {
+        self.copies().iter().filter(|vm| vm.state != VmState::Failed)
+    }
+
+    pub fn live_copy(&self, name: &str) -> Option<&Vm> {
+        self.live_copies().find(|vm| vm.spec.name == name)
+    }
+
+    /// What takes up its capacity: its live copies, and those that are ordered but not reported yet.
+    pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Motion)> {
+        let reported = self.live_copies().map(|vm| {
+            let motion = match vm.state {
+                _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Motion::Arriving,
+                VmState::Running if !self.summoned.contains(&vm.spec.name) => Motion::Still,
+                VmState::Running | VmState::Leaving => Motion::Leaving,
+                VmState::Incoming | VmState::Arriving => Motion::Arriving,
+                VmState::Held | VmState::Failed => Motion::Held,
+            };
+            (&vm.spec, motion)
+        });
+        let unreported = self.expected.iter().filter(|spec| self.live_copy(&spec.name).is_none());
+        reported.chain(unreported.map(|spec| (spec, Motion::Arriving)))
+    }
+
+    /// Whether its agent vouches that no VM is here, and nothing could still put one here.
+    pub fn is_empty(&self) -> bool {
+        let idle = self.report.as_ref().is_some_and(|report| report.stamp.busy == 0);
+        self.reachable && idle && self.occupants().next().is_none()
+    }
+
+    pub fn service(&self) -> Service {
+        match self.intent {
+            HostIntent { drain: true, .. } => Service::Draining,
+            HostIntent { cordoned: true, .. } => Service::Cordoned,
+            _ => Service::Open,
+        }
+    }
+
+    pub fn capacity_mib(&self) -> u64 {
+        self.report.as_ref().map_or(0, |report| report.capacity_mib)
+    }
+
+    pub fn features(&self) -> &[String] {
+        self.report.as_ref().map_or(&[], |report| &report.features)
+    }
+
+    pub fn for_planner<'a>(&'a self, name: &'a str, setbacks: &'a Setbacks) -> planner::Host<'a> {
+        let vm = |(spec, motion)| planner::Vm { spec, motion, setbacks: setbacks.of(spec) };
+        planner::Host {
+            name,
+            reachable: self.reachable,
+            service: self.service(),
+            capacity_mib: self.capacity_mib(),
+            features: self.features(),
+            vmms: self.report.as_ref().map_or(&[], |report| &report.vmms),
+            vms: self.occupants().map(vm).collect(),
+        }
+    }
+}

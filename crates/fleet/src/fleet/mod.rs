@@ -1,0 +1,211 @@
+//! The controller's state machine. It has no sockets, files or clock.
+//!
+//! Agents are the truth about what runs where, and [`Intent`] is what operators want. [`Fleet::step`] compares the
+//! two and gives [`Order`]s. Nothing else has to survive a crash, so a new `Fleet` carries on from any moment.
+
+mod host;
+mod intent;
+mod moves;
+mod orders;
+mod requests;
+mod setbacks;
+#[cfg(test)]
+mod tests;
+mod views;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use decant_api::agent::Report;
+use decant_api::{MigrationId, Vm, VmState};
+use rand::rngs::StdRng;
+
+use crate::planner::{self, Plan, Snapshot};
+use host::Host;
+use intent::Journal;
+pub use intent::{Change, HostIntent, Intent};
+use moves::Moves;
+pub use orders::{Boot, Order, Repair};
+pub use requests::Error;
+use setbacks::Setbacks;
+
+/// All that one controller knows.
+#[derive(Debug)]
+pub struct Fleet {
+    hosts: BTreeMap<String, Host>,
+    /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
+    unheard: BTreeSet<String>,
+    moves: Moves,
+    setbacks: Setbacks,
+    repairing: Vec<Order>,
+    plan: Plan,
+    journal: Journal,
+    stale: bool,
+    random: StdRng,
+}
+
+impl Fleet {
+    /// Starts from what the store holds. Tickets are drawn from `random`, so outside tests it must be secret.
+    pub fn new(intent: Intent, random: StdRng) -> Self {
+        Self {
+            unheard: intent.hosts.keys().cloned().collect(),
+            hosts: intent.hosts.into_iter().map(|(name, host)| (name, Host::new(host))).collect(),
+            moves: Moves::default(),
+            setbacks: Setbacks::default(),
+            repairing: Vec::new(),
+            plan: Plan::default(),
+            journal: Journal::default(),
+            stale: true,
+            random,
+        }
+    }
+
+    /// Takes in a host's report, unless a later one has overtaken it.
+    pub fn handle_report(&mut self, mut report: Report) {
+        let name = report.host.clone();
+        let Some(host) = self.hosts.get_mut(&name) else { return };
+        match &host.report {
+            Some(last) if last.boot != report.boot => {
+                let dead = host.live_copies().filter_map(casualty).collect::<Vec<_>>();
+                host.casualties.extend(dead);
+                self.stale = true;
+            }
+            Some(last) if host.reachable && last.stamp.clock_us > report.stamp.clock_us => return,
+            Some(last) => {
+                let same = last.vms == report.vms && last.stamp.busy == report.stamp.busy;
+                self.stale |= !(same && host.reachable);
+            }
+            None => self.stale = true,
+        }
+        let views = std::mem::take(&mut report.migrations);
+        let listed: BTreeSet<_> = views.iter().map(|view| view.id).collect();
+        let dropped = &host.listed - &listed;
+        (host.report, host.listed, host.reachable) = (Some(report), listed, true);
+        self.unheard.remove(&name);
+        for view in views {
+            self.stale |= self.moves.observe(&name, view);
+        }
+        for id in dropped {
+            self.moves.forgotten(&name, id);
+            self.retire_if_unlisted(id);
+        }
+    }
+
+    /// Notes that a host's agent does not answer. The next report must be one that was asked for after this.
+    pub fn handle_silence(&mut self, name: &str) {
+        self.stale |= self.unheard.remove(name);
+        if let Some(host) = self.hosts.get_mut(name) {
+            self.stale |= std::mem::take(&mut host.reachable);
+        }
+    }
+
+    /// Whether every host has been heard from, or found silent, since the start.
+    pub fn has_caught_up(&self) -> bool {
+        self.unheard.is_empty()
+    }
+
+    /// Whether something has happened that calls for a step. Time passing does too, but that is not urgent.
+    pub fn is_stale(&self) -> bool {
+        self.stale
+    }
+
+    /// Plans, and says what to do. `now_ms` counts from 1970.
+    pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
+        self.stale = false;
+        if !self.has_caught_up() {
+            return Vec::new();
+        }
+        self.learn(now_ms);
+        let mut orders = self.order_repairs();
+        self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.bookings);
+        for start in std::mem::take(&mut self.plan.starts) {
+            let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);
+            orders.push(Order::Move(outgoing.into()));
+        }
+        orders
+    }
+
+    /// Hands over the changes of intent to write, and the count to pass to [`Self::handle_saved`] afterwards.
+    pub fn take_changes(&mut self) -> (Vec<Change>, u64) {
+        (std::mem::take(&mut self.journal.unwritten), self.journal.made)
+    }
+
+    /// Notes that the first `count` changes are safe in the store.
+    pub fn handle_saved(&mut self, count: u64) {
+        self.stale |= count > self.journal.saved;
+        self.journal.saved = count;
+    }
+
+    /// How many changes of intent have been made.
+    pub fn changes_made(&self) -> u64 {
+        self.journal.made
+    }
+
+    /// How many of them are safe in the store.
+    pub fn changes_saved(&self) -> u64 {
+        self.journal.saved
+    }
+
+    fn learn(&mut self, now_ms: u64) {
+        let ended: Vec<_> = (self.moves.open())
+            .filter(|it| {
+                it.awaited && it.outcome(self.answers(&it.attempt.destination)).0.is_over()
+            })
+            .map(|it| self.merged(it))
+            .collect();
+        for migration in ended {
+            let features = |name| self.hosts.get(name).map_or(&[][..], Host::features);
+            let (from, to) = (features(&migration.source), features(&migration.destination));
+            self.setbacks.learn(&migration, from, to, now_ms);
+            self.moves.get_mut(migration.id).expect("it is open").awaited = false;
+        }
+        self.moves.close_finished();
+    }
+
+    fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
+        let hosts = self.hosts.iter().map(|(name, host)| host.for_planner(name, &self.setbacks));
+        Snapshot { now_ms, hosts: hosts.collect(), verdicts: &self.setbacks.verdicts }
+    }
+
+    /// Changes a known host's intent, and queues it for the store.
+    fn amend(&mut self, name: &str, change: impl FnOnce(&mut HostIntent)) {
+        let host = self.hosts.get_mut(name).expect("the host is known");
+        let before = host.intent.clone();
+        change(&mut host.intent);
+        if host.intent != before {
+            host.changed =
+                self.journal.record(Change::Host(name.into(), Some(host.intent.clone())));
+            self.stale = true;
+        }
+    }
+
+    fn retire_if_unlisted(&mut self, id: MigrationId) {
+        let Some(record) = self.moves.get(id) else { return };
+        let lists = |name| self.hosts.get(name).is_some_and(|host| host.listed.contains(&id));
+        if !(record.ordering || lists(&record.attempt.source) || lists(&record.attempt.destination))
+        {
+            self.moves.retire(id);
+        }
+    }
+
+    fn host_mut(&mut self, name: &str) -> &mut Host {
+        self.hosts.get_mut(name).expect("the host is known")
+    }
+
+    fn answers(&self, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|host| host.reachable)
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &Vm> {
+        self.hosts.values().flat_map(Host::copies)
+    }
+
+    fn copies_of(&self, vm: &str) -> impl Iterator<Item = &Vm> {
+        self.copies().filter(move |copy| copy.spec.name == vm)
+    }
+}
+
+/// What is left of a copy whose host rebooted.
+fn casualty(copy: &Vm) -> Option<Vm> {
+    let reason = Some(format!("it was on host `{}` when that rebooted", copy.host));
+    (copy.state != VmState::Incoming).then(|| Vm { state: VmState::Failed, reason, ..copy.clone() })
+}

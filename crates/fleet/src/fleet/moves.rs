@@ -1,0 +1,186 @@
+//! Migrations, pieced together from what their two hosts say.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use decant_api::{Failure, FailureKind, Fate, Figures, Migration, MigrationId, Milestone, Phase};
+
+/// How many migrations are remembered after both agents have forgotten them.
+const HISTORY: usize = 1000;
+
+/// One attempt.
+#[derive(Debug)]
+pub(super) struct Move {
+    /// As it was ordered, or first heard of. Only what never changes is read from this.
+    pub attempt: Migration,
+    pub source: Option<Migration>,
+    pub destination: Option<Migration>,
+    /// The order that starts it is still being carried out.
+    pub ordering: bool,
+    /// Why that order failed.
+    pub refusal: Option<Failure>,
+    /// Its outcome is yet to be learnt from.
+    pub awaited: bool,
+    /// Counts up, to list attempts by age.
+    pub number: u64,
+}
+
+impl Move {
+    /// The best account of it. A host that is silent cannot overrule the other's word that it ended.
+    pub fn merged(&self, destination_answers: bool) -> Migration {
+        let (phase, failure) = self.outcome(destination_answers);
+        let views = || self.source.iter().chain(&self.destination);
+        let mut merged = views().next().unwrap_or(&self.attempt).clone();
+        (merged.phase, merged.failure) = (phase, failure);
+        if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
+            let Figures { postcopy_us, remote_faults, stale_pages, .. } = destination.figures;
+            merged.figures = Figures { postcopy_us, remote_faults, stale_pages, ..merged.figures };
+            for mark in &destination.timeline {
+                if merged.timeline.iter().all(|known| known.milestone != mark.milestone) {
+                    merged.timeline.push(*mark);
+                }
+            }
+        }
+        merged.timeline.retain(|mark| phase.is_over() || mark.milestone != Milestone::Ended);
+        // The two hosts' clocks may differ, but milestones come in one order.
+        merged.timeline.sort_by_key(|mark| mark.milestone as u8);
+        merged
+    }
+
+    pub fn outcome(&self, destination_answers: bool) -> (Phase, Option<Failure>) {
+        let phase = |view: &Option<Migration>| view.as_ref().map(|view| view.phase);
+        let phases = [phase(&self.source), phase(&self.destination)];
+        if phases.contains(&Some(Phase::Completed)) {
+            return (Phase::Completed, None);
+        }
+        let unfinished = phases.into_iter().flatten().filter(|phase| !phase.is_over());
+        let going = unfinished.max_by_key(|&phase| phase as u8).unwrap_or(Phase::Setup);
+        let undecided = destination_answers && phases[1].is_some_and(|phase| !phase.is_over());
+        match self.failure() {
+            _ if self.ordering => (going, None),
+            Some(failure) if failure.fate == Fate::Stayed || !undecided => {
+                let cancelled = failure.kind == FailureKind::Cancelled;
+                (if cancelled { Phase::Cancelled } else { Phase::Failed }, Some(failure))
+            }
+            _ => (going, None),
+        }
+    }
+
+    /// The cause as told by whoever saw it first, with the fate as told by whoever can vouch for it.
+    fn failure(&self) -> Option<Failure> {
+        let failure =
+            |view: &Option<Migration>| view.as_ref().and_then(|view| view.failure.clone());
+        let (source, destination) = (failure(&self.source), failure(&self.destination));
+        let taken_up = self.source.is_some() && source.is_none();
+        let refusal = self.refusal.clone().filter(|_| !taken_up);
+        let mut accounts: Vec<_> = [refusal, source, destination].into_iter().flatten().collect();
+        let fate = [Fate::Lost, Fate::Stayed, Fate::InDoubt]
+            .into_iter()
+            .find(|&fate| accounts.iter().any(|account| account.fate == fate))?;
+        // A host that merely lost its peer knows less than the peer does.
+        let ours = self.refusal.is_some();
+        accounts.sort_by_key(|account| !ours && account.kind == FailureKind::PeerLost);
+        Some(Failure { fate, ..accounts.swap_remove(0) })
+    }
+
+    /// Whether the destination waits for a source that is not coming. Ask only if the source answers.
+    pub fn is_orphan(&self) -> bool {
+        let uncommitted = |view: &Migration| matches!(view.phase, Phase::Setup | Phase::Active);
+        !self.ordering
+            && self.destination.as_ref().is_some_and(uncommitted)
+            && self.source.as_ref().is_none_or(|view| view.failure.is_some())
+    }
+
+    fn is_open(&self) -> bool {
+        let mut views = self.source.iter().chain(&self.destination);
+        self.ordering || self.awaited || views.any(|view| !view.phase.is_over())
+    }
+
+    fn side(&mut self, host: &str) -> &mut Option<Migration> {
+        if host == self.attempt.source { &mut self.source } else { &mut self.destination }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Moves {
+    all: BTreeMap<MigrationId, Move>,
+    /// Those that may still change, so that a step need not look at the rest.
+    open: BTreeSet<MigrationId>,
+    retired: VecDeque<MigrationId>,
+    /// The highest epoch of each VM's attempts, those that never reached the source included.
+    epochs: HashMap<String, u64>,
+    count: u64,
+}
+
+impl Moves {
+    pub fn get(&self, id: MigrationId) -> Option<&Move> {
+        self.all.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: MigrationId) -> Option<&mut Move> {
+        self.all.get_mut(&id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Move> {
+        self.all.values()
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = &Move> {
+        self.open.iter().map(|id| &self.all[id])
+    }
+
+    pub fn last_epoch(&self, vm: &str) -> u64 {
+        self.epochs.get(vm).copied().unwrap_or(0)
+    }
+
+    /// The record of an attempt, made if there is none.
+    pub fn entry(&mut self, attempt: &Migration) -> &mut Move {
+        if !attempt.phase.is_over() {
+            self.open.insert(attempt.id);
+        }
+        self.all.entry(attempt.id).or_insert_with(|| {
+            let epoch = self.epochs.entry(attempt.vm.clone()).or_default();
+            *epoch = attempt.epoch.max(*epoch);
+            self.count += 1;
+            Move {
+                attempt: attempt.clone(),
+                source: None,
+                destination: None,
+                ordering: false,
+                refusal: None,
+                awaited: !attempt.phase.is_over(),
+                number: self.count,
+            }
+        })
+    }
+
+    /// Takes in one host's view. Returns whether its phase is news.
+    pub fn observe(&mut self, host: &str, view: Migration) -> bool {
+        let phase = view.phase;
+        self.entry(&view).side(host).replace(view).is_none_or(|earlier| earlier.phase != phase)
+    }
+
+    /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its records.
+    pub fn forgotten(&mut self, host: &str, id: MigrationId) {
+        let Some(record) = self.all.get_mut(&id) else { return };
+        // Only a destination's own word may release a held copy, so nothing certain is put in its mouth.
+        let fate = if host == record.attempt.source { Fate::Lost } else { Fate::InDoubt };
+        if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
+            let message = format!("host `{host}` lost its records, as in a reboot");
+            view.phase = Phase::Failed;
+            view.failure = Some(Failure { kind: FailureKind::PeerLost, fate, message });
+        }
+    }
+
+    /// Marks an attempt as listed by no agent, which in time drops it.
+    pub fn retire(&mut self, id: MigrationId) {
+        self.retired.push_front(id);
+        for old in self.retired.drain(HISTORY.min(self.retired.len())..) {
+            self.all.remove(&old);
+            self.open.remove(&old);
+        }
+    }
+
+    pub fn close_finished(&mut self) {
+        self.open.retain(|id| self.all[id].is_open());
+    }
+}

@@ -1,0 +1,165 @@
+//! What the fleet asks its driver to do, and what it hears back.
+
+use std::net::SocketAddr;
+
+use decant_api::agent::{Attempt, Outgoing, Release};
+use decant_api::{Failure, Fate, Goals, Migration, MigrationId, Phase, Vm, VmSpec, VmState};
+use rand::RngExt;
+
+use super::Fleet;
+
+/// Work for the driver.
+///
+/// It must answer each with [`Fleet::finished`], and only after feeding in a report that is later than the order's
+/// effects from each host involved, or saying that the host is unreachable. Until then the fleet assumes that the
+/// order may take effect at any moment.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// Tell the destination, then the source. If the source does not accept, cancel at the destination.
+    Move(Box<Outgoing>),
+    /// Clear up after a move that went wrong.
+    Repair {
+        /// Where.
+        host: String,
+        /// How.
+        repair: Repair,
+    },
+}
+
+/// A VM that an operator wants booted, and for which room is held.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Boot {
+    /// Where.
+    pub host: String,
+    /// What.
+    pub spec: VmSpec,
+}
+
+/// A command that clears up after a move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Repair {
+    /// Cancel an attempt that only its destination knows of, which frees the room.
+    Cancel(MigrationId),
+    /// Settle this VM's held copy.
+    Release(String, Release),
+}
+
+impl Fleet {
+    /// Closes an order. `refusal` says why a move did not start.
+    pub fn finished(&mut self, order: &Order, refusal: Option<Failure>) {
+        self.stale = true;
+        match order {
+            Order::Move(outgoing) => {
+                let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
+                self.unexpect(destination, vm);
+                if let Some(host) = self.hosts.get_mut(source) {
+                    host.summoned.retain(|name| *name != vm.name);
+                }
+                if let Some(record) = self.moves.get_mut(*id) {
+                    (record.ordering, record.refusal) = (false, refusal);
+                }
+                self.retire_if_unlisted(*id);
+            }
+            Order::Repair { .. } => self.repairing.retain(|other| other != order),
+        }
+    }
+
+    /// Closes a boot, on the same terms as an order.
+    pub fn booted(&mut self, boot: &Boot) {
+        self.stale = true;
+        self.unexpect(&boot.host, &boot.spec);
+    }
+
+    fn unexpect(&mut self, host: &str, vm: &VmSpec) {
+        if let Some(host) = self.hosts.get_mut(host) {
+            host.expected.retain(|spec| spec.name != vm.name);
+        }
+    }
+
+    /// The planner must have found that the VM runs on `source` and suits `destination`.
+    pub(super) fn order_move(
+        &mut self,
+        vm: &str,
+        source: &str,
+        destination: &str,
+        goals: Option<Goals>,
+    ) -> Outgoing {
+        let copy = self.hosts[source].live_copy(vm).expect("the planner saw this copy");
+        let attempt = Attempt {
+            id: MigrationId(self.random.random()),
+            ticket: format!("{:032x}", self.random.random::<u128>()),
+            vm: copy.spec.clone(),
+            epoch: copy.epoch.max(self.moves.last_epoch(vm)) + 1,
+            source: source.into(),
+            destination: destination.into(),
+            goals: goals.unwrap_or(copy.spec.goals),
+        };
+        self.moves.entry(&ordered(&attempt)).ordering = true;
+        self.host_mut(source).summoned.push(vm.into());
+        let host = self.host_mut(destination);
+        host.expected.push(attempt.vm.clone());
+        let port = host.report.as_ref().expect("a destination has reported").stream_port;
+        Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), port) }
+    }
+
+    /// The repairs that are called for and not under way.
+    pub(super) fn order_repairs(&mut self) -> Vec<Order> {
+        let orphans = (self.moves.open())
+            .filter(|it| it.is_orphan() && self.answers(&it.attempt.source))
+            .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
+        let held = self.copies().filter(|copy| copy.state == VmState::Held).filter_map(|copy| {
+            let release = Release { epoch: copy.epoch, resume: self.should_resume(copy)? };
+            Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
+        });
+        let orders: Vec<_> = (orphans.chain(held))
+            .filter(|(host, _)| self.answers(host))
+            .map(|(host, repair)| Order::Repair { host: host.clone(), repair })
+            .filter(|order| !self.repairing.contains(order))
+            .collect();
+        self.repairing.extend(orders.iter().cloned());
+        orders
+    }
+
+    /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the only one.
+    fn should_resume(&self, held: &Vm) -> Option<bool> {
+        let complete_elsewhere = self.copies_of(&held.spec.name).any(|other| match other.state {
+            VmState::Running => other.epoch >= held.epoch,
+            VmState::Leaving | VmState::Held => other.epoch > held.epoch,
+            VmState::Incoming | VmState::Arriving | VmState::Failed => false,
+        });
+        if complete_elsewhere {
+            return Some(false);
+        }
+        let handover = self.moves.all().filter(|it| {
+            let attempt = &it.attempt;
+            attempt.vm == held.spec.name
+                && attempt.epoch == held.epoch
+                && attempt.source == held.host
+        });
+        // Controllers may have given two attempts one epoch. Only one can have reached the source.
+        let verdict = handover.filter(|it| it.source.is_some()).max_by_key(|it| it.number)?;
+        let verdict = verdict.destination.as_ref()?;
+        match (verdict.phase, verdict.failure.as_ref().map(|failure| failure.fate)) {
+            (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
+            (_, Some(Fate::Stayed)) => Some(true),
+            _ => None,
+        }
+    }
+}
+
+/// An attempt that no host has heard of yet.
+pub fn ordered(attempt: &Attempt) -> Migration {
+    Migration {
+        id: attempt.id,
+        vm: attempt.vm.name.clone(),
+        epoch: attempt.epoch,
+        source: attempt.source.clone(),
+        destination: attempt.destination.clone(),
+        goals: attempt.goals,
+        phase: Phase::Setup,
+        failure: None,
+        timeline: Vec::new(),
+        figures: Default::default(),
+        streams: Vec::new(),
+    }
+}

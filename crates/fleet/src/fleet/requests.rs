@@ -1,0 +1,217 @@
+//! What operators may ask for, and why they may be refused.
+
+use decant_api::agent::{Outgoing, Release};
+use decant_api::controller::{AddHost, MigrateVm, ReleaseVm, StartVm};
+use decant_api::{MigrationId, Problem, ProblemKind, VmState};
+use decant_trust::Principal;
+
+use super::{Boot, Change, Fleet, Host, HostIntent};
+use crate::planner::{self, Motion};
+
+/// Why a request was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("there is no host `{0}`; see `decant host list`")]
+    NoSuchHost(String),
+    #[error("there is no VM `{0}`; see `decant vm list`")]
+    NoSuchVm(String),
+    #[error("there is no migration {0}; see `decant migration list`")]
+    NoSuchMigration(MigrationId),
+    #[error("there is a VM `{0}` already; choose another name, or stop that one first")]
+    NameTaken(String),
+    #[error("host `{0}` still has VMs; drain it first")]
+    NotEmpty(String),
+    #[error("VM `{0}` is on its way somewhere; try again when it has settled")]
+    Moving(String),
+    #[error("VM `{0}` is not running; see `decant vm list`")]
+    NotRunning(String),
+    #[error("VM `{0}` has no held copy, so there is nothing to release")]
+    NotHeld(String),
+    #[error(
+        "VM `{vm}` also has a copy on host `{host}`, and two must never run; stop or discard one"
+    )]
+    SecondCopy { vm: String, host: String },
+    #[error("cannot place VM `{vm}`: {reason}")]
+    NoRoom { vm: String, reason: String },
+    #[error(
+        "host `{host}` does not answer, and VM `{vm}` may be on it; bring its agent back, \
+         or run `decant host remove {host}` if the machine is off for good"
+    )]
+    Silent { host: String, vm: String },
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        use Error::*;
+        let kind = match error {
+            Invalid(_) => ProblemKind::Invalid,
+            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) => ProblemKind::NotFound,
+            NoRoom { .. } => ProblemKind::NoRoom,
+            Silent { .. } => ProblemKind::Unavailable,
+            _ => ProblemKind::Conflict,
+        };
+        Self { kind, message: error.to_string() }
+    }
+}
+
+impl Fleet {
+    /// Makes a host known, or changes its address or rack.
+    pub fn add_host(
+        &mut self,
+        name: &str,
+        AddHost { address, rack }: AddHost,
+    ) -> Result<(), Error> {
+        Principal::Host(name.into()).check().map_err(|error| Error::Invalid(error.to_string()))?;
+        if self.hosts.contains_key(name) {
+            self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
+        } else {
+            let intent = HostIntent { address, rack, cordoned: false, drain: false };
+            self.journal.record(Change::Host(name.into(), Some(intent.clone())));
+            self.hosts.insert(name.into(), Host::new(intent));
+        }
+        Ok(())
+    }
+
+    /// Forgets a host. Of one that does not answer, the operator thus vouches that no VM runs on it.
+    pub fn remove_host(&mut self, name: &str) -> Result<(), Error> {
+        let host = self.known(name)?;
+        if host.reachable && !host.is_empty() {
+            return Err(Error::NotEmpty(name.into()));
+        }
+        self.handle_silence(name);
+        for id in self.hosts.remove(name).into_iter().flat_map(|host| host.listed) {
+            self.moves.forgotten(name, id);
+            self.retire_if_unlisted(id);
+        }
+        self.journal.record(Change::Host(name.into(), None));
+        Ok(())
+    }
+
+    /// Closes a host to further VMs.
+    pub fn cordon(&mut self, name: &str) -> Result<(), Error> {
+        self.known(name)?;
+        self.amend(name, |intent| intent.cordoned = true);
+        Ok(())
+    }
+
+    /// Opens a host, and ends its drain. Moves under way go on.
+    pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
+        self.known(name)?;
+        self.amend(name, |intent| (intent.cordoned, intent.drain) = (false, false));
+        Ok(())
+    }
+
+    /// Cordons a host and empties it. Asking again retries at once whatever had failed.
+    pub fn drain(&mut self, name: &str) -> Result<(), Error> {
+        self.known(name)?;
+        self.amend(name, |intent| (intent.cordoned, intent.drain) = (true, true));
+        for copy in self.hosts[name].copies() {
+            self.setbacks.forgive(&copy.spec.name);
+        }
+        self.setbacks.forget_refusals();
+        self.plan.blocked.remove(name);
+        self.stale = true;
+        Ok(())
+    }
+
+    /// Finds a host for a new VM. Answer with [`Self::booted`].
+    pub fn start_vm(&mut self, StartVm { spec, host }: StartVm) -> Result<Boot, Error> {
+        if spec.memory_mib > u64::from(u32::MAX) {
+            return Err(Error::Invalid(format!("no host has {} MiB", spec.memory_mib)));
+        }
+        for (name, known) in &self.hosts {
+            let copies = known.copies().iter().chain(&known.casualties).map(|copy| &copy.spec);
+            if copies.chain(&known.expected).any(|other| other.name == spec.name) {
+                return Err(Error::NameTaken(spec.name));
+            } else if known.report.is_none() {
+                return Err(Error::Silent { host: name.clone(), vm: spec.name });
+            }
+        }
+        let host = self.choose(&spec, None, host.as_deref())?;
+        self.host_mut(&host).expected.push(spec.clone());
+        Ok(Boot { host, spec })
+    }
+
+    /// Finds a destination for a VM. Carry the result out as an [`Order::Move`](super::Order::Move).
+    pub fn migrate_vm(&mut self, vm: &str, request: MigrateVm) -> Result<Outgoing, Error> {
+        self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
+        let occupants = self.hosts.iter().flat_map(|(name, host)| {
+            host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
+        });
+        let (source, (spec, motion)) = occupants
+            .max_by_key(|(host, (_, motion))| (*motion == Motion::Still, self.answers(host)))
+            .ok_or_else(|| Error::NotRunning(vm.into()))?;
+        match motion {
+            _ if !self.answers(source) => {
+                Err(Error::Silent { host: source.clone(), vm: vm.into() })
+            }
+            Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
+            Motion::Held => Err(Error::NotRunning(vm.into())),
+            Motion::Still => {
+                let destination =
+                    self.choose(spec, Some(source), request.destination.as_deref())?;
+                Ok(self.order_move(vm, &source.clone(), &destination, request.goals))
+            }
+        }
+    }
+
+    /// The hosts that must be told to kill their copy of a VM.
+    pub fn stop_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
+        if self.hosts.values().flat_map(|host| &host.expected).any(|spec| spec.name == vm) {
+            return Err(Error::Moving(vm.into()));
+        }
+        let mut buried = 0;
+        for host in self.hosts.values_mut() {
+            buried += host.casualties.extract_if(.., |copy| copy.spec.name == vm).count();
+        }
+        self.setbacks.forgive(vm);
+        let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
+        if holders.is_empty() && buried == 0 {
+            Err(Error::NoSuchVm(vm.into()))
+        } else {
+            Ok(holders)
+        }
+    }
+
+    /// Fails unless a VM is gone from every host.
+    pub fn check_stopped(&self, vm: &str) -> Result<(), Error> {
+        match self.copies_of(vm).next() {
+            None => Ok(()),
+            Some(copy) if self.answers(&copy.host) => Err(Error::Moving(vm.into())),
+            Some(copy) => Err(Error::Silent { host: copy.host.clone(), vm: vm.into() }),
+        }
+    }
+
+    /// The host with a VM's held copy, and what to tell it.
+    ///
+    /// The operator can vouch for a host that is silent, but not against one that reports a copy.
+    pub fn release_vm(&self, vm: &str, request: ReleaseVm) -> Result<(String, Release), Error> {
+        self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
+        let held = self.copies_of(vm).filter(|copy| copy.state == VmState::Held);
+        let held = held.max_by_key(|copy| copy.epoch).ok_or_else(|| Error::NotHeld(vm.into()))?;
+        let rival = self.copies_of(vm).find(|copy| {
+            copy.host != held.host && copy.state != VmState::Failed && self.answers(&copy.host)
+        });
+        match rival {
+            Some(rival) if request.resume => {
+                Err(Error::SecondCopy { vm: vm.into(), host: rival.host.clone() })
+            }
+            _ => Ok((held.host.clone(), Release { epoch: held.epoch, resume: request.resume })),
+        }
+    }
+
+    fn choose(
+        &self,
+        spec: &decant_api::VmSpec,
+        source: Option<&str>,
+        wanted: Option<&str>,
+    ) -> Result<String, Error> {
+        wanted.map(|name| self.known(name)).transpose()?;
+        planner::choose(&self.snapshot(0), spec, source, wanted)
+            .map(String::from)
+            .map_err(|reason| Error::NoRoom { vm: spec.name.clone(), reason })
+    }
+}

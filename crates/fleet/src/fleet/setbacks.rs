@@ -1,0 +1,73 @@
+//! What ended moves teach the planner.
+
+use std::collections::HashMap;
+
+use decant_api::{FailureKind, Migration, VmSpec};
+
+use crate::planner::{Setback, Verdict};
+
+/// The first wait after trouble that may pass by itself. Each further failure doubles it.
+const SHORT_WAIT_MS: u64 = 500;
+/// The first wait after a failure that is likely to recur.
+const LONG_WAIT_MS: u64 = 60_000;
+const MAX_DOUBLINGS: u32 = 5;
+
+#[derive(Debug, Default)]
+pub(super) struct Setbacks {
+    by_vm: HashMap<String, Vec<Setback>>,
+    pub verdicts: Vec<Verdict>,
+}
+
+impl Setbacks {
+    pub fn of(&self, vm: &VmSpec) -> &[Setback] {
+        self.by_vm.get(&vm.name).map_or(&[], Vec::as_slice)
+    }
+
+    /// `from` and `to` are the features of the migration's hosts.
+    pub fn learn(&mut self, ended: &Migration, from: &[String], to: &[String], now_ms: u64) {
+        let Some(failure) = &ended.failure else {
+            self.forgive(&ended.vm);
+            return self.judge(from, to, None);
+        };
+        let here = Some(ended.destination.clone());
+        let (destination, wait_ms) = match failure.kind {
+            FailureKind::PeerLost | FailureKind::Host | FailureKind::GuestExited => {
+                (here, SHORT_WAIT_MS)
+            }
+            FailureKind::Incompatible if from != to && self.verdict(from, to).is_none() => {
+                return self.judge(from, to, Some(failure.message.clone()));
+            }
+            FailureKind::Incompatible => (here, LONG_WAIT_MS),
+            FailureKind::NotConverging | FailureKind::Cancelled => (None, LONG_WAIT_MS),
+        };
+        let setbacks = self.by_vm.entry(ended.vm.clone()).or_default();
+        let earlier = setbacks.iter().position(|setback| setback.destination == destination);
+        let earlier = earlier.map_or(0, |index| setbacks.remove(index).failures);
+        setbacks.push(Setback {
+            destination,
+            reason: failure.message.clone(),
+            failures: earlier + 1,
+            until_ms: now_ms + (wait_ms << earlier.min(MAX_DOUBLINGS)),
+            passing: earlier == 0 && wait_ms == SHORT_WAIT_MS,
+        });
+    }
+
+    pub fn forgive(&mut self, vm: &str) {
+        self.by_vm.remove(vm);
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.verdicts.retain(|verdict| verdict.refusal.is_none());
+    }
+
+    fn verdict(&self, from: &[String], to: &[String]) -> Option<usize> {
+        self.verdicts.iter().position(|verdict| verdict.from == from && verdict.to == to)
+    }
+
+    fn judge(&mut self, from: &[String], to: &[String], refusal: Option<String>) {
+        match self.verdict(from, to) {
+            Some(index) => self.verdicts[index].refusal = refusal,
+            None => self.verdicts.push(Verdict { from: from.into(), to: to.into(), refusal }),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What operators are shown.
+
+use std::collections::BTreeMap;
+
+use decant_api::controller::{self, Drain};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
+
+use super::moves::Move;
+use super::{Error, Fleet, Host};
+use crate::planner::Service;
+
+impl Fleet {
+    /// Every host, by name.
+    pub fn hosts(&self) -> Vec<controller::Host> {
+        self.hosts.iter().map(|(name, host)| self.describe(name, host)).collect()
+    }
+
+    /// One host.
+    pub fn host(&self, name: &str) -> Result<controller::Host, Error> {
+        Ok(self.describe(name, self.known(name)?))
+    }
+
+    /// The copy that counts of every VM, by name.
+    pub fn vms(&self) -> Vec<Vm> {
+        let mut best: BTreeMap<&str, (_, &Vm)> = BTreeMap::new();
+        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
+        let all = self.copies().map(|vm| (vm, true)).chain(casualties.map(|vm| (vm, false)));
+        for (vm, reported) in all {
+            let rank = rank(vm, reported);
+            if best.get(&*vm.spec.name).is_none_or(|(other, _)| *other < rank) {
+                best.insert(&vm.spec.name, (rank, vm));
+            }
+        }
+        let annotate = |(_, vm): (_, &Vm)| {
+            let silent = !self.answers(&vm.host);
+            let doubt = silent
+                .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
+            Vm { reason: vm.reason.clone().or(doubt), ..vm.clone() }
+        };
+        best.into_values().map(annotate).collect()
+    }
+
+    /// Migrations under way and lately ended, oldest first.
+    pub fn migrations(&self) -> Vec<Migration> {
+        self.oldest_first(self.moves.all())
+    }
+
+    /// The migrations that a host's agent remembers, oldest first.
+    pub fn host_migrations(&self, name: &str) -> Result<Vec<Migration>, Error> {
+        Ok(self.oldest_first(self.known(name)?.listed.iter().filter_map(|&id| self.moves.get(id))))
+    }
+
+    fn oldest_first<'a>(&self, records: impl Iterator<Item = &'a Move>) -> Vec<Migration> {
+        let mut all: Vec<_> = records.collect();
+        all.sort_by_key(|record| {
+            (record.attempt.timeline.is_empty(), started_us(record), record.number)
+        });
+        all.into_iter().map(|record| self.merged(record)).collect()
+    }
+
+    /// One migration.
+    pub fn migration(&self, id: MigrationId) -> Result<Migration, Error> {
+        self.moves.get(id).map(|record| self.merged(record)).ok_or(Error::NoSuchMigration(id))
+    }
+
+    pub(super) fn merged(&self, record: &Move) -> Migration {
+        record.merged(self.answers(&record.attempt.destination))
+    }
+
+    pub(super) fn known(&self, name: &str) -> Result<&Host, Error> {
+        self.hosts.get(name).ok_or_else(|| Error::NoSuchHost(name.into()))
+    }
+
+    fn describe(&self, name: &str, host: &Host) -> controller::Host {
+        controller::Host {
+            name: name.into(),
+            address: host.intent.address,
+            rack: host.intent.rack.clone(),
+            reachable: host.reachable,
+            cordoned: host.service() != Service::Open,
+            capacity_mib: host.capacity_mib(),
+            used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
+            vms: host.live_copies().count(),
+            drain: (host.service() == Service::Draining).then(|| self.progress(name, host)),
+        }
+    }
+
+    fn progress(&self, name: &str, host: &Host) -> Drain {
+        match self.plan.blocked.get(name) {
+            _ if self.is_drained(name, host) => Drain::Drained,
+            Some(obstacles) => Drain::Blocked { obstacles: obstacles.clone() },
+            None => Drain::Draining,
+        }
+    }
+
+    /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents say.
+    pub(super) fn is_drained(&self, name: &str, host: &Host) -> bool {
+        // Were the cordon lost in a crash, the next controller could send VMs into the reboot.
+        let cordon_saved = host.changed <= self.journal.saved;
+        let needs_pages = |record: &Move| {
+            let destination = &record.attempt.destination;
+            record.attempt.source == name
+                && self.answers(destination)
+                && matches!(record.outcome(true).0, Phase::PostcopyActive | Phase::PostcopyPaused)
+        };
+        cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
+    }
+}
+
+/// Of a VM's copies, the one with the highest rank is the VM.
+fn rank(copy: &Vm, reported: bool) -> impl Ord + use<> {
+    let liveliness = match copy.state {
+        VmState::Running => 4,
+        VmState::Arriving => 3,
+        VmState::Failed => 2,
+        VmState::Leaving | VmState::Held => 1,
+        VmState::Incoming => 0,
+    };
+    (copy.state != VmState::Incoming, copy.epoch, reported, liveliness)
+}
+
+/// Known only of attempts that an earlier controller ordered.
+fn started_us(record: &Move) -> Option<u64> {
+    record.attempt.timeline.first().map(|mark| mark.at_us)
+}

@@ -1,0 +1,193 @@
+//! Decides which VM goes where, and when. A pure function.
+//!
+//! A drain books a destination for every VM of its host at once, so that the first VMs cannot take the room that the
+//! last ones need. Bookings are not stored: each plan is handed those of the one before and keeps what still makes
+//! sense. So they cannot leak, and a new controller simply makes its own. Once a move starts, the destination's own
+//! admission holds the room.
+
+mod obstacles;
+mod pack;
+mod rooms;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashSet};
+
+use decant_api::VmSpec;
+use decant_api::controller::Obstacle;
+
+use rooms::{Booked, Fit, Rooms, Traveller, Trust};
+pub use snapshot::{Host, Motion, Service, Setback, Snapshot, Verdict, Vm};
+
+/// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill that one's gaps.
+pub const MOVES_OUT: usize = 4;
+/// Moves that reach one host at once. More than leave, since a VM still counts here while it tidies up.
+const MOVES_IN: usize = 2 * MOVES_OUT;
+
+/// Room set aside for a move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Booking {
+    /// The VM.
+    pub vm: String,
+    /// Where it is.
+    pub source: String,
+    /// Where it will go.
+    pub destination: String,
+    /// The draining host that the move serves: the source, unless the VM is making room for another.
+    pub purpose: String,
+}
+
+/// What to do now.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// Moves to start, biggest first.
+    pub starts: Vec<Booking>,
+    /// Moves that must wait their turn. Hand these to the next plan.
+    pub bookings: Vec<Booking>,
+    /// Draining hosts where nothing moves and nothing can.
+    pub blocked: BTreeMap<String, Vec<Obstacle>>,
+}
+
+/// Plans every drain.
+pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
+    let mut rooms = Rooms::new(snapshot);
+    let draining: Vec<usize> = (0..snapshot.hosts.len())
+        .filter(|&host| snapshot.hosts[host].service == Service::Draining)
+        .collect();
+    rooms.keep(earlier);
+    rooms.empty(&draining);
+    let blocked = rooms.blocked(&draining);
+    let (starts, bookings) = rooms.schedule();
+    Plan { starts, bookings, blocked }
+}
+
+/// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
+///
+/// This is for an operator's request, so earlier failures are no bar. The error says why no host will do.
+pub fn choose<'a>(
+    snapshot: &Snapshot<'a>,
+    spec: &VmSpec,
+    source: Option<&str>,
+    wanted: Option<&str>,
+) -> Result<&'a str, String> {
+    let rooms = Rooms::new(snapshot);
+    let vm = Vm { spec, motion: Motion::Still, setbacks: &[] };
+    let traveller = Traveller { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
+    let roomiest = |trust| rooms.candidates(traveller, vm.mib(), Fit::Roomiest, trust).next();
+    let host = match wanted {
+        Some(name) => {
+            let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
+            rooms.why_not(traveller, host).map_or(Ok(host), Err)?
+        }
+        None => roomiest(Trust::Proven)
+            .or_else(|| roomiest(Trust::Any))
+            .ok_or_else(|| rooms.why_homeless(traveller))?,
+    };
+    Ok(snapshot.hosts[host].name)
+}
+
+impl<'a> Rooms<'a> {
+    /// Renews bookings in their order, so that a VM which makes room comes before the one that needs it.
+    fn keep(&mut self, earlier: &[Booking]) {
+        for booking in earlier {
+            if let Some(booked) = self.renewal(booking) {
+                self.book(booked);
+            }
+        }
+    }
+
+    fn renewal(&self, booking: &Booking) -> Option<Booked<'a>> {
+        let snapshot = self.snapshot;
+        let source = snapshot.find(&booking.source)?;
+        let destination = snapshot.find(&booking.destination)?;
+        let purpose = snapshot.find(&booking.purpose)?;
+        let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == booking.vm)?;
+        let valid = vm.motion == Motion::Still
+            && snapshot.hosts[source].reachable
+            && snapshot.hosts[purpose].service == Service::Draining
+            && self.room(destination).free_soon_mib() >= vm.mib()
+            && self.suits(Traveller { vm, source: Some(source) }, destination, Trust::Any).is_ok();
+        valid.then_some(Booked { vm, source, destination, purpose })
+    }
+
+    /// Books as many VMs of these hosts as can be, by the gentlest means that place them all.
+    fn empty(&mut self, hosts: &[usize]) {
+        let waiting = self.waiting_on(hosts);
+        if self.spread(&waiting) || self.search(&waiting) || self.repack(hosts) {
+            return;
+        }
+        for traveller in waiting {
+            self.squeeze(traveller);
+        }
+    }
+
+    /// Starts afresh, in case it is only the earlier bookings that are in the way.
+    fn repack(&mut self, hosts: &[usize]) -> bool {
+        let earlier = self.bookings().to_vec();
+        self.roll_back(0);
+        let packed = !earlier.is_empty() && self.search(&self.waiting_on(hosts));
+        if !packed {
+            earlier.into_iter().for_each(|booked| self.book(booked));
+        }
+        packed
+    }
+
+    fn waiting_on(&self, hosts: &[usize]) -> Vec<Traveller<'a>> {
+        let reachable = hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable);
+        let mut waiting: Vec<_> = reachable.flat_map(|&host| self.waiting(host)).collect();
+        waiting.sort_by_key(|traveller| -traveller.vm.mib());
+        waiting
+    }
+
+    fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
+        let served: HashSet<usize> = self.bookings().iter().map(|booked| booked.purpose).collect();
+        let soon = |setback: &Setback| setback.passing && setback.until_ms > self.snapshot.now_ms;
+        let lively = |vm: &Vm| match vm.motion {
+            Motion::Leaving | Motion::Arriving => true,
+            Motion::Still => vm.setbacks.iter().any(soon),
+            Motion::Held => false,
+        };
+        let stalled = |index: &&usize| {
+            let host = &self.snapshot.hosts[**index];
+            let hopeful =
+                served.contains(index) || host.vms.is_empty() || host.vms.iter().any(lively);
+            !(host.reachable && hopeful)
+        };
+        let explain = |&host: &usize| (self.snapshot.hosts[host].name.into(), self.obstacles(host));
+        draining.iter().filter(stalled).map(explain).collect()
+    }
+
+    /// Splits the bookings into those that can start now and the rest.
+    fn schedule(&self) -> (Vec<Booking>, Vec<Booking>) {
+        let hosts = &self.snapshot.hosts;
+        let count = |motion| -> Vec<usize> {
+            hosts.iter().map(|h| h.vms.iter().filter(|vm| vm.motion == motion).count()).collect()
+        };
+        let (mut leaving, mut arriving) = (count(Motion::Leaving), count(Motion::Arriving));
+        let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
+
+        let mut biggest_first = self.bookings().to_vec();
+        biggest_first.sort_by_key(|booked| -booked.vm.mib());
+        biggest_first.retain(|&Booked { vm, source, destination, .. }| {
+            let can_start = leaving[source] < MOVES_OUT
+                && arriving[destination] < MOVES_IN
+                && free_mib[destination] >= vm.mib();
+            if can_start {
+                leaving[source] += 1;
+                arriving[destination] += 1;
+                free_mib[destination] -= vm.mib();
+            }
+            can_start
+        });
+        let started: HashSet<_> = biggest_first.iter().map(|it| &it.vm.spec.name).collect();
+        let later = self.bookings().iter().filter(|it| !started.contains(&it.vm.spec.name));
+        let named = |booked: &Booked| Booking {
+            vm: booked.vm.spec.name.clone(),
+            source: hosts[booked.source].name.into(),
+            destination: hosts[booked.destination].name.into(),
+            purpose: hosts[booked.purpose].name.into(),
+        };
+        (biggest_first.iter().map(named).collect(), later.map(named).collect())
+    }
+}

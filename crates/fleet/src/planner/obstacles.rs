@@ -1,0 +1,64 @@
+//! Says why VMs cannot move, and what to do about it.
+
+use decant_api::controller::Obstacle;
+
+use super::rooms::{Rooms, Traveller, Trust};
+use super::snapshot::{Motion, Vm};
+
+/// How many hosts of each kind an explanation goes through.
+const EXAMPLES: usize = 3;
+
+impl<'a> Rooms<'a> {
+    /// What keeps a host from being emptied.
+    pub(super) fn obstacles(&self, index: usize) -> Vec<Obstacle> {
+        let host = &self.snapshot.hosts[index];
+        let silent = format!("host `{}` does not answer; bring its agent back", host.name);
+        if !host.reachable && host.vms.is_empty() {
+            return vec![Obstacle { vm: None, reason: silent }];
+        }
+        let reason = |vm: &'a Vm| match vm.motion {
+            _ if !host.reachable => silent.clone(),
+            Motion::Held => format!(
+                "it is held paused, as it may have run elsewhere; bring its last destination back, \
+                 or settle it with `decant vm release {}`",
+                vm.spec.name
+            ),
+            _ => self.why_homeless(Traveller { vm, source: Some(index) }),
+        };
+        let obstacle = |vm: &'a Vm| Obstacle { vm: Some(vm.spec.name.clone()), reason: reason(vm) };
+        host.vms.iter().map(obstacle).collect()
+    }
+
+    pub(super) fn why_homeless(&self, traveller: Traveller<'a>) -> String {
+        let setbacks = traveller.vm.setbacks;
+        let mut barred = setbacks.iter().filter(|setback| setback.until_ms > self.snapshot.now_ms);
+        if let Some(setback) = barred.find(|setback| setback.destination.is_none()) {
+            return format!(
+                "{}; it will be tried again, at once if you repeat the drain",
+                setback.reason
+            );
+        }
+        let examples: Vec<_> = (self.roomiest(EXAMPLES))
+            .filter(|&host| Some(host) != traveller.source)
+            .filter_map(|host| self.why_not(traveller, host))
+            .collect();
+        let none_open = "no other host is open and answers; add, uncordon or bring back one";
+        match (&examples[..], setbacks.last()) {
+            ([], None) => none_open.into(),
+            ([], Some(last)) => format!("{none_open} (its last move failed: {})", last.reason),
+            _ => format!("no host can take it: {}", examples.join("; ")),
+        }
+    }
+
+    pub(super) fn why_not(&self, traveller: Traveller<'a>, host: usize) -> Option<String> {
+        let name = self.snapshot.hosts[host].name;
+        let (free, needed) = (self.room(host).free_mib.max(0), traveller.vm.mib());
+        match self.suits(traveller, host, Trust::Any) {
+            Err(misfit) => Some(format!("host `{name}` {misfit}")),
+            Ok(()) if free < needed => {
+                Some(format!("host `{name}` has room for {free} MiB, not {needed} MiB"))
+            }
+            Ok(()) => None,
+        }
+    }
+}

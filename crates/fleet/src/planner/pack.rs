@@ -1,0 +1,108 @@
+//! Ways to find room for VMs. Each books all that it is given and returns true, or books nothing.
+
+use super::rooms::{Booked, Fit, Rooms, Traveller, Trust};
+
+/// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's size.
+const SHORTLIST: usize = 8;
+/// How many placements a search may take back before it gives up.
+const SEARCH_BUDGET: usize = 500;
+
+impl<'a> Rooms<'a> {
+    /// Sends each VM where the fewest bytes are bound, so that no destination's link holds the drain up.
+    pub(super) fn spread(&mut self, travellers: &[Traveller<'a>]) -> bool {
+        self.all_or_none(travellers, |rooms, traveller| {
+            let hosts =
+                rooms.candidates(traveller, traveller.vm.mib(), Fit::Roomiest, Trust::Proven);
+            let idlest = hosts.take(SHORTLIST).min_by_key(|&host| rooms.room(host).inbound_mib);
+            idlest.inspect(|&host| rooms.send(traveller, host)).is_some()
+        })
+    }
+
+    /// Packs tightly, and backtracks at a dead end.
+    pub(super) fn search(&mut self, travellers: &[Traveller<'a>]) -> bool {
+        self.search_within(travellers, &mut SEARCH_BUDGET.clone())
+    }
+
+    fn search_within(&mut self, travellers: &[Traveller<'a>], budget: &mut usize) -> bool {
+        let Some((&first, rest)) = travellers.split_first() else { return true };
+        let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Trust::Proven);
+        for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
+            let before = self.bookings().len();
+            self.send(first, host);
+            if self.search_within(rest, budget) {
+                return true;
+            }
+            self.roll_back(before);
+            let Some(left) = budget.checked_sub(1) else { break };
+            *budget = left;
+        }
+        false
+    }
+
+    /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving others.
+    pub(super) fn squeeze(&mut self, traveller: Traveller<'a>) -> bool {
+        let host = self.tightest(traveller);
+        host.inspect(|&host| self.send(traveller, host)).is_some() || self.make_room(traveller)
+    }
+
+    fn tightest(&self, traveller: Traveller<'a>) -> Option<usize> {
+        let first =
+            |trust| self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, trust).next();
+        first(Trust::Proven).or_else(|| first(Trust::Any))
+    }
+
+    /// Clears the host where that takes the fewest moves, and then the fewest bytes.
+    fn make_room(&mut self, traveller: Traveller<'a>) -> bool {
+        let before = self.bookings().len();
+        let hosts = self.candidates(traveller, 0, Fit::Roomiest, Trust::Any);
+        let mut cheapest = None;
+        for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
+            if self.clear(host, traveller) {
+                let moves = &self.bookings()[before..];
+                let cost = (moves.len(), moves.iter().map(|booked| booked.vm.mib()).sum::<i64>());
+                cheapest = Some(cheapest.unwrap_or((cost, host)).min((cost, host)));
+            }
+            self.roll_back(before);
+        }
+        cheapest.is_some_and(|(_, host)| self.clear(host, traveller))
+    }
+
+    /// Evicts VMs from a host until the traveller fits. They go only where there is room already, so no two moves
+    /// can wait for each other. On failure the caller rolls back.
+    fn clear(&mut self, host: usize, traveller: Traveller<'a>) -> bool {
+        let purpose = traveller.source.expect("room is made only for a VM that runs somewhere");
+        let mut residents = self.waiting(host);
+        while self.room(host).free_soon_mib() < traveller.vm.mib() {
+            let lacking = traveller.vm.mib() - self.room(host).free_soon_mib();
+            // The smallest that is enough; failing that, the biggest.
+            residents.sort_by_key(|it| (it.vm.mib() < lacking, (it.vm.mib() - lacking).abs()));
+            if residents.is_empty() {
+                return false;
+            }
+            let resident = residents.remove(0);
+            if let Some(destination) = self.tightest(resident) {
+                self.book(Booked { vm: resident.vm, source: host, destination, purpose });
+            }
+        }
+        self.send(traveller, host);
+        true
+    }
+
+    fn send(&mut self, traveller: Traveller<'a>, destination: usize) {
+        let source = traveller.source.expect("only a VM that runs somewhere is moved");
+        self.book(Booked { vm: traveller.vm, source, destination, purpose: source });
+    }
+
+    pub(super) fn all_or_none(
+        &mut self,
+        travellers: &[Traveller<'a>],
+        mut place: impl FnMut(&mut Self, Traveller<'a>) -> bool,
+    ) -> bool {
+        let before = self.bookings().len();
+        let placed = travellers.iter().all(|&traveller| place(self, traveller));
+        if !placed {
+            self.roll_back(before);
+        }
+        placed
+    }
+}

@@ -1,0 +1,247 @@
+//! The books: how much room each host has left, and which host suits a VM.
+
+use std::collections::{BTreeSet, HashSet};
+
+use decant_api::VmSpec;
+
+use super::snapshot::{Host, Motion, Service, Snapshot, Vm};
+
+/// A VM that needs a host. Hosts are indices into the snapshot.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Traveller<'a> {
+    pub vm: &'a Vm<'a>,
+    /// None for a VM that is yet to boot.
+    pub source: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Booked<'a> {
+    pub vm: &'a Vm<'a>,
+    pub source: usize,
+    pub destination: usize,
+    /// The draining host that this move serves: the source, unless the VM is making room.
+    pub purpose: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Room<'a> {
+    /// Neither used nor booked. Negative if a booking counts on room that is still to be vacated.
+    pub free_mib: i64,
+    /// Taken by VMs that are leaving or booked to.
+    pub vacating_mib: i64,
+    /// Taken by VMs that are arriving or booked to.
+    pub inbound_mib: i64,
+    booked_in: Vec<&'a VmSpec>,
+}
+
+/// Whether to consider hosts that have failed this VM before, or whose features are unlike and untried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trust {
+    Proven,
+    Any,
+}
+
+/// Why a host cannot take a VM, room aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Misfit<'a> {
+    #[error("does not answer")]
+    Unreachable,
+    #[error("is cordoned")]
+    Cordoned,
+    #[error("has a copy of it already")]
+    HasCopy,
+    #[error("has no VMM called `{0}`")]
+    NoVmm(&'a str),
+    #[error("has `{0}`, which is in the same anti-affinity group")]
+    SameGroup(&'a str),
+    #[error("is incompatible: {0}")]
+    Incompatible(&'a str),
+    #[error("will be tried again after this failure: {0}")]
+    BackingOff(&'a str),
+    #[error("is not proven")]
+    Unproven,
+}
+
+/// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the fleet.
+#[derive(Debug)]
+struct Class<'a> {
+    features: &'a [String],
+    by_room: BTreeSet<(i64, usize)>,
+}
+
+/// Which end of the hosts with enough room to start from.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Fit {
+    Tightest,
+    Roomiest,
+}
+
+#[derive(Debug)]
+pub(super) struct Rooms<'a> {
+    pub snapshot: &'a Snapshot<'a>,
+    rooms: Vec<Room<'a>>,
+    classes: Vec<Class<'a>>,
+    bookings: Vec<Booked<'a>>,
+    booked_vms: HashSet<&'a str>,
+}
+
+impl<'a> Rooms<'a> {
+    pub fn new(snapshot: &'a Snapshot<'a>) -> Self {
+        let rooms = snapshot.hosts.iter().map(Room::of).collect();
+        let (classes, bookings, booked_vms) = Default::default();
+        let mut this = Self { snapshot, rooms, classes, bookings, booked_vms };
+        for host in (0..snapshot.hosts.len()).filter(|&host| snapshot.hosts[host].is_open()) {
+            let entry = (this.rooms[host].free_mib, host);
+            this.class_of(host).insert(entry);
+        }
+        this
+    }
+
+    pub fn room(&self, host: usize) -> &Room<'a> {
+        &self.rooms[host]
+    }
+
+    /// Oldest first.
+    pub fn bookings(&self) -> &[Booked<'a>] {
+        &self.bookings
+    }
+
+    /// A host's VMs that may move and are not booked, biggest first.
+    pub fn waiting(&self, host: usize) -> Vec<Traveller<'a>> {
+        let mut waiting: Vec<_> = (self.snapshot.hosts[host].vms.iter())
+            .filter(|vm| vm.motion == Motion::Still && !self.booked_vms.contains(&*vm.spec.name))
+            .map(|vm| Traveller { vm, source: Some(host) })
+            .collect();
+        waiting.sort_by_key(|traveller| -traveller.vm.mib());
+        waiting
+    }
+
+    pub fn book(&mut self, booked: Booked<'a>) {
+        self.booked_vms.insert(&booked.vm.spec.name);
+        self.rooms[booked.destination].booked_in.push(booked.vm.spec);
+        self.shift(&booked, booked.vm.mib());
+        self.bookings.push(booked);
+    }
+
+    /// Cancels all bookings but the oldest `count`.
+    pub fn roll_back(&mut self, count: usize) {
+        for booked in self.bookings.split_off(count) {
+            self.booked_vms.remove(&*booked.vm.spec.name);
+            self.rooms[booked.destination].booked_in.pop();
+            self.shift(&booked, -booked.vm.mib());
+        }
+    }
+
+    fn shift(&mut self, booked: &Booked, mib: i64) {
+        let before = self.rooms[booked.destination].free_mib;
+        let class = self.class_of(booked.destination);
+        if class.remove(&(before, booked.destination)) {
+            class.insert((before - mib, booked.destination));
+        }
+        self.rooms[booked.destination].free_mib -= mib;
+        self.rooms[booked.destination].inbound_mib += mib;
+        self.rooms[booked.source].vacating_mib += mib;
+    }
+
+    fn class_of(&mut self, host: usize) -> &mut BTreeSet<(i64, usize)> {
+        let Host { features, .. } = self.snapshot.hosts[host];
+        let known = self.classes.iter().position(|class| class.features == features);
+        let index = known.unwrap_or_else(|| {
+            self.classes.push(Class { features, by_room: BTreeSet::new() });
+            self.classes.len() - 1
+        });
+        &mut self.classes[index].by_room
+    }
+
+    /// The open hosts that suit a VM and have at least `free_mib`, best first.
+    pub fn candidates(
+        &self,
+        traveller: Traveller<'a>,
+        free_mib: i64,
+        fit: Fit,
+        trust: Trust,
+    ) -> impl Iterator<Item = usize> {
+        (self.classes.iter())
+            .filter(move |class| self.speaks(traveller, class.features, trust).is_ok())
+            .flat_map(move |class| {
+                let mut hosts = class.by_room.range((free_mib, 0)..).map(|&(_, host)| host);
+                std::iter::from_fn(move || match fit {
+                    Fit::Tightest => hosts.next(),
+                    Fit::Roomiest => hosts.next_back(),
+                })
+            })
+            .filter(move |&host| self.suits(traveller, host, trust).is_ok())
+    }
+
+    /// The roomiest open hosts of each kind, whether or not they suit anyone.
+    pub fn roomiest(&self, of_each: usize) -> impl Iterator<Item = usize> {
+        let classes = self.classes.iter();
+        classes.flat_map(move |class| class.by_room.iter().rev().take(of_each).map(|entry| entry.1))
+    }
+
+    pub fn suits(
+        &self,
+        traveller: Traveller<'a>,
+        to: usize,
+        trust: Trust,
+    ) -> Result<(), Misfit<'a>> {
+        let (host, spec) = (&self.snapshot.hosts[to], traveller.vm.spec);
+        if !host.reachable {
+            return Err(Misfit::Unreachable);
+        } else if host.service != Service::Open {
+            return Err(Misfit::Cordoned);
+        } else if !host.vmms.contains(&spec.vmm) {
+            return Err(Misfit::NoVmm(&spec.vmm));
+        }
+        let booked_in = self.rooms[to].booked_in.iter().copied();
+        for other in host.vms.iter().map(|vm| vm.spec).chain(booked_in) {
+            if other.name == spec.name {
+                return Err(Misfit::HasCopy);
+            } else if spec.group.is_some() && other.group == spec.group {
+                return Err(Misfit::SameGroup(&other.name));
+            }
+        }
+        self.speaks(traveller, host.features, trust)?;
+        for setback in traveller.vm.setbacks {
+            let applies = setback.destination.as_ref().is_none_or(|name| name == host.name);
+            if applies && setback.until_ms > self.snapshot.now_ms {
+                return Err(Misfit::BackingOff(&setback.reason));
+            } else if applies && trust == Trust::Proven {
+                return Err(Misfit::Unproven);
+            }
+        }
+        Ok(())
+    }
+
+    /// Unlike features may still share a format, as two releases do. Only the engines can tell.
+    fn speaks(&self, traveller: Traveller, to: &[String], trust: Trust) -> Result<(), Misfit<'a>> {
+        let from = traveller.source.map_or(to, |source| self.snapshot.hosts[source].features);
+        if from == to {
+            return Ok(());
+        }
+        match self.snapshot.verdicts.iter().find(|known| known.from == from && known.to == to) {
+            Some(known) => {
+                known.refusal.as_deref().map_or(Ok(()), |r| Err(Misfit::Incompatible(r)))
+            }
+            None if trust == Trust::Proven => Err(Misfit::Unproven),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Room<'_> {
+    fn of(host: &Host) -> Self {
+        let mib_of = |motion| host.vms.iter().filter(|vm| vm.motion == motion).map(Vm::mib).sum();
+        Self {
+            free_mib: host.free_mib(),
+            vacating_mib: mib_of(Motion::Leaving),
+            inbound_mib: mib_of(Motion::Arriving),
+            booked_in: Vec::new(),
+        }
+    }
+
+    /// What will be free once all that is under way or booked has happened.
+    pub fn free_soon_mib(&self) -> i64 {
+        self.free_mib + self.vacating_mib
+    }
+}
