@@ -77,7 +77,10 @@ async fn watch_host(
     watch(leader, move |fleet| fleet.host(&name))
 }
 
-async fn host_migrations(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Vec<Migration>> {
+async fn host_migrations(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Reply<Vec<Migration>> {
     Ok(Json(leader.read(|fleet| fleet.host_migrations(&name))?))
 }
 

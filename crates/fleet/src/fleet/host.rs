@@ -62,7 +62,7 @@ impl Host {
                 _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Motion::Arriving,
                 VmState::Running if !self.summoned.contains(&vm.spec.name) => Motion::Still,
                 VmState::Running | VmState::Leaving => Motion::Leaving,
-                VmState::Incoming | VmState::Arriving => Motion::Arriving,
+                VmState::Starting | VmState::Incoming | VmState::Arriving => Motion::Arriving,
                 VmState::Held | VmState::Failed => Motion::Held,
             };
             (&vm.spec, motion)

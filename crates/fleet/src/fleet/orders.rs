@@ -125,7 +125,7 @@ impl Fleet {
         let complete_elsewhere = self.copies_of(&held.spec.name).any(|other| match other.state {
             VmState::Running => other.epoch >= held.epoch,
             VmState::Leaving | VmState::Held => other.epoch > held.epoch,
-            VmState::Incoming | VmState::Arriving | VmState::Failed => false,
+            _ => false,
         });
         if complete_elsewhere {
             return Some(false);

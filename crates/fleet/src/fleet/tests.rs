@@ -1,1 +1,260 @@
+//! The state machine against scripted agents, in the orders of events that real ones seldom hit.
 
+use decant_api::agent::{Attempt, Release, Stamp};
+use decant_api::controller::{AddHost, Drain, ReleaseVm, StartVm};
+use decant_api::{Failure, FailureKind, Fate, Migration, Phase, VmSpec};
+use rand::SeedableRng;
+
+use super::*;
+use VmState::{Arriving, Failed, Held, Incoming, Leaving, Running};
+
+/// One VM, `vm`, which runs on `a` at epoch 1; and an empty `b`.
+struct Script {
+    fleet: Fleet,
+    clock_us: u64,
+    now_ms: u64,
+}
+
+impl Script {
+    fn new() -> Self {
+        let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
+        let mut script = Self { fleet, clock_us: 0, now_ms: 0 };
+        script.add("a");
+        script.add("b");
+        script.says("a", Some((Running, 1)), None);
+        script
+    }
+
+    /// With the VM's move under way.
+    fn draining() -> (Self, Attempt) {
+        let mut script = Self::new();
+        script.drain("a");
+        let attempt = script.expect_move();
+        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+        script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::Active)));
+        (script, attempt)
+    }
+
+    fn add(&mut self, host: &str) {
+        let address = "127.0.0.1:1".parse().unwrap();
+        self.fleet.add_host(host, AddHost { address, rack: None }).unwrap();
+        self.says(host, None, None);
+    }
+
+    fn drain(&mut self, host: &str) {
+        self.fleet.drain(host).unwrap();
+        self.fleet.handle_saved(self.fleet.changes_made());
+    }
+
+    fn report(
+        &mut self,
+        host: &str,
+        copy: Option<(VmState, u64)>,
+        view: Option<Migration>,
+    ) -> Report {
+        self.clock_us += 1;
+        let vm =
+            |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
+        Report {
+            host: host.into(),
+            boot: "first".into(),
+            stamp: Stamp { clock_us: self.clock_us, ..Stamp::default() },
+            capacity_mib: 10,
+            stream_port: 1,
+            features: Vec::new(),
+            vmms: vec!["vmm".into()],
+            vms: copy.map(vm).into_iter().collect(),
+            migrations: view.into_iter().collect(),
+        }
+    }
+
+    fn says(&mut self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) {
+        let report = self.report(host, copy, view);
+        self.fleet.handle_report(report);
+    }
+
+    fn reboots(&mut self, host: &str) {
+        let report = Report { boot: "second".into(), ..self.report(host, None, None) };
+        self.fleet.handle_report(report);
+    }
+
+    fn step(&mut self) -> Vec<Order> {
+        self.fleet.step(self.now_ms)
+    }
+
+    fn expect_move(&mut self) -> Attempt {
+        let orders = self.step();
+        let [order @ Order::Move(outgoing)] = &orders[..] else { panic!("{orders:?}") };
+        self.fleet.finished(order, None);
+        outgoing.attempt.clone()
+    }
+
+    fn progress(&mut self, host: &str) -> Drain {
+        self.step();
+        self.fleet.host(host).unwrap().drain.unwrap()
+    }
+
+    fn obstacle(&mut self) -> String {
+        let Drain::Blocked { mut obstacles } = self.progress("a") else { panic!("not blocked") };
+        obstacles.remove(0).reason
+    }
+}
+
+fn spec() -> VmSpec {
+    let (settings, goals) = Default::default();
+    VmSpec { name: "vm".into(), memory_mib: 4, vmm: "vmm".into(), group: None, settings, goals }
+}
+
+fn going(attempt: &Attempt, phase: Phase) -> Migration {
+    Migration { phase, ..orders::ordered(attempt) }
+}
+
+fn failed(attempt: &Attempt, fate: Fate) -> Option<Migration> {
+    let failure = Failure { kind: FailureKind::PeerLost, fate, message: "the line broke".into() };
+    Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
+}
+
+fn release(resume: bool) -> [Order; 1] {
+    let repair = Repair::Release("vm".into(), Release { epoch: 2, resume });
+    [Order::Repair { host: "a".into(), repair }]
+}
+
+#[test]
+fn drained_waits_for_the_last_page() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    assert_eq!(script.fleet.vms()[0].host, "b");
+    script.says("a", None, Some(going(&attempt, Phase::Completed)));
+    assert_eq!(script.progress("a"), Drain::Drained);
+}
+
+#[test]
+fn a_source_that_rebooted_in_postcopy_is_drained_only_once_the_vm_has_failed() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
+    script.reboots("a");
+    assert_eq!(script.progress("a"), Drain::Draining);
+    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    assert_eq!(script.progress("a"), Drain::Drained);
+    assert_eq!(script.fleet.vms()[0].state, Failed);
+}
+
+#[test]
+fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
+    let mut script = Script::new();
+    script.says("b", Some((Failed, 1)), None);
+    script.fleet.drain("b").unwrap();
+    assert_eq!(script.progress("b"), Drain::Draining);
+    script.fleet.handle_saved(script.fleet.changes_made());
+    assert_eq!(script.progress("b"), Drain::Drained);
+
+    script.fleet.handle_silence("b");
+    assert!(matches!(script.progress("b"), Drain::Blocked { .. }));
+    let mut busy = script.report("b", None, None);
+    busy.stamp.busy = 1;
+    script.fleet.handle_report(busy);
+    assert_eq!(script.progress("b"), Drain::Draining);
+}
+
+#[test]
+fn neither_an_order_in_flight_nor_an_overtaken_report_makes_a_host_drained() {
+    let mut script = Script::new();
+    script.says("a", None, None);
+    let boot = script.fleet.start_vm(StartVm { spec: spec(), host: Some("b".into()) }).unwrap();
+    script.drain("b");
+    script.fleet.cordon("a").unwrap();
+    assert_eq!(script.progress("b"), Drain::Draining);
+
+    let overtaken = script.report("b", None, None);
+    script.says("b", Some((Running, 1)), None);
+    script.fleet.booted(&boot);
+    script.fleet.handle_report(overtaken);
+    assert_ne!(script.progress("b"), Drain::Drained);
+}
+
+#[test]
+fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
+    let (mut script, first) = Script::draining();
+    script.add("c");
+    script.says("b", None, failed(&first, Fate::Stayed));
+    script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
+    let second = script.expect_move();
+    assert_eq!((&*second.destination, second.epoch), ("c", 3));
+    assert_ne!(second.ticket, first.ticket);
+}
+
+#[test]
+fn a_blocked_drain_goes_on_when_its_destination_returns() {
+    let (mut script, first) = Script::draining();
+    script.fleet.handle_silence("b");
+    script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    script.now_ms += 1000;
+    assert!(script.obstacle().contains("the line broke"));
+    script.reboots("b");
+    assert_eq!(script.expect_move().destination, "b");
+}
+
+#[test]
+fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
+    let (old, attempt) = Script::draining();
+    let hosts = old.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
+    let mut script =
+        Script { fleet: Fleet::new(Intent { hosts }, StdRng::seed_from_u64(2)), ..old };
+    script.says("a", Some((Running, 1)), None);
+    assert_eq!(script.step(), []);
+
+    script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Setup)));
+    let cancel = Order::Repair { host: "b".into(), repair: Repair::Cancel(attempt.id) };
+    assert_eq!(script.step(), [cancel]);
+    assert_eq!(script.step(), []);
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    script.step();
+    script.now_ms += 1000;
+    assert_eq!(script.expect_move().epoch, 3);
+}
+
+fn in_doubt() -> (Script, Attempt) {
+    let (mut script, attempt) = Script::draining();
+    script.fleet.handle_silence("b");
+    script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
+    assert_eq!(script.step(), []);
+    (script, attempt)
+}
+
+#[test]
+fn a_held_copy_is_settled_by_its_destinations_word() {
+    let (mut script, attempt) = in_doubt();
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert_eq!(script.step(), release(true));
+
+    let (mut script, attempt) = in_doubt();
+    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    assert_eq!(script.step(), release(false));
+
+    let (mut script, attempt) = in_doubt();
+    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
+    assert_eq!(script.step(), []);
+    let refusal = script.fleet.release_vm("vm", ReleaseVm { resume: true });
+    assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
+    script.says("b", Some((Running, 2)), None);
+    assert_eq!(script.step(), release(false));
+}
+
+#[test]
+fn a_held_copy_whose_destination_forgot_is_left_to_an_operator() {
+    let (mut script, _) = in_doubt();
+    script.reboots("b");
+    assert_eq!(script.step(), []);
+    assert!(script.obstacle().contains("decant vm release vm"));
+}
+
+#[test]
+fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
+    let mut script = Script::new();
+    script.reboots("a");
+    assert_eq!(script.fleet.vms()[0].state, Failed);
+    assert_eq!(script.fleet.stop_vm("vm"), Ok(Vec::new()));
+    assert_eq!(script.fleet.vms(), []);
+}

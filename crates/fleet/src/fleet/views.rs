@@ -114,7 +114,7 @@ fn rank(copy: &Vm, reported: bool) -> impl Ord + use<> {
         VmState::Arriving => 3,
         VmState::Failed => 2,
         VmState::Leaving | VmState::Held => 1,
-        VmState::Incoming => 0,
+        VmState::Starting | VmState::Incoming => 0,
     };
     (copy.state != VmState::Incoming, copy.epoch, reported, liveliness)
 }

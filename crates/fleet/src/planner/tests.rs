@@ -1,1 +1,194 @@
+//! Plans for small fleets, played out one move at a time.
 
+use proptest::prelude::*;
+
+use super::*;
+
+struct Machine {
+    name: String,
+    capacity_mib: u64,
+    service: Service,
+    features: Vec<String>,
+    vms: Vec<(VmSpec, Motion)>,
+}
+
+#[derive(Default)]
+struct Room {
+    machines: Vec<Machine>,
+    vmms: Vec<String>,
+    verdicts: Vec<Verdict>,
+    setbacks: Vec<Setback>,
+}
+
+impl Room {
+    /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is draining.
+    fn new(hosts: &[(u64, &[u64])]) -> Self {
+        let machine = |(name, &(capacity_mib, sizes)): (char, &(u64, &[u64]))| Machine {
+            name: name.into(),
+            capacity_mib,
+            service: if name == 'a' { Service::Draining } else { Service::Open },
+            features: Vec::new(),
+            vms: (sizes.iter().enumerate())
+                .map(|(index, &mib)| (spec(format!("{name}{index}"), mib), Motion::Still))
+                .collect(),
+        };
+        let machines = ('a'..).zip(hosts).map(machine).collect();
+        Self { machines, vmms: vec!["vmm".into()], ..Self::default() }
+    }
+
+    fn plan(&self, earlier: &[Booking]) -> Plan {
+        let hosts = self.machines.iter().map(|machine| Host {
+            name: &machine.name,
+            reachable: true,
+            service: machine.service,
+            capacity_mib: machine.capacity_mib,
+            features: &machine.features,
+            vmms: &self.vmms,
+            vms: (machine.vms.iter())
+                .map(|(spec, motion)| Vm { spec, motion: *motion, setbacks: &self.setbacks })
+                .collect(),
+        });
+        plan(&Snapshot { now_ms: 1000, hosts: hosts.collect(), verdicts: &self.verdicts }, earlier)
+    }
+
+    fn machine(&mut self, name: &str) -> &mut Machine {
+        self.machines.iter_mut().find(|machine| machine.name == name).unwrap()
+    }
+
+    fn vm(&mut self, host: &str, vm: &str) -> &mut (VmSpec, Motion) {
+        self.machine(host).vms.iter_mut().find(|(spec, _)| spec.name == vm).unwrap()
+    }
+
+    /// Runs moves until none is left, checking every rule on the way. Returns them and the last plan.
+    fn play(&mut self) -> (Vec<Booking>, Plan) {
+        let (mut moves, mut finished, mut plan) = (Vec::new(), 0, Plan::default());
+        loop {
+            plan = self.plan(&plan.bookings);
+            plan.starts.iter().for_each(|start| self.start(start));
+            moves.extend(plan.starts.clone());
+            assert!(moves.len() < 200, "the moves never end");
+            let Some(oldest) = moves.get(finished) else { return (moves, plan) };
+            self.machine(&oldest.source).vms.retain(|(spec, _)| spec.name != oldest.vm);
+            self.vm(&oldest.destination, &oldest.vm).1 = Motion::Still;
+            finished += 1;
+        }
+    }
+
+    fn start(&mut self, Booking { vm, source, destination, .. }: &Booking) {
+        let (spec, motion) = self.vm(source, vm);
+        assert_eq!(std::mem::replace(motion, Motion::Leaving), Motion::Still);
+        let spec = spec.clone();
+        let leaving = self.machine(source).vms.iter().filter(|vm| vm.1 == Motion::Leaving);
+        assert!(leaving.count() <= MOVES_OUT);
+
+        let host = self.machine(destination);
+        assert_eq!(host.service, Service::Open);
+        assert!(spec.group.is_none() || host.vms.iter().all(|vm| vm.0.group != spec.group));
+        host.vms.push((spec, Motion::Arriving));
+        assert!(host.vms.iter().map(|vm| vm.0.memory_mib).sum::<u64>() <= host.capacity_mib);
+    }
+}
+
+fn spec(name: String, memory_mib: u64) -> VmSpec {
+    let (settings, goals) = Default::default();
+    VmSpec { name, memory_mib, vmm: "vmm".into(), group: None, settings, goals }
+}
+
+fn routes(moves: &[Booking]) -> Vec<String> {
+    moves.iter().map(|it| format!("{}>{}", it.vm, it.destination)).collect()
+}
+
+fn reason(plan: &Plan) -> &str {
+    &plan.blocked["a"][0].reason
+}
+
+#[test]
+fn the_biggest_start_first_and_spread_out() {
+    let plan = Room::new(&[(99, &[1, 2, 8, 4, 3]), (500, &[]), (50, &[]), (40, &[])]).plan(&[]);
+    assert_eq!(routes(&plan.starts), ["a2>b", "a3>c", "a4>d", "a1>d"]);
+    assert_eq!(routes(&plan.bookings), ["a0>c"]);
+}
+
+#[test]
+fn a_packing_that_greed_misses_is_found() {
+    let mut room = Room::new(&[(99, &[5, 4, 4, 3, 2, 2]), (10, &[]), (10, &[])]);
+    assert_eq!(room.play().0.len(), 6);
+}
+
+#[test]
+fn earlier_bookings_give_way_to_a_second_drain() {
+    let mut room = Room::new(&[(99, &[1; 8]), (9, &[8]), (10, &[]), (6, &[])]);
+    room.machines[1].service = Service::Cordoned;
+    let first = room.plan(&[]);
+    first.starts.iter().for_each(|start| room.start(start));
+    room.machines[1].service = Service::Draining;
+    assert_eq!(routes(&room.plan(&first.bookings).starts), ["b0>c"]);
+}
+
+#[test]
+fn room_is_made_by_the_fewest_moves() {
+    let mut room = Room::new(&[(9, &[8]), (10, &[1, 1, 1, 1, 1]), (10, &[2, 4]), (4, &[])]);
+    assert_eq!(routes(&room.play().0), ["c1>d", "a0>c"]);
+}
+
+#[test]
+fn what_fits_leaves_and_the_rest_is_explained() {
+    let (moves, plan) = Room::new(&[(99, &[8, 2]), (6, &[])]).play();
+    assert_eq!(routes(&moves), ["a1>b"]);
+    assert_eq!(reason(&plan), "no host can take it: host `b` has room for 4 MiB, not 8 MiB");
+}
+
+#[test]
+fn an_unlike_host_is_tried_last_and_only_until_it_refuses() {
+    let mut room = Room::new(&[(9, &[4, 3]), (99, &[]), (4, &[])]);
+    room.machines[1].features = vec!["other".into()];
+    assert_eq!(routes(&room.plan(&[]).starts), ["a0>c", "a1>b"]);
+
+    let refusal = Some("zero pages differ".into());
+    room.verdicts.push(Verdict { from: vec![], to: vec!["other".into()], refusal });
+    let (moves, plan) = room.play();
+    assert_eq!(routes(&moves), ["a0>c"]);
+    assert!(reason(&plan).contains("zero pages differ"));
+}
+
+#[test]
+fn a_failed_move_goes_elsewhere_or_waits() {
+    let setback = |until_ms| Setback {
+        destination: Some("b".into()),
+        reason: "it crashed".into(),
+        failures: 2,
+        until_ms,
+        passing: false,
+    };
+    let mut room = Room::new(&[(9, &[4]), (99, &[]), (4, &[])]);
+    room.setbacks = vec![setback(1000)];
+    assert_eq!(routes(&room.plan(&[]).starts), ["a0>c"]);
+    room.machines.pop();
+    assert_eq!(routes(&room.plan(&[]).starts), ["a0>b"]);
+    room.setbacks = vec![setback(1001)];
+    assert!(reason(&room.plan(&[])).contains("it crashed"));
+}
+
+proptest! {
+    #[test]
+    fn any_fleet_ends_empty_or_explained_and_breaks_no_rule(
+        hosts in prop::collection::vec((0..12u64, prop::collection::vec(1..9u64, 0..7)), 2..7),
+        groups in prop::collection::vec(0..8u8, 42),
+        draining in 1..3usize,
+    ) {
+        let sized: Vec<_> =
+            hosts.iter().map(|(spare, vms)| (spare + vms.iter().sum::<u64>(), &vms[..])).collect();
+        let mut room = Room::new(&sized);
+        for (vm, group) in room.machines.iter_mut().flat_map(|it| &mut it.vms).zip(groups) {
+            vm.0.group = (group < 2).then(|| group.to_string());
+        }
+        room.machines[draining - 1].service = Service::Draining;
+
+        let (_, plan) = room.play();
+        prop_assert_eq!(plan.bookings, []);
+        for machine in &room.machines[..draining] {
+            let explained = plan.blocked.get(&machine.name).map_or(0, Vec::len);
+            prop_assert_eq!(explained, machine.vms.len());
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! `decant host`.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use decant_api::controller::{AddHost, Drain, Host, Obstacle};
+use decant_api::{Migration, MigrationId};
+
+use crate::session::{Session, Wait};
+use crate::show::{progress::Progress, table};
+use crate::{Error, units};
+
+/// How often a drain's bars are redrawn.
+const REDRAW: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a host known to the controller, or change its address or rack
+    Add {
+        /// The name in its certificate and its agent's configuration
+        name: String,
+        /// Its agent's API
+        #[arg(value_name = "IP:PORT")]
+        address: SocketAddr,
+        /// Its rack
+        #[arg(long)]
+        rack: Option<String>,
+    },
+    /// Forget a host that is empty, or switched off for good
+    Remove { name: String },
+    /// List the hosts
+    List,
+    /// Close a host to further VMs
+    Cordon { name: String },
+    /// Open a host to VMs, and end its drain
+    Uncordon { name: String },
+    /// Cordon a host and move every VM off it; exit code 0 means that it may be rebooted
+    #[command(after_help = "Example:\n  decant host drain a --timeout 30m && ssh a reboot")]
+    Drain {
+        name: String,
+        /// Wait on while the drain is blocked, instead of exiting with code 3
+        #[arg(long, conflicts_with = "no_wait")]
+        patient: bool,
+        #[command(flatten)]
+        wait: Wait,
+    },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        let host = match self {
+            Self::Add { name, address, rack } => {
+                controller.add_host(&name, &AddHost { address, rack }).await?
+            }
+            Self::Remove { name } => {
+                controller.remove_host(&name).await?;
+                output.done(format!("host {name} removed"));
+                return Ok(());
+            }
+            Self::List => {
+                output.result(&controller.hosts().await?, |hosts| list(hosts));
+                return Ok(());
+            }
+            Self::Cordon { name } => controller.cordon(&name).await?,
+            Self::Uncordon { name } => controller.uncordon(&name).await?,
+            Self::Drain { name, wait, .. } if wait.no_wait => controller.drain(&name).await?,
+            Self::Drain { name, patient, wait } => {
+                return drain(session, &name, patient, wait).await;
+            }
+        };
+        output.result(&host, |host| format!("host {}: {}", host.name, state(host)));
+        Ok(())
+    }
+}
+
+async fn drain(session: &Session, name: &str, patient: bool, wait: Wait) -> Result<(), Error> {
+    let earlier = session.controller.host_migrations(name).await?;
+    let stale = earlier.iter().filter(|it| it.phase.is_over()).map(|it| it.id).collect();
+    let started = Instant::now();
+    session.controller.drain(name).await?;
+    let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
+    let host = wait.on(follow(session, name, patient, stale), goes_on.clone()).await?;
+
+    session.output.result(&host, |host| match &host.drain {
+        Some(Drain::Drained) => {
+            format!("host {name} drained in {}; it may be rebooted", units::time(started.elapsed()))
+        }
+        Some(Drain::Blocked { obstacles }) => explain(obstacles),
+        _ => format!("host {name}: {}", state(host)),
+    });
+    match host.drain {
+        Some(Drain::Drained) => Ok(()),
+        Some(_) => Err(Error::Blocked(format!("host {name} is blocked for now; {goes_on}"))),
+        None => Err(Error::Failed(format!("host {name} was uncordoned before it was drained"))),
+    }
+}
+
+/// Shows a drain's migrations, but for the `stale` ones, until there is no more to wait for.
+async fn follow(
+    Session { controller, .. }: &Session,
+    name: &str,
+    patient: bool,
+    stale: HashSet<MigrationId>,
+) -> Result<Host, Error> {
+    let mut progress = Progress::default();
+    let mut watch = controller.watch_host(name).await?;
+    let mut host = watch.next().await?;
+    loop {
+        let relevant = |it: &&Migration| it.source == name && !stale.contains(&it.id);
+        for migration in controller.host_migrations(name).await?.iter().filter(relevant) {
+            progress.update(migration);
+        }
+        match host.drain {
+            Some(Drain::Draining) => {}
+            Some(Drain::Blocked { .. }) if patient => {}
+            _ => return Ok(host),
+        }
+        if let Ok(next) = tokio::time::timeout(REDRAW, watch.next()).await {
+            let earlier = std::mem::replace(&mut host, next?);
+            if let Some(Drain::Blocked { obstacles }) = &host.drain
+                && patient
+                && host.drain != earlier.drain
+            {
+                progress.say(&explain(obstacles));
+            }
+        }
+    }
+}
+
+pub fn explain(obstacles: &[Obstacle]) -> String {
+    let line = |Obstacle { vm, reason }: &Obstacle| match vm {
+        Some(vm) => format!("{vm} cannot leave: {reason}"),
+        None => reason.clone(),
+    };
+    obstacles.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+fn list(hosts: &[Host]) -> String {
+    let row = |host: &Host| {
+        [
+            host.name.clone(),
+            state(host),
+            host.vms.to_string(),
+            units::mib(host.used_mib),
+            units::mib(host.capacity_mib),
+            host.rack.clone().unwrap_or("-".into()),
+            host.address.to_string(),
+        ]
+    };
+    table(["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS"], hosts.iter().map(row))
+}
+
+fn state(host: &Host) -> String {
+    let service = match host.drain {
+        Some(Drain::Draining) => "draining",
+        Some(Drain::Blocked { .. }) => "blocked",
+        Some(Drain::Drained) => "drained",
+        None if host.cordoned => "cordoned",
+        None => "open",
+    };
+    if host.reachable { service.into() } else { format!("{service}, unreachable") }
+}

@@ -1,0 +1,74 @@
+//! `decant migration`.
+
+use decant_api::{Migration, MigrationId, Phase};
+
+use crate::Error;
+use crate::session::{Session, Wait};
+use crate::show::migration::{headline, list, story};
+use crate::show::progress::Progress;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List migrations under way and lately ended
+    List,
+    /// Tell a migration's story
+    Show(Which),
+    /// End a migration that has not handed its VM over; the VM stays where it is
+    Cancel(Which),
+    /// End a migration's precopy now, and fetch the rest after resuming
+    Postcopy(Which),
+}
+
+#[derive(clap::Args)]
+pub struct Which {
+    /// A migration's id, or a VM's name for its latest migration
+    #[arg(value_name = "ID|VM")]
+    name: String,
+}
+
+impl Which {
+    async fn find(&self, session: &Session) -> Result<Migration, Error> {
+        let all = session.controller.migrations().await?;
+        let found =
+            all.into_iter().rfind(|it| it.id.to_string() == self.name || it.vm == self.name);
+        found.ok_or(Error::Usage("no migration has that id or VM; see `decant migration list`"))
+    }
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        match self {
+            Self::List => output.result(&controller.migrations().await?, |all| list(all)),
+            Self::Show(which) => output.result(&which.find(session).await?, story),
+            Self::Cancel(which) => {
+                output.result(&controller.cancel(which.find(session).await?.id).await?, headline);
+            }
+            Self::Postcopy(which) => {
+                output.result(&controller.postcopy(which.find(session).await?.id).await?, headline);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Shows a migration's progress until it ends, and fails if it does.
+pub async fn see_through(session: &Session, id: MigrationId, wait: Wait) -> Result<(), Error> {
+    let follow = async {
+        let mut progress = Progress::default();
+        let mut watch = session.controller.watch_migration(id).await?;
+        loop {
+            match watch.next().await? {
+                ended if ended.phase.is_over() => return Ok(ended),
+                going => progress.update(&going),
+            }
+        }
+    };
+    let goes_on = format!("the migration goes on; `decant migration cancel {id}` ends it");
+    let ended = wait.on(follow, goes_on).await?;
+    session.output.result(&ended, headline);
+    match ended.phase {
+        Phase::Completed => Ok(()),
+        _ => Err(Error::Failed(format!("the VM did not move; see `decant migration show {id}`"))),
+    }
+}

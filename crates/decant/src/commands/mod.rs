@@ -1,0 +1,6 @@
+//! The operator's commands, one module for each noun.
+
+pub mod certs;
+pub mod host;
+pub mod migration;
+pub mod vm;

@@ -1,0 +1,169 @@
+//! `decant vm`.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use decant_api::controller::{MigrateVm, ReleaseVm, StartVm};
+use decant_api::{Goals, Postcopy, Vm, VmSpec};
+
+use super::migration::see_through;
+use crate::session::{Session, Wait};
+use crate::show::{migration::headline, table, word};
+use crate::{Error, units};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Boot a VM
+    #[command(after_help = "Example:\n  decant vm start web --memory 4GiB --vmm lab --group web")]
+    Start(Start),
+    /// List the VMs
+    List,
+    /// Move a VM to another host
+    #[command(
+        after_help = "Example:\n  decant vm migrate web --to b --postcopy never --max-pause 50ms"
+    )]
+    Migrate {
+        name: String,
+        /// The destination; by default the controller chooses
+        #[arg(long, value_name = "HOST")]
+        to: Option<String>,
+        #[command(flatten)]
+        goals: GoalArgs,
+        #[command(flatten)]
+        wait: Wait,
+    },
+    /// Kill a VM, or clear away a failed one
+    Stop { name: String },
+    /// Settle a held copy, which may or may not have run on its last destination
+    #[command(group = clap::ArgGroup::new("verdict").required(true))]
+    Release {
+        name: String,
+        /// Run it again: you vouch that it never ran elsewhere, and never will
+        #[arg(long, group = "verdict")]
+        resume: bool,
+        /// Throw it away
+        #[arg(long, group = "verdict")]
+        discard: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Start {
+    name: String,
+    /// The size of its RAM, such as 4GiB
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_mib)]
+    memory: u64,
+    /// One of the VMMs in the agents' configuration
+    #[arg(long, value_name = "NAME")]
+    vmm: String,
+    /// Settings for that VMM: JSON, or @FILE for a file of it
+    #[arg(long, value_name = "JSON", value_parser = parse_settings)]
+    settings: Option<serde_json::Value>,
+    /// Where; by default the controller chooses
+    #[arg(long)]
+    host: Option<String>,
+    /// Keep it on another host than any other VM of this anti-affinity group
+    #[arg(long)]
+    group: Option<String>,
+    #[command(flatten)]
+    goals: GoalArgs,
+}
+
+/// Each replaces one of a VM's goals.
+#[derive(clap::Args)]
+pub struct GoalArgs {
+    /// Whether the guest may resume before all its pages have arrived
+    #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
+    postcopy: Option<Postcopy>,
+    /// With `--postcopy never`, the longest pause to aim for, such as 50ms
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+    max_pause: Option<u64>,
+    /// How long to wait for a silent host in postcopy, such as 30s; or `forever`
+    #[arg(long, value_name = "TIME", value_parser = parse_grace)]
+    grace: Option<Grace>,
+    /// How many connections carry its pages
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
+    streams: Option<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Grace(Option<u64>);
+
+impl GoalArgs {
+    fn over(&self, goals: Goals) -> Goals {
+        Goals {
+            postcopy: self.postcopy.unwrap_or(goals.postcopy),
+            max_pause_ms: self.max_pause.unwrap_or(goals.max_pause_ms),
+            grace_ms: self.grace.map_or(goals.grace_ms, |grace| grace.0),
+            streams: self.streams.unwrap_or(goals.streams),
+        }
+    }
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        match self {
+            Self::Start(start) => {
+                let vm = controller.start_vm(&start.into()).await?;
+                output.result(&vm, |vm| format!("{} runs on {}", vm.spec.name, vm.host));
+            }
+            Self::List => output.result(&controller.vms().await?, |vms| list(vms)),
+            Self::Migrate { name, to, goals, wait } => {
+                let own = controller.vms().await?.into_iter().find(|vm| vm.spec.name == name);
+                let goals = own.map(|vm| goals.over(vm.spec.goals));
+                let migration =
+                    controller.migrate_vm(&name, &MigrateVm { destination: to, goals }).await?;
+                if !wait.no_wait {
+                    return see_through(session, migration.id, wait).await;
+                }
+                output.result(&migration, headline);
+            }
+            Self::Stop { name } => {
+                controller.stop_vm(&name).await?;
+                output.done(format!("{name} stopped"));
+            }
+            Self::Release { name, resume, discard: _ } => {
+                controller.release_vm(&name, &ReleaseVm { resume }).await?;
+                output.done(format!("{name} {}", if resume { "resumed" } else { "discarded" }));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<Start> for StartVm {
+    fn from(Start { name, memory, vmm, settings, host, group, goals }: Start) -> Self {
+        let (settings, goals) = (settings.unwrap_or_default(), goals.over(Goals::default()));
+        Self { spec: VmSpec { name, memory_mib: memory, vmm, group, settings, goals }, host }
+    }
+}
+
+fn list(vms: &[Vm]) -> String {
+    let row = |vm: &Vm| {
+        [
+            vm.spec.name.clone(),
+            vm.host.clone(),
+            word(vm.state),
+            units::mib(vm.spec.memory_mib),
+            vm.spec.vmm.clone(),
+            vm.reason.clone().unwrap_or_default(),
+        ]
+    };
+    table(["NAME", "HOST", "STATE", "MEMORY", "VMM", "NOTE"], vms.iter().map(row))
+}
+
+fn postcopy_parser() -> impl TypedValueParser<Value = Postcopy> {
+    PossibleValuesParser::new(["auto", "force", "never"])
+        .try_map(|word| serde_json::from_value(word.into()))
+}
+
+fn parse_grace(text: &str) -> Result<Grace, String> {
+    (text != "forever").then(|| units::parse_ms(text)).transpose().map(Grace)
+}
+
+fn parse_settings(text: &str) -> Result<serde_json::Value, String> {
+    let json = match text.strip_prefix('@') {
+        Some(path) => std::fs::read_to_string(path).map_err(|error| error.to_string())?,
+        None => text.into(),
+    };
+    serde_json::from_str(&json).map_err(|error| format!("this is not JSON: {error}"))
+}

@@ -1,0 +1,82 @@
+//! How commands reach the controller, and wait on it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::FalseyValueParser;
+use decant_http::ControllerClient;
+use decant_trust::Identity;
+
+use crate::Error;
+use crate::show::Output;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options for every command")]
+pub struct SessionArgs {
+    /// The controller's address
+    #[arg(long, global = true, env = "DECANT_CONTROLLER", value_name = "IP:PORT")]
+    controller: Option<SocketAddr>,
+    /// An operator's certificate directory, made by `decant certs`
+    #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Do without TLS, for a controller that was told to
+    #[arg(long, global = true, env = "DECANT_PLAINTEXT", value_parser = FalseyValueParser::new())]
+    plaintext: bool,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+pub struct Session {
+    pub controller: ControllerClient,
+    pub output: Output,
+}
+
+impl SessionArgs {
+    pub fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+
+    pub fn open(&self) -> Result<Session, Error> {
+        let nowhere = "say where the controller is: --controller IP:PORT, or DECANT_CONTROLLER";
+        let address = self.controller.ok_or(Error::Usage(nowhere))?;
+        let identity = match (&self.certs, self.plaintext) {
+            (Some(dir), false) => Some(Identity::load(dir)?),
+            (None, true) => None,
+            _ => {
+                return Err(Error::Usage(
+                    "give exactly one of --certs DIR (DECANT_CERTS) and --plaintext (DECANT_PLAINTEXT)",
+                ));
+            }
+        };
+        let controller = ControllerClient::new(address, identity.as_ref());
+        Ok(Session { controller, output: self.output() })
+    }
+}
+
+/// For commands that start work which outlives them.
+#[derive(clap::Args)]
+pub struct Wait {
+    /// Return once the work has been accepted
+    #[arg(long, conflicts_with = "timeout")]
+    pub no_wait: bool,
+    /// Stop waiting after this long, such as 10m; the work goes on
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+impl Wait {
+    /// Waits for `work`. If the operator stops waiting first, `goes_on` tells them what that leaves running.
+    pub async fn on<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+        goes_on: String,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            outcome = work => outcome,
+            () = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX)) => Err(Error::TimedOut(goes_on)),
+            Ok(()) = tokio::signal::ctrl_c() => Err(Error::Interrupted(goes_on)),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What people and scripts are shown. Results go to standard output, progress to standard error.
+
+pub mod migration;
+pub mod progress;
+
+use std::io::Write;
+
+use comfy_table::{Table, presets::NOTHING};
+use serde::Serialize;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints a command's one result: as JSON, or as `text` puts it.
+    pub fn result<T: Serialize>(self, value: &T, text: impl FnOnce(&T) -> String) {
+        let text = if self.json {
+            serde_json::to_string_pretty(value).expect("results can be written as JSON")
+        } else {
+            text(value)
+        };
+        // A reader that has seen enough, such as `head`, is no error.
+        let _ = writeln!(std::io::stdout(), "{text}");
+    }
+
+    /// Prints the result of a command that has nothing to tell but that it worked.
+    pub fn done(self, text: String) {
+        self.result(&serde_json::Map::new(), |_| text);
+    }
+}
+
+pub fn table<const N: usize>(
+    head: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(NOTHING).set_header(head).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 3));
+    }
+    table.trim_fmt()
+}
+
+/// A state, spelt as in the API.
+pub fn word(state: impl Serialize) -> String {
+    let json = serde_json::to_value(state).unwrap_or_default();
+    json.as_str().unwrap_or_default().into()
+}
