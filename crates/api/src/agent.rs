@@ -7,6 +7,7 @@
 //! | `POST /v1/vms` | [`VmSpec`] | [`Vm`], once it runs |
 //! | `DELETE /v1/vms/{name}` | | |
 //! | `POST /v1/vms/{name}/release` | [`Release`] | |
+//! | `GET /v1/vms/{name}/console/{from}` | | [`Console`](crate::Console), from that offset on |
 //! | `POST /v1/incoming` | [`Attempt`] | [`Migration`], once its VMM waits |
 //! | `POST /v1/outgoing` | [`Outgoing`] | [`Migration`] |
 //! | `POST /v1/migrations/{id}/cancel` | | [`Migration`] |

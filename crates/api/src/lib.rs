@@ -9,4 +9,4 @@ mod vm;
 pub use migration::{Failure, FailureKind, Fate, Round};
 pub use migration::{Figures, Goals, Mark, Migration, MigrationId, Milestone, Phase, Postcopy};
 pub use problem::{Problem, ProblemKind};
-pub use vm::{Vm, VmSpec, VmState};
+pub use vm::{Console, Vm, VmSpec, VmState};

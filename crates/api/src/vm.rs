@@ -60,3 +60,21 @@ pub enum VmState {
     /// It died here. The entry stays until the VM is stopped.
     Failed,
 }
+
+/// A stretch of what a VM wrote to its serial console. Only the latest output is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Console {
+    /// The output.
+    pub text: String,
+    /// The offset to ask for next. It counts bytes since boot, so it holds on any host.
+    pub next: u64,
+}
+
+impl Console {
+    /// The `bytes` at `offset`. A character that is not whole yet is left for next time.
+    pub fn new(offset: u64, bytes: &[u8]) -> Self {
+        let unfinished = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
+        let bytes = &bytes[..bytes.len() - unfinished];
+        Self { text: String::from_utf8_lossy(bytes).into(), next: offset + bytes.len() as u64 }
+    }
+}

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Fence, Outgoing, Release, Report};
-use decant_api::{Migration, MigrationId, Vm, VmSpec};
+use decant_api::{Console, Migration, MigrationId, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
 
@@ -42,6 +42,11 @@ impl AgentClient {
     /// Kills the host's copy of a VM.
     pub async fn stop_vm(&self, name: &str) -> Result<(), Error> {
         self.0.call(Method::DELETE, &["vms", name], &()).await
+    }
+
+    /// A VM's serial console, from the offset `from` on.
+    pub async fn console(&self, name: &str, from: u64) -> Result<Console, Error> {
+        self.0.get(&["vms", name, "console", &from.to_string()]).await
     }
 
     /// Settles a `held` copy.

@@ -1,0 +1,110 @@
+//! The agent's configuration file.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use decant_engine::ZeroPages;
+use decant_vmm::Launcher;
+use serde::Deserialize;
+
+use crate::Error;
+
+/// A socket's path has at most 107 bytes, and the rest is needed for the part under `state_dir`.
+const MAX_STATE_DIR_BYTES: usize = 75;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    pub listen: SocketAddr,
+    pub stream_port: u16,
+    pub capacity_mib: u64,
+    pub memory_dir: PathBuf,
+    pub state_dir: PathBuf,
+    pub certs: Option<PathBuf>,
+    #[serde(default)]
+    plaintext: bool,
+    pub bandwidth: Option<Bandwidth>,
+    #[serde(default)]
+    pub zero_pages: ZeroPages,
+    #[serde(default)]
+    pub vmm: BTreeMap<String, Launcher>,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+        text.and_then(|text| Self::parse(&text))
+            .map_err(|cause| Error::Config { path: path.into(), cause })
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        if config.certs.is_some() == config.plaintext {
+            return Err("give exactly one of `certs = \"DIR\"` and `plaintext = true`".into());
+        }
+        if config.memory_dir.is_relative() || config.state_dir.is_relative() {
+            return Err("`memory_dir` and `state_dir` must be absolute paths".into());
+        }
+        if config.state_dir.as_os_str().len() > MAX_STATE_DIR_BYTES {
+            return Err(format!("`state_dir` holds sockets: {MAX_STATE_DIR_BYTES} bytes at most"));
+        }
+        for (name, launcher) in &config.vmm {
+            launcher.validate().map_err(|cause| format!("[vmm.{name}]: {cause}"))?;
+        }
+        Ok(config)
+    }
+}
+
+/// A rate, written as `tc` has it: `10gbit`, `500mbit`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Bandwidth {
+    pub bytes_per_second: u64,
+}
+
+impl TryFrom<String> for Bandwidth {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        [("gbit", 1e9), ("mbit", 1e6)]
+            .into_iter()
+            .find_map(|(unit, bits)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * bits))
+            .filter(|bits| bits.is_finite() && *bits >= 1e6)
+            .map(|bits| Self { bytes_per_second: (bits / 8.0) as u64 })
+            .ok_or_else(|| format!("`{text}` is no rate of 1mbit or more; write it like `10gbit`"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(more: &str) -> Result<Config, String> {
+        Config::parse(&format!(
+            "name = 'a'\nlisten = '127.0.0.1:1'\nstream_port = 2\ncapacity_mib = 64\n\
+             memory_dir = '/m'\nstate_dir = '/s'\n{more}"
+        ))
+    }
+
+    #[test]
+    fn rates_are_in_bits() {
+        let config = parse("plaintext = true\nbandwidth = '2.5gbit'").unwrap();
+        assert_eq!(config.bandwidth.unwrap().bytes_per_second, 312_500_000);
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (mistake, hint) in [
+            ("", "exactly one"),
+            ("plaintext = true\ncerts = '/c'", "exactly one"),
+            ("plaintext = true\nbandwidth = '10GB'", "`10gbit`"),
+            ("plaintext = true\ncapacity = 1", "unknown field `capacity`"),
+            ("plaintext = true\n[vmm.x]\nkind = 'process'\ncommand = []", "[vmm.x]"),
+        ] {
+            let error = parse(mistake).unwrap_err();
+            assert!(error.contains(hint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The newest attempts that this host has seen for each VM, remembered after the VM has left.
+
+use std::collections::BTreeMap;
+
+use decant_api::MigrationId;
+use decant_api::agent::Attempt;
+use serde::{Deserialize, Serialize};
+
+/// Far more VMs than pass through a host while a request can be delayed.
+const MAX_VMS: usize = 1024;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Epochs {
+    vms: BTreeMap<String, Newest>,
+    attempts_seen: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Newest {
+    epoch: u64,
+    /// There can be several: an attempt of which the source never heard does not raise its epoch.
+    attempts: Vec<MigrationId>,
+    seen_as: u64,
+}
+
+impl Epochs {
+    /// The highest epoch seen for `vm`.
+    pub fn of(&self, vm: &str) -> u64 {
+        self.vms.get(vm).map_or(0, |newest| newest.epoch)
+    }
+
+    /// Whether `attempt` was seen before, or a later one was.
+    pub fn is_stale(&self, attempt: &Attempt) -> bool {
+        self.vms.get(&attempt.vm.name).is_some_and(|newest| {
+            attempt.epoch < newest.epoch || newest.attempts.contains(&attempt.id)
+        })
+    }
+
+    /// Remembers an attempt that is not stale.
+    pub fn note(&mut self, attempt: &Attempt) {
+        self.attempts_seen += 1;
+        let newest = self.vms.entry(attempt.vm.name.clone()).or_default();
+        if attempt.epoch > newest.epoch {
+            *newest = Newest { epoch: attempt.epoch, ..Newest::default() };
+        }
+        newest.attempts.push(attempt.id);
+        newest.seen_as = self.attempts_seen;
+        if self.vms.len() > MAX_VMS {
+            let oldest = self.vms.values().map(|newest| newest.seen_as).min();
+            self.vms.retain(|_, newest| Some(newest.seen_as) != oldest);
+        }
+    }
+}

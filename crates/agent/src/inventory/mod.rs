@@ -1,0 +1,243 @@
+//! Which copies of VMs this host has, and which requests fit them. No I/O.
+//!
+//! ```text
+//! Booting ------------------.
+//! Incoming -> Arriving -> Running <-> Leaving -> (gone)
+//!                            ^           |
+//!                         Resuming <--- Held          any -> Failed, when its VMM dies
+//! ```
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use decant_api::agent::{Attempt, Release};
+use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
+use decant_vmm::Kind;
+use serde::{Deserialize, Serialize};
+
+use crate::epochs::Epochs;
+
+const MAX_NAME_BYTES: usize = 63;
+
+/// This host's copy of a VM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub spec: VmSpec,
+    pub kind: Kind,
+    pub epoch: u64,
+    /// The latest attempt to move it, in or out.
+    pub attempt: Option<MigrationId>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    Booting,
+    Running,
+    Leaving,
+    Incoming,
+    Arriving,
+    Held(String),
+    /// Told to run again, and perhaps running already, so it can no longer be discarded.
+    Resuming,
+    Failed(String),
+}
+
+/// What a release comes to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Settlement {
+    Resume,
+    Discard,
+    DoneAlready,
+}
+
+/// Why a request does not fit.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error("`{0}` cannot name a VM: use 1 to {MAX_NAME_BYTES} letters, digits, `-` and `_`")]
+    BadName(String),
+    #[error("a VM needs at least 1 MiB of memory")]
+    NoMemory,
+    #[error("this host has no VM `{0}`")]
+    Unknown(String),
+    #[error("this host already has a VM `{0}`; stop it, or choose another name")]
+    Taken(String),
+    #[error("this host's VM `{0}` is not the one that the attempt describes")]
+    Different(String),
+    #[error(
+        "the request for `{vm}` at epoch {asked} is stale or replayed: this host knows {known}"
+    )]
+    Stale { vm: String, asked: u64, known: u64 },
+    #[error("`{0}` is busy with another migration on this host; try again when that has ended")]
+    Busy(String),
+    #[error("`{0}` is not running on this host; `decant vm list` shows why")]
+    NotRunning(String),
+    #[error("`{0}` is not held on this host")]
+    NotHeld(String),
+    #[error("the VM needs {needed} MiB, and {free} MiB of this host's capacity are free")]
+    NoCapacity { needed: u64, free: u64 },
+    #[error("the VM needs {needed} MiB in this host's `memory_dir`, which can spare {free} MiB")]
+    NoSpace { needed: u64, free: u64 },
+}
+
+impl From<Denial> for Problem {
+    fn from(denial: Denial) -> Self {
+        let kind = match denial {
+            Denial::BadName(_) | Denial::NoMemory | Denial::Different(_) => ProblemKind::Invalid,
+            Denial::Unknown(_) => ProblemKind::NotFound,
+            Denial::Busy(_) => ProblemKind::Unavailable,
+            Denial::NoCapacity { .. } | Denial::NoSpace { .. } => ProblemKind::NoRoom,
+            _ => ProblemKind::Conflict,
+        };
+        Self { kind, message: denial.to_string() }
+    }
+}
+
+#[derive(Debug)]
+pub struct Inventory {
+    pub capacity_mib: u64,
+    pub entries: BTreeMap<String, Entry>,
+    pub epochs: Epochs,
+}
+
+impl Inventory {
+    /// The entry for a VM that is to boot, or `None` if it runs already.
+    ///
+    /// `space_mib` is what the tmpfs can spare once every RAM file on it is fully grown.
+    pub fn admit_boot(
+        &self,
+        spec: &VmSpec,
+        kind: Kind,
+        space_mib: u64,
+        now_ms: u64,
+    ) -> Result<Option<Entry>, Denial> {
+        match self.entries.get(&spec.name) {
+            Some(entry) if entry.spec == *spec && entry.stage == Stage::Running => return Ok(None),
+            Some(_) => return Err(Denial::Taken(spec.name.clone())),
+            None => self.check_fit(spec, space_mib)?,
+        }
+        // Other hosts may remember an earlier VM of this name, and would find low epochs stale.
+        let epoch = now_ms.max(self.epochs.of(&spec.name));
+        Ok(Some(Entry { spec: spec.clone(), kind, epoch, attempt: None, stage: Stage::Booting }))
+    }
+
+    /// The entry for a VM that is to move here. It may replace that of an older copy that died.
+    pub fn admit_incoming(
+        &self,
+        attempt: &Attempt,
+        kind: Kind,
+        space_mib: u64,
+    ) -> Result<Entry, Denial> {
+        let name = &attempt.vm.name;
+        self.check_fresh(attempt)?;
+        match self.entries.get(name).map(|entry| &entry.stage) {
+            None | Some(Stage::Failed(_)) => self.check_fit(&attempt.vm, space_mib)?,
+            Some(stage) if stage.is_the_engines() => return Err(Denial::Busy(name.clone())),
+            Some(_) => return Err(Denial::Taken(name.clone())),
+        }
+        let (spec, epoch) = (attempt.vm.clone(), attempt.epoch);
+        Ok(Entry { spec, kind, epoch, attempt: Some(attempt.id), stage: Stage::Incoming })
+    }
+
+    /// The new entry of a VM that is to move away.
+    pub fn admit_outgoing(&self, attempt: &Attempt) -> Result<Entry, Denial> {
+        let name = &attempt.vm.name;
+        self.check_fresh(attempt)?;
+        let entry = self.entries.get(name).ok_or_else(|| Denial::Unknown(name.clone()))?;
+        match &entry.stage {
+            _ if entry.spec != attempt.vm => Err(Denial::Different(name.clone())),
+            _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),
+            Stage::Running => Ok(Entry {
+                epoch: attempt.epoch,
+                attempt: Some(attempt.id),
+                stage: Stage::Leaving,
+                ..entry.clone()
+            }),
+            stage if stage.is_the_engines() => Err(Denial::Busy(name.clone())),
+            _ => Err(Denial::NotRunning(name.clone())),
+        }
+    }
+
+    pub fn settle(&self, name: &str, release: Release) -> Result<Settlement, Denial> {
+        let Some(entry) = self.entries.get(name) else {
+            let unknown = Denial::Unknown(name.into());
+            return if release.resume { Err(unknown) } else { Ok(Settlement::DoneAlready) };
+        };
+        match (&entry.stage, release.resume) {
+            _ if release.epoch != entry.epoch => Err(entry.stale(release.epoch)),
+            (Stage::Held(_) | Stage::Resuming, true) => Ok(Settlement::Resume),
+            (Stage::Running, true) => Ok(Settlement::DoneAlready),
+            (Stage::Held(_) | Stage::Failed(_), false) => Ok(Settlement::Discard),
+            _ => Err(Denial::NotHeld(name.into())),
+        }
+    }
+
+    fn check_fresh(&self, attempt: &Attempt) -> Result<(), Denial> {
+        let vm = attempt.vm.name.clone();
+        let here = self.entries.get(&vm).map_or(0, |entry| entry.epoch);
+        if self.epochs.is_stale(attempt) || attempt.epoch < here {
+            let known = here.max(self.epochs.of(&vm));
+            return Err(Denial::Stale { vm, asked: attempt.epoch, known });
+        }
+        Ok(())
+    }
+
+    fn check_fit(&self, spec: &VmSpec, space_mib: u64) -> Result<(), Denial> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        if !(1..=MAX_NAME_BYTES).contains(&spec.name.len()) || !spec.name.bytes().all(allowed) {
+            return Err(Denial::BadName(spec.name.clone()));
+        }
+        let living = self.entries.values().filter(|entry| !entry.has_failed());
+        let free = self.capacity_mib.saturating_sub(living.map(|e| e.spec.memory_mib).sum());
+        match spec.memory_mib {
+            0 => Err(Denial::NoMemory),
+            needed if needed > free => Err(Denial::NoCapacity { needed, free }),
+            mib if footprint_mib(mib) > space_mib => {
+                Err(Denial::NoSpace { needed: footprint_mib(mib), free: space_mib })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The most that a VM can take of the tmpfs: its RAM, and the engine's bit for each page of that,
+/// both in whole huge pages.
+pub fn footprint_mib(memory_mib: u64) -> u64 {
+    const BYTES_PER_BITMAP_BYTE: u64 = 8 * decant_memory::PAGE_BYTES as u64;
+    memory_mib.next_multiple_of(2) + memory_mib.div_ceil(BYTES_PER_BITMAP_BYTE).next_multiple_of(2)
+}
+
+impl Stage {
+    /// Whether the engine has the copy, so that nobody else may pause, resume or move it.
+    pub fn is_the_engines(&self) -> bool {
+        matches!(self, Self::Leaving | Self::Incoming | Self::Arriving)
+    }
+}
+
+impl Entry {
+    pub fn has_failed(&self) -> bool {
+        matches!(self.stage, Stage::Failed(_))
+    }
+
+    /// As the API shows it.
+    pub fn show(&self, host: &str) -> Vm {
+        let (state, reason) = match &self.stage {
+            Stage::Booting => (VmState::Starting, None),
+            Stage::Running => (VmState::Running, None),
+            Stage::Leaving => (VmState::Leaving, None),
+            Stage::Incoming => (VmState::Incoming, None),
+            Stage::Arriving => (VmState::Arriving, None),
+            Stage::Held(reason) => (VmState::Held, Some(reason.clone())),
+            Stage::Resuming => (VmState::Held, Some("it was released, and is resuming".into())),
+            Stage::Failed(reason) => (VmState::Failed, Some(reason.clone())),
+        };
+        Vm { spec: self.spec.clone(), host: host.into(), epoch: self.epoch, state, reason }
+    }
+
+    fn stale(&self, asked: u64) -> Denial {
+        Denial::Stale { vm: self.spec.name.clone(), asked, known: self.epoch }
+    }
+}

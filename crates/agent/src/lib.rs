@@ -1,0 +1,121 @@
+//! The daemon that owns one host's VMs, and serves [`decant_api::agent`].
+//!
+//! [`inventory`] decides, without I/O. [`host`] owns all state and acts on those decisions, never
+//! waiting. [`commands`] does what takes time, outside the host's lock. The agent may be killed at
+//! any instant: [`store`] keeps what its successor needs, and [`recovery`] picks up from there.
+
+mod commands;
+mod config;
+mod epochs;
+mod host;
+mod inventory;
+mod recovery;
+mod routes;
+mod store;
+mod turns;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use decant_engine::{Engine, Settings};
+use decant_trust::Identity;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::commands::Agent;
+use crate::config::Config;
+use crate::store::Store;
+
+/// Why an agent cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its configuration cannot be read, or makes no sense.
+    #[error("bad configuration in {path}: {cause}")]
+    Config {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// One of its directories cannot be used.
+    #[error("cannot use {path}: {cause}")]
+    Directory {
+        /// The directory.
+        path: PathBuf,
+        /// Why not.
+        cause: io::Error,
+    },
+    /// Its address cannot be used.
+    #[error("cannot listen on {address}: {cause}; set `listen` to a free port of this host")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// Why not.
+        cause: io::Error,
+    },
+    /// A VM runs of which there is no record, so any report would be false.
+    #[error("process {pid} runs a VM in {ram} that `state_dir` has no record of; end it first")]
+    Unrecorded {
+        /// The VMM.
+        pid: String,
+        /// Its RAM file.
+        ram: PathBuf,
+    },
+    /// A VM is alive and cannot be taken over.
+    #[error("cannot attach to VM `{vm}`: {cause}")]
+    Reattach {
+        /// Its name.
+        vm: String,
+        /// Why not.
+        cause: decant_vmm::Error,
+    },
+    /// Its certificates cannot be used.
+    #[error(transparent)]
+    Trust(#[from] decant_trust::Error),
+    /// The kernel or the agent's privileges lack something.
+    #[error(transparent)]
+    Kernel(#[from] decant_memory::Error),
+    /// The engine cannot start.
+    #[error(transparent)]
+    Engine(#[from] decant_engine::Error),
+}
+
+/// Runs the agent that the file `config` describes. Returns only if it cannot start.
+pub async fn run(config: &Path) -> Result<(), Error> {
+    let config = Config::load(config)?;
+    let identity = config.certs.as_deref().map(Identity::load).transpose()?;
+    decant_memory::check_kernel(&config.memory_dir)?;
+    raise_descriptor_limit();
+    let store = Store::open(&config.state_dir, &config.memory_dir)?;
+    let listener = TcpListener::bind(config.listen)
+        .await
+        .map_err(|cause| Error::Listen { address: config.listen, cause })?;
+
+    let changes = watch::Sender::new(());
+    let announce = changes.clone();
+    let engine = Engine::start(Settings {
+        listen: SocketAddr::new(config.listen.ip(), config.stream_port),
+        identity: identity.clone(),
+        bandwidth: config.bandwidth.map(|bandwidth| bandwidth.bytes_per_second),
+        zero_pages: config.zero_pages,
+        records: store.engine_records(),
+        on_change: Arc::new(move || announce.send_replace(())),
+    })?;
+    let host = recovery::recover(&config, store, engine, changes.clone())?;
+    tracing::info!(host = config.name, address = %config.listen, "the agent is up");
+
+    let agent = Arc::new(Agent::new(config, host, changes));
+    tokio::spawn(agent.clone().keep_up());
+    decant_http::serve(listener, identity, routes::router(agent)).await
+}
+
+/// A dozen migrations of 64 streams each need more than the usual 1,024.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,131 @@
+//! The HTTP API: operators may read, and only controllers may command.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::response::Response;
+use axum::routing::{delete, get, post};
+use decant_api::agent::{Attempt, Outgoing, Release, Report};
+use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
+use decant_engine::Move;
+use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
+use decant_trust::Principal;
+
+use crate::commands::Agent;
+
+/// The longest silence on a watch, while a migration runs and otherwise.
+const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_INTERVAL: Duration = Duration::from_millis(900);
+
+pub fn router(agent: Arc<Agent>) -> Router {
+    let gate = agent.gate.clone();
+    let routes = Router::new()
+        .route("/v1/report", get(report))
+        .route("/v1/watch", get(watch))
+        .route("/v1/vms", post(start))
+        .route("/v1/vms/{name}", delete(stop))
+        .route("/v1/vms/{name}/release", post(release))
+        .route("/v1/vms/{name}/console/{from}", get(console))
+        .route("/v1/incoming", post(incoming))
+        .route("/v1/outgoing", post(outgoing))
+        .route("/v1/migrations/{id}/cancel", post(cancel))
+        .route("/v1/migrations/{id}/postcopy", post(postcopy))
+        .with_state(agent);
+    gate.guard(routes)
+}
+
+/// The agent, for a caller who may read.
+struct Reader(Arc<Agent>);
+
+/// The agent, for a caller who may command.
+struct Commander(Arc<Agent>);
+
+impl FromRequestParts<Arc<Agent>> for Reader {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
+        let caller = Caller::from_request_parts(parts, agent).await?;
+        caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
+        Ok(Self(agent.clone()))
+    }
+}
+
+impl FromRequestParts<Arc<Agent>> for Commander {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
+        let caller = Caller::from_request_parts(parts, agent).await?;
+        caller.require(|who| matches!(who, Principal::Controller(_)))?;
+        Ok(Self(agent.clone()))
+    }
+}
+
+impl Commander {
+    async fn run<T: Send + 'static>(
+        self,
+        command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
+    ) -> Reply<T> {
+        let outcome = tokio::task::spawn_blocking(move || command(&self.0)).await;
+        let outcome = outcome.expect("no command panics");
+        Ok(Json(outcome.inspect_err(|problem| tracing::warn!(%problem, "a command was refused"))?))
+    }
+}
+
+async fn report(Reader(agent): Reader) -> Json<Report> {
+    Json(agent.report())
+}
+
+async fn watch(Reader(agent): Reader) -> Response {
+    let start = (agent.changes.subscribe(), agent, Duration::ZERO);
+    lines(futures_util::stream::unfold(start, |(mut changes, agent, interval)| async move {
+        if !interval.is_zero() {
+            let _ = tokio::time::timeout(interval, changes.changed()).await;
+        }
+        let report = agent.report();
+        let is_idle = report.migrations.iter().all(|migration| migration.phase.is_over());
+        Some((report, (changes, agent, if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL })))
+    }))
+}
+
+async fn console(Reader(agent): Reader, Path((name, from)): Path<(String, u64)>) -> Reply<Console> {
+    Ok(Json(agent.console(&name, from)?))
+}
+
+async fn start(commander: Commander, Json(spec): Json<VmSpec>) -> Reply<Vm> {
+    commander.run(move |agent| agent.start(&spec)).await
+}
+
+async fn stop(commander: Commander, Path(name): Path<String>) -> Reply<()> {
+    let stop = move |agent: &Agent| {
+        agent.stop(&name);
+        Ok(())
+    };
+    commander.run(stop).await
+}
+
+async fn release(
+    commander: Commander,
+    Path(name): Path<String>,
+    Json(release): Json<Release>,
+) -> Reply<()> {
+    commander.run(move |agent| agent.release(&name, release)).await
+}
+
+async fn incoming(commander: Commander, Json(attempt): Json<Attempt>) -> Reply<Migration> {
+    commander.run(move |agent| agent.incoming(&attempt)).await
+}
+
+async fn outgoing(commander: Commander, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
+    commander.run(move |agent| agent.outgoing(&outgoing)).await
+}
+
+async fn cancel(commander: Commander, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    commander.run(move |agent| agent.steer(id, Move::cancel)).await
+}
+
+async fn postcopy(commander: Commander, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    commander.run(move |agent| agent.steer(id, Move::start_postcopy)).await
+}

@@ -1,0 +1,207 @@
+//! The agent's files. They are on tmpfs: they outlive the agent but not the VMs, and need no fsync.
+//!
+//! ```text
+//! state_dir/   boot, epochs, engine/
+//!              vms/ID/   entry, and the VMM's identity, sockets and log
+//! memory_dir/  ID.ram, ID.ram.final
+//! ```
+//!
+//! Every copy of a VM has a home with a fresh ID. Its `entry` is written last and removed first,
+//! so a home without one is half made or half removed, and belongs to nobody.
+
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use decant_vmm::Process;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::epochs::Epochs;
+use crate::inventory::Entry;
+
+#[derive(Debug)]
+pub struct Store {
+    state_dir: PathBuf,
+    memory_dir: PathBuf,
+    pub boot: String,
+    _locks: [File; 2],
+}
+
+/// The files of one copy of a VM.
+#[derive(Clone, Debug)]
+pub struct Home {
+    pub directory: PathBuf,
+    pub ram: PathBuf,
+}
+
+impl Store {
+    /// Takes both directories for this agent alone. Records from before a reboot are dropped.
+    pub fn open(state_dir: &Path, memory_dir: &Path) -> Result<Self, Error> {
+        let _locks = [
+            lock(state_dir, "state.lock").map_err(unusable(state_dir))?,
+            lock(memory_dir, "memory.lock").map_err(unusable(memory_dir))?,
+        ];
+        let boot = enter_boot(state_dir).map_err(unusable(state_dir))?;
+        Ok(Self { state_dir: state_dir.into(), memory_dir: memory_dir.into(), boot, _locks })
+    }
+
+    pub fn engine_records(&self) -> PathBuf {
+        self.state_dir.join("engine")
+    }
+
+    pub fn epochs(&self) -> io::Result<Epochs> {
+        Ok(read(&self.state_dir.join("epochs"))?.unwrap_or_default())
+    }
+
+    pub fn save_epochs(&self, epochs: &Epochs) -> io::Result<()> {
+        write(&self.state_dir.join("epochs"), epochs)
+    }
+
+    /// A home that does not exist yet.
+    pub fn new_home(&self) -> Home {
+        self.home(&random_name())
+    }
+
+    /// Every home of which a directory or a RAM file is left.
+    pub fn homes(&self) -> io::Result<Vec<Home>> {
+        let mut ids = names_in(&self.state_dir.join("vms"))?;
+        let files = names_in(&self.memory_dir)?;
+        let of_ram = files.iter().filter_map(|file| file.strip_suffix(".ram"));
+        ids.extend(of_ram.filter(|id| is_random_name(id)).map(String::from));
+        ids.sort();
+        ids.dedup();
+        Ok(ids.iter().map(|id| self.home(id)).collect())
+    }
+
+    /// What is free on the tmpfs now.
+    pub fn free_mib(&self) -> io::Result<u64> {
+        let tmpfs = rustix::fs::statvfs(&self.memory_dir)?;
+        let is_unlimited = tmpfs.f_blocks == 0;
+        Ok(if is_unlimited { u64::MAX } else { (tmpfs.f_bavail * tmpfs.f_frsize) >> 20 })
+    }
+
+    fn home(&self, id: &str) -> Home {
+        let directory = self.state_dir.join("vms").join(id);
+        Home { directory, ram: self.memory_dir.join(format!("{id}.ram")) }
+    }
+}
+
+impl Home {
+    /// Makes the directory, and an empty RAM file that only its owner can open.
+    pub fn create(&self, memory_mib: u64) -> io::Result<()> {
+        fs::create_dir(&self.directory)?;
+        let ram = File::options().write(true).create_new(true).mode(0o600).open(&self.ram)?;
+        ram.set_len(memory_mib << 20)
+    }
+
+    pub fn entry(&self) -> io::Result<Option<Entry>> {
+        read(&self.directory.join("entry"))
+    }
+
+    pub fn save(&self, entry: &Entry) -> io::Result<()> {
+        write(&self.directory.join("entry"), entry)
+    }
+
+    /// Leaves the home to nobody.
+    pub fn disown(&self) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.directory.join("entry")))
+    }
+
+    /// How much of the tmpfs its sparse files take so far.
+    pub fn allocated_mib(&self) -> u64 {
+        let files = self.memory_files().into_iter().filter_map(|file| fs::metadata(file).ok());
+        files.map(|file| file.blocks() * 512).sum::<u64>() >> 20
+    }
+
+    /// Ends its VMM and frees its memory, which takes long.
+    pub fn vacate(&self) -> io::Result<()> {
+        if let Some(process) = Process::find(&self.directory)? {
+            process.kill();
+            process.reap();
+        }
+        self.memory_files().into_iter().try_for_each(|file| unless_absent(fs::remove_file(file)))
+    }
+
+    pub fn remove_directory(&self) -> io::Result<()> {
+        unless_absent(fs::remove_dir_all(&self.directory))
+    }
+
+    /// The RAM file comes last, since it is how [`Store::homes`] finds the other.
+    fn memory_files(&self) -> [PathBuf; 2] {
+        [self.ram.with_added_extension("final"), self.ram.clone()]
+    }
+}
+
+pub fn unusable(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::Directory { path: path.into(), cause }
+}
+
+fn lock(directory: &Path, name: &str) -> io::Result<File> {
+    create_private(directory)?;
+    let file = File::create(directory.join(name))?;
+    // An agent that was just killed holds on until it has unmapped its guests' memory.
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while file.try_lock().is_err() {
+        if Instant::now() > deadline {
+            return Err(io::Error::other("another agent is using it"));
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(file)
+}
+
+/// The name of this set of records, which are started afresh unless this kernel wrote them.
+fn enter_boot(state_dir: &Path) -> io::Result<String> {
+    let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let path = state_dir.join("boot");
+    if let Some((_, boot)) = read::<(String, String)>(&path)?.filter(|(by, _)| *by == kernel) {
+        return Ok(boot);
+    }
+    unless_absent(fs::remove_file(state_dir.join("epochs")))?;
+    for directory in ["vms", "engine"].map(|name| state_dir.join(name)) {
+        unless_absent(fs::remove_dir_all(&directory))?;
+        create_private(&directory)?;
+    }
+    let boot = random_name();
+    write(&path, &(kernel, &boot))?;
+    Ok(boot)
+}
+
+fn create_private(directory: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)
+}
+
+fn random_name() -> String {
+    format!("{:016x}", RandomState::new().hash_one(()))
+}
+
+fn is_random_name(name: &str) -> bool {
+    name.len() == 16 && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+fn names_in(directory: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(directory)?.map(|file| Ok(file?.file_name().to_string_lossy().into())).collect()
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    unless_absent(fs::read(path).and_then(|json| Ok(Some(serde_json::from_slice(&json)?))))
+}
+
+/// Whoever reads `path` finds the old value or the new, whenever the writer dies.
+fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, serde_json::to_vec(value)?)?;
+    fs::rename(draft, path)
+}
+
+fn unless_absent<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}

@@ -1,0 +1,192 @@
+//! The agent through its API, as a process that can be killed.
+
+mod support;
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::time::Duration;
+
+use decant_api::agent::{Attempt, Outgoing, Report};
+use decant_api::{Goals, MigrationId, Phase, ProblemKind, Vm, VmSpec, VmState};
+use decant_http::Error;
+use decant_trust::Principal;
+use support::{Host, until};
+use tempfile::TempDir;
+
+async fn hosts<const N: usize>(names: [&'static str; N]) -> ([Host; N], TempDir) {
+    let (mut hosts, certs) = (Vec::new(), tempfile::tempdir().unwrap());
+    for name in names {
+        hosts.push(Host::start(name, certs.path()).await);
+    }
+    (hosts.try_into().ok().unwrap(), certs)
+}
+
+fn spec(name: &str, memory_mib: u64) -> VmSpec {
+    let (group, settings, goals) = Default::default();
+    VmSpec { name: name.into(), memory_mib, vmm: "idle".into(), group, settings, goals }
+}
+
+fn plan(id: u64, vm: &Vm, from: &Host, to: &Host) -> Outgoing {
+    let attempt = Attempt {
+        id: MigrationId(id),
+        ticket: format!("{id:032x}"),
+        vm: vm.spec.clone(),
+        epoch: vm.epoch + 1,
+        source: from.name.into(),
+        destination: to.name.into(),
+        goals: Goals { streams: 2, ..Goals::default() },
+    };
+    Outgoing { attempt, address: to.streams() }
+}
+
+#[track_caller]
+fn refusal<T: std::fmt::Debug>(outcome: Result<T, Error>) -> ProblemKind {
+    match outcome {
+        Err(Error::Refused(problem)) => problem.kind,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+fn states(report: &Report) -> Vec<VmState> {
+    report.vms.iter().map(|vm| vm.state).collect()
+}
+
+fn ram(host: &Host) -> File {
+    let [path] = &host.files("memory")[..] else { panic!("not one file") };
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+#[tokio::test]
+async fn a_vm_moves_and_every_command_can_be_repeated() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    let spec = spec("vm", 8);
+    let (vm, again) = tokio::join!(a.api.start_vm(&spec), a.api.start_vm(&spec));
+    let vm = vm.unwrap();
+    assert_eq!((&vm, a.vmms().len()), (&again.unwrap(), 1));
+    assert_eq!(ram(&a).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    ram(&a).write_all_at(b"cargo", 5 << 20).unwrap();
+
+    let (outgoing, mut watch) = (plan(1, &vm, &a, &b), a.api.watch().await.unwrap());
+    for _ in 0..2 {
+        b.api.incoming(&outgoing.attempt).await.unwrap();
+        a.api.outgoing(&outgoing).await.unwrap();
+    }
+    loop {
+        let report = watch.next().await.unwrap();
+        if report.migrations.iter().any(|migration| migration.phase.is_over()) {
+            assert_eq!((report.migrations[0].phase, report.vms), (Phase::Completed, vec![]));
+            break;
+        }
+    }
+    b.report_when(|report| states(report) == [VmState::Running]).await;
+    let mut cargo = [0; 5];
+    ram(&b).read_exact_at(&mut cargo, 5 << 20).unwrap();
+    assert_eq!(&cargo, b"cargo");
+    a.until_bare().await;
+
+    a.restart().await;
+    assert_eq!(a.api.outgoing(&outgoing).await.unwrap().phase, Phase::Completed);
+    let stale = Attempt { epoch: vm.epoch, ..plan(2, &vm, &b, &a).attempt };
+    assert_eq!(refusal(a.api.incoming(&stale).await), ProblemKind::Conflict);
+    for _ in 0..2 {
+        b.api.stop_vm("vm").await.unwrap();
+    }
+    b.until_bare().await;
+}
+
+#[tokio::test]
+async fn only_what_fits_and_is_allowed_is_admitted() {
+    let ([host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("sparse", 40)).await.unwrap();
+    // Its file is still empty, but may yet take half of the tmpfs.
+    assert_eq!(refusal(host.api.start_vm(&spec("more", 40)).await), ProblemKind::NoRoom);
+    let shell = VmSpec { vmm: "/bin/sh".into(), ..spec("more", 2) };
+    assert_eq!(refusal(host.api.start_vm(&shell).await), ProblemKind::Invalid);
+
+    let operator = host.api_as(&Principal::Operator("o".into()));
+    assert_eq!(refusal(operator.stop_vm("sparse").await), ProblemKind::Forbidden);
+    assert_eq!(states(&operator.report().await.unwrap()), [VmState::Running]);
+    let peer = host.api_as(&Principal::Host("b".into()));
+    assert_eq!(refusal(peer.report().await), ProblemKind::Forbidden);
+
+    ram(&host).write_all_at(&vec![1; 40 << 20], 0).unwrap();
+    host.api.stop_vm("sparse").await.unwrap();
+    host.api.start_vm(&spec("more", 70)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_guest_that_exits_is_shown_as_failed_whether_or_not_the_agent_was_there() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    for name in ["one", "two"] {
+        host.api.start_vm(&spec(name, 2)).await.unwrap();
+    }
+    let vmms = host.vmms();
+    vmms[0].kill();
+    host.report_when(|report| states(report).contains(&VmState::Failed)).await;
+    host.kill_agent();
+    vmms[1].kill();
+    vmms[1].reap();
+    assert_eq!(states(&host.restart().await), [VmState::Failed; 2]);
+    until(async || host.files("memory").is_empty().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_restart_keeps_running_vms_and_clears_away_half_made_ones() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let before = host.api.report().await.unwrap();
+    let (api, mute) = (host.api.clone(), VmSpec { vmm: "mute".into(), ..spec("half", 2) });
+    tokio::spawn(async move { api.start_vm(&mute).await });
+    let vmms = until(async || Some(host.vmms()).filter(|vmms| vmms.len() == 2)).await;
+
+    let after = host.restart().await;
+    assert_eq!((after.boot, after.vms), (before.boot, before.vms));
+    until(async || (host.files("state/vms").len() == 1).then_some(())).await;
+    assert_eq!(vmms.iter().filter(|vmm| vmm.is_alive()).count(), 1);
+    assert_eq!(host.files("memory").len(), 1);
+}
+
+#[tokio::test]
+async fn a_host_passes_for_empty_only_if_it_is() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let (before, vmm) = (host.api.report().await.unwrap(), host.vmms().remove(0));
+    host.kill_agent();
+    fs::write(host.path("state/boot"), r#"["another kernel", "another boot"]"#).unwrap();
+    let refusal = host.agent_command().output();
+    vmm.kill();
+    vmm.reap();
+    assert!(String::from_utf8_lossy(&refusal.unwrap().stdout).contains("Unrecorded"));
+
+    let after = host.restart().await;
+    assert!(after.vms.is_empty() && after.boot != before.boot);
+    host.until_bare().await;
+}
+
+#[tokio::test]
+async fn killing_an_agent_at_any_instant_of_a_move_leaves_one_copy() {
+    let (mut hosts, _certs) = hosts(["a", "b"]).await;
+    let (mut vm, mut here) = (hosts[0].api.start_vm(&spec("vm", 8)).await.unwrap(), 0);
+    for id in 0..60 {
+        let outgoing = plan(id, &vm, &hosts[here], &hosts[1 - here]);
+        let [from, to] = [here, 1 - here].map(|index| hosts[index].api.clone());
+        let commands = tokio::spawn(async move {
+            to.incoming(&outgoing.attempt).await?;
+            from.outgoing(&outgoing).await
+        });
+        tokio::time::sleep(Duration::from_millis(id / 2)).await;
+        hosts[id as usize % 2].restart().await;
+        if commands.await.unwrap().is_err() {
+            // As a controller would. It is refused if there is no such attempt, or it is committed.
+            let _ = hosts[1 - here].api.cancel(MigrationId(id)).await;
+        }
+        vm = until(async || {
+            let [a, b] = [hosts[0].api.report().await.ok()?, hosts[1].api.report().await.ok()?];
+            let [copy] = <[Vm; 1]>::try_from([a.vms, b.vms].concat()).ok()?;
+            (copy.state == VmState::Running).then_some(copy)
+        })
+        .await;
+        here = usize::from(vm.host == "b");
+        hosts[1 - here].until_bare().await;
+    }
+}

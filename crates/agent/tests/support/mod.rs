@@ -1,0 +1,166 @@
+//! Real agents on loopback. The test binary is also the agent and the VMM, so either can be killed.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
+
+use decant_api::agent::Report;
+use decant_http::AgentClient;
+use decant_memory::{Mapping, create_userfaultfd};
+use decant_trust::{Authority, Identity, Principal};
+use decant_vmm::Process;
+use decant_vmm::attach::{Launch, Machine, serve};
+use tempfile::TempDir;
+
+const CONFIG: &str = "DECANT_TEST_CONFIG";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+#[ignore = "the agent that the tests start"]
+async fn agent() {
+    decant_agent::run(Path::new(&std::env::var(CONFIG).unwrap())).await.unwrap();
+}
+
+#[test]
+#[ignore = "the VMM that their agents launch"]
+fn vmm() {
+    struct Idle;
+    impl Machine for Idle {
+        fn pause(&mut self) {}
+        fn save(&mut self) -> Result<Vec<u8>, String> {
+            Ok(Vec::new())
+        }
+        fn load(&mut self, _: &[u8]) -> Result<(), String> {
+            Ok(())
+        }
+        fn resume(&mut self) {}
+    }
+    let launch = Launch::from_env().unwrap();
+    let ram = Mapping::new(&File::options().read(true).write(true).open(&launch.ram).unwrap());
+    let (ram, userfaultfd) = (ram.unwrap(), create_userfaultfd().unwrap());
+    let Err(error) = serve(&launch, ram.address(), userfaultfd.as_fd(), Idle);
+    panic!("{error}");
+}
+
+/// A host with 100 MiB of capacity and a tmpfs of 80, whose VMMs are `idle` and `mute`.
+pub struct Host {
+    pub name: &'static str,
+    pub api: AgentClient,
+    address: SocketAddr,
+    root: TempDir,
+    certs: PathBuf,
+    agent: Option<Child>,
+}
+
+impl Host {
+    pub async fn start(name: &'static str, certs: &Path) -> Self {
+        // An address of its own, so that its ports are still free after a restart.
+        static HOSTS: AtomicU8 = AtomicU8::new(1);
+        let [_, _, high, low] = std::process::id().to_be_bytes();
+        let ip = Ipv4Addr::new(127, high, low, HOSTS.fetch_add(1, Ordering::Relaxed));
+        let address = SocketAddr::from((ip, 7801));
+        let api = client(name, address, certs, &Principal::controller());
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let mut host = Self { name, api, address, root, certs: certs.into(), agent: None };
+        fs::create_dir(host.path("memory")).unwrap();
+        let mount = ["-t", "tmpfs", "-o", "huge=always,size=80M", "tmpfs"];
+        assert!(
+            Command::new("mount").args(mount).arg(host.path("memory")).status().unwrap().success()
+        );
+        let authority = Authority::open_or_create(certs).unwrap();
+        authority.issue(&Principal::Host(name.into()), host.path("certs")).unwrap();
+        fs::write(host.path("config"), host.config()).unwrap();
+        host.restart().await;
+        host
+    }
+
+    fn config(&self) -> String {
+        let (name, address, program) = (self.name, self.address, std::env::current_exe().unwrap());
+        let [memory, state, certs] = ["memory", "state", "certs"].map(|name| self.path(name));
+        format!(
+            "name = '{name}'\nlisten = '{address}'\nstream_port = 7802\ncapacity_mib = 100
+            memory_dir = {memory:?}\nstate_dir = {state:?}\ncerts = {certs:?}
+            vmm.idle = {{ kind = 'process', command = [{program:?}, '--ignored', 'support::vmm'] }}
+            vmm.mute = {{ kind = 'process', command = ['sleep', '1000'] }}"
+        )
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    pub fn streams(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), 7802)
+    }
+
+    pub fn api_as(&self, caller: &Principal) -> AgentClient {
+        client(self.name, self.address, &self.certs, caller)
+    }
+
+    pub fn agent_command(&self) -> Command {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--ignored", "support::agent"]).env(CONFIG, self.path("config"));
+        command
+    }
+
+    pub fn kill_agent(&mut self) {
+        if let Some(mut agent) = self.agent.take() {
+            agent.kill().unwrap();
+            agent.wait().unwrap();
+        }
+    }
+
+    pub async fn restart(&mut self) -> Report {
+        self.kill_agent();
+        self.agent = Some(self.agent_command().spawn().unwrap());
+        self.report_when(|_| true).await
+    }
+
+    pub async fn report_when(&self, condition: impl Fn(&Report) -> bool) -> Report {
+        until(async || self.api.report().await.ok().filter(&condition)).await
+    }
+
+    /// The files in one of its directories.
+    pub fn files(&self, directory: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.path(directory)).into_iter().flatten().flatten();
+        files.map(|file| file.path()).filter(|path| !path.ends_with("memory.lock")).collect()
+    }
+
+    pub fn vmms(&self) -> Vec<Process> {
+        self.files("state/vms").iter().filter_map(|home| Process::find(home).unwrap()).collect()
+    }
+
+    pub async fn until_bare(&self) {
+        let is_bare = || self.files("memory").is_empty() && self.files("state/vms").is_empty();
+        until(async || is_bare().then_some(())).await;
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.kill_agent();
+        self.vmms().iter().for_each(Process::kill);
+        let _ = Command::new("umount").arg("--lazy").arg(self.path("memory")).status();
+    }
+}
+
+pub async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(outcome) = attempt().await {
+            return outcome;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+fn client(host: &str, address: SocketAddr, certs: &Path, caller: &Principal) -> AgentClient {
+    let directory = tempfile::tempdir().unwrap();
+    Authority::open_or_create(certs).unwrap().issue(caller, directory.path()).unwrap();
+    AgentClient::new(host, address, Some(&Identity::load(directory.path()).unwrap()))
+}
