@@ -22,6 +22,8 @@ pub enum Error {
     #[error(transparent)]
     Certificates(#[from] decant_trust::Error),
     #[error(transparent)]
+    Agent(#[from] decant_agent::Error),
+    #[error(transparent)]
     Controller(#[from] controller::Error),
     #[error("{0}{hint}", hint = hint(.0))]
     Call(#[from] decant_http::Error),
@@ -40,7 +42,7 @@ impl Error {
         use decant_http::Error::{Refused, Unanswered};
         ExitCode::from(match self {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
-            Self::Usage(_) | Self::Certificates(_) | Self::Controller(_) => 2,
+            Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
             Self::Blocked(_) => 3,
             Self::Call(Unanswered { .. }) => 4,
             Self::Call(Refused(problem)) => match problem.kind {

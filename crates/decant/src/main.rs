@@ -40,6 +40,12 @@ enum Command {
     Migration(migration::Command),
     /// Make a certificate authority, or add certificates to one
     Certs(certs::Args),
+    /// Run a host's agent
+    Agent {
+        /// Its configuration, in TOML
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Run the controller
     Controller {
         /// Its configuration, in TOML
@@ -66,6 +72,10 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Vm(command) => command.run(&session.open()?).await,
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Certs(args) => args.run(session.output()),
+        Command::Agent { config } => {
+            log_to_stderr();
+            Ok(decant_agent::run(&config).await?)
+        }
         Command::Controller { config } => {
             log_to_stderr();
             match Controller::bind(Config::load(&config)?).await?.run().await? {}
