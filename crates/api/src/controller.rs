@@ -12,6 +12,7 @@
 //! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
 //! | `POST /v1/vms` | [`StartVm`] | [`Vm`](crate::Vm) |
 //! | `DELETE /v1/vms/{name}` | | |
+//! | `GET /v1/vms/{name}/console/{from}` | | [`Console`](crate::Console), from that offset on |
 //! | `POST /v1/vms/{name}/migrate` | [`MigrateVm`] | [`Migration`](crate::Migration) |
 //! | `POST /v1/vms/{name}/release` | [`ReleaseVm`] | |
 //! | `GET /v1/migrations`, `/v1/migrations/{id}` | | [`Migration`](crate::Migration)s |

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
-use decant_api::{Migration, MigrationId, Vm};
+use decant_api::{Console, Migration, MigrationId, Vm};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
 
@@ -72,6 +72,11 @@ impl ControllerClient {
     /// Kills every copy of a VM.
     pub async fn stop_vm(&self, name: &str) -> Result<(), Error> {
         self.0.call(Method::DELETE, &["vms", name], &()).await
+    }
+
+    /// A VM's serial console, from the offset `from` on, wherever the VM is.
+    pub async fn console(&self, name: &str, from: u64) -> Result<Console, Error> {
+        self.0.get(&["vms", name, "console", &from.to_string()]).await
     }
 
     /// Settles a VM's `held` copy.

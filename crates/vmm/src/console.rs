@@ -26,8 +26,8 @@ pub struct Output {
 pub fn read(directory: &Path, from: u64) -> io::Result<Output> {
     let file = File::open(path(directory))?;
     let end = file.metadata()?.len();
-    let offset = from.clamp(end.saturating_sub(KEPT_BYTES), end);
-    let mut bytes = vec![0; (end - offset) as usize];
+    let offset = from.max(end.saturating_sub(KEPT_BYTES));
+    let mut bytes = vec![0; end.saturating_sub(offset) as usize];
     file.read_exact_at(&mut bytes, offset)?;
     Ok(Output { offset, bytes })
 }

@@ -1,5 +1,8 @@
 //! `decant vm`.
 
+use std::io::Write;
+use std::time::Duration;
+
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ReleaseVm, StartVm};
 use decant_api::{Goals, Postcopy, Vm, VmSpec};
@@ -12,10 +15,19 @@ use crate::{Error, units};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Boot a VM
-    #[command(after_help = "Example:\n  decant vm start web --memory 4GiB --vmm lab --group web")]
+    #[command(
+        after_help = "Example:\n  decant vm start web --memory 4GiB --vmm qemu --settings @web.toml"
+    )]
     Start(Start),
     /// List the VMs
     List,
+    /// Print the latest output of a VM's serial console
+    Console {
+        name: String,
+        /// Go on printing, wherever the VM moves
+        #[arg(long, short, conflicts_with = "json")]
+        follow: bool,
+    },
     /// Move a VM to another host
     #[command(
         after_help = "Example:\n  decant vm migrate web --to b --postcopy never --max-pause 50ms"
@@ -54,7 +66,7 @@ pub struct Start {
     /// One of the VMMs in the agents' configuration
     #[arg(long, value_name = "NAME")]
     vmm: String,
-    /// Settings for that VMM: JSON, or @FILE for a file of it
+    /// Settings for that VMM: JSON, or @FILE for a file of JSON or TOML
     #[arg(long, value_name = "JSON", value_parser = parse_settings)]
     settings: Option<serde_json::Value>,
     /// Where; by default the controller chooses
@@ -107,6 +119,11 @@ impl Command {
                 output.result(&vm, |vm| format!("{} runs on {}", vm.spec.name, vm.host));
             }
             Self::List => output.result(&controller.vms().await?, |vms| list(vms)),
+            Self::Console { name, follow: false } => {
+                let console = controller.console(&name, 0).await?;
+                output.result(&console, |console| console.text.trim_end().into());
+            }
+            Self::Console { name, follow: true } => follow_console(session, &name).await?,
             Self::Migrate { name, to, goals, wait } => {
                 let own = controller.vms().await?.into_iter().find(|vm| vm.spec.name == name);
                 let goals = own.map(|vm| goals.over(vm.spec.goals));
@@ -137,6 +154,19 @@ impl From<Start> for StartVm {
     }
 }
 
+/// Ends when the reader has seen enough, or with an error when the VM is gone.
+async fn follow_console(session: &Session, name: &str) -> Result<(), Error> {
+    let (mut stdout, mut from) = (std::io::stdout(), 0);
+    loop {
+        let console = session.controller.console(name, from).await?;
+        if stdout.write_all(console.text.as_bytes()).and_then(|()| stdout.flush()).is_err() {
+            return Ok(());
+        }
+        from = console.next;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
 fn list(vms: &[Vm]) -> String {
     let row = |vm: &Vm| {
         [
@@ -161,9 +191,12 @@ fn parse_grace(text: &str) -> Result<Grace, String> {
 }
 
 fn parse_settings(text: &str) -> Result<serde_json::Value, String> {
-    let json = match text.strip_prefix('@') {
+    let contents = match text.strip_prefix('@') {
         Some(path) => std::fs::read_to_string(path).map_err(|error| error.to_string())?,
         None => text.into(),
     };
-    serde_json::from_str(&json).map_err(|error| format!("this is not JSON: {error}"))
+    if text.starts_with('@') && text.ends_with(".toml") {
+        return toml::from_str(&contents).map_err(|error| format!("this is not TOML: {error}"));
+    }
+    serde_json::from_str(&contents).map_err(|error| format!("this is not JSON: {error}"))
 }

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
-use decant_api::{Migration, MigrationId, ProblemKind, Vm};
+use decant_api::{Console, Migration, MigrationId, ProblemKind, Vm};
 use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
 use decant_trust::Principal;
 use futures_util::stream;
@@ -35,6 +35,7 @@ pub(super) fn router(seat: Seat) -> Router {
         .route("/v1/hosts/{name}/drain", post(|at, name| amend(at, name, Fleet::drain)))
         .route("/v1/vms", get(vms).post(start_vm))
         .route("/v1/vms/{name}", delete(stop_vm))
+        .route("/v1/vms/{name}/console/{from}", get(console))
         .route("/v1/vms/{name}/migrate", post(migrate_vm))
         .route("/v1/vms/{name}/release", post(release_vm))
         .route("/v1/migrations", get(migrations))
@@ -128,6 +129,20 @@ async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(
         let _ = leader.command(&host, async |agent| agent.stop_vm(&name).await).await;
     }
     Ok(leader.read(|fleet| fleet.check_stopped(&name))?)
+}
+
+async fn console(
+    Leading(leader): Leading,
+    Path((name, from)): Path<(String, u64)>,
+) -> Reply<Console> {
+    loop {
+        let host = leader.read(|fleet| fleet.host_of(&name))?;
+        let answer = leader.command(&host, async |agent| agent.console(&name, from).await).await;
+        // Otherwise the VM has moved meanwhile, and its new host is asked.
+        if answer.is_ok() || leader.read(|fleet| fleet.host_of(&name))? == host {
+            return Ok(Json(answer?));
+        }
+    }
 }
 
 async fn migrate_vm(

@@ -20,6 +20,12 @@ impl Fleet {
         Ok(self.describe(name, self.known(name)?))
     }
 
+    /// The host of a VM's copy that counts.
+    pub fn host_of(&self, vm: &str) -> Result<String, Error> {
+        let best = self.copies_of(vm).max_by_key(|copy| rank(copy, true));
+        best.map(|copy| copy.host.clone()).ok_or_else(|| Error::NoSuchVm(vm.into()))
+    }
+
     /// The copy that counts of every VM, by name.
     pub fn vms(&self) -> Vec<Vm> {
         let mut best: BTreeMap<&str, (_, &Vm)> = BTreeMap::new();
