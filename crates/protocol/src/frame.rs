@@ -60,7 +60,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::Fence];
+    /// Every kind.
+    pub const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::Fence];
 
     /// The longest body of this kind.
     pub const fn max_bytes(self) -> usize {

@@ -58,11 +58,8 @@ impl Policy {
             Postcopy::Auto => Decision::Continue,
             Postcopy::Never => {
                 let pause = rest + outlook.scan;
-                self.fruitless = if pause < self.shortest.mul_f64(0.5) * 19 / 10 {
-                    0
-                } else {
-                    self.fruitless + 1
-                };
+                self.fruitless =
+                    if pause.mul_f64(1.05) < self.shortest { 0 } else { self.fruitless + 1 };
                 self.shortest = self.shortest.min(pause);
                 if pause <= Duration::from_millis(self.goals.max_pause_ms) {
                     Decision::SwitchOver(format!("the rest fits in a pause of {pause:.1?}"))

@@ -1,6 +1,6 @@
 //! Runs the rounds of precopy, until the policy ends them.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_api::Milestone;
 use decant_protocol::message::ToDestination;
@@ -21,7 +21,16 @@ pub fn run(this: &Move, outbox: &Outbox, control: &Sender) -> Result<String, Err
     for round in 1.. {
         let (began, delivered) = (Instant::now(), outbox.delivered_pages());
         outbox.start_round(round == 1, chunks_of(&missing));
+        let mut seen = delivered;
         while !(outbox.await_round(TICK)? && outbox.await_placed(TICK)?) {
+            // Acknowledgements came and then stopped: only stragglers are left, for the fence to handle.
+            let now = outbox.delivered_pages();
+            if now > delivered
+                && now == std::mem::replace(&mut seen, now)
+                && outbox.await_round(Duration::ZERO)?
+            {
+                break;
+            }
             if this.is_postcopy_requested() {
                 return Ok("an operator asked for postcopy".into());
             }

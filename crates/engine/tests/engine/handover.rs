@@ -1,0 +1,155 @@
+//! The handover, with a message lost or a host failing at each step.
+
+use std::sync::Arc;
+
+use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
+use decant_engine::Custody;
+use decant_protocol::handover::source::Step;
+use decant_protocol::handshake::Lane;
+use decant_protocol::message::ToDestination;
+use decant_protocol::{Page, Round};
+use decant_vmm::{Error, Vmm};
+
+use crate::guest::Puppet;
+use crate::pair::{Flag, Pair, until};
+use crate::wiretap::{Fate, Frame};
+
+const PAGE: Page = 700;
+
+fn with_a_missing_page(postcopy: Postcopy) -> Pair {
+    let pair = Pair::new(postcopy);
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        guest.write(PAGE, 1);
+        Ok(())
+    }));
+    pair
+}
+
+fn is_commit(frame: &Frame) -> bool {
+    matches!(frame.message(), Some(ToDestination::Step(Step::Committed, _)))
+}
+
+/// Loses the first frame that `cuts`, and every frame after it until `healed`.
+fn cut_at(cuts: fn(&Frame) -> bool, healed: &Flag) -> impl Fn(&mut Frame) -> Fate + use<> {
+    let (cut, healed) = (Flag::default(), healed.clone());
+    move |frame| {
+        if cuts(frame) {
+            cut.raise();
+        }
+        if cut.is_raised() && !healed.is_raised() { Fate::Reset } else { Fate::Pass }
+    }
+}
+
+#[test]
+fn loading_device_state_may_read_a_missing_page() {
+    let pair = with_a_missing_page(Postcopy::Force);
+    *pair.new.on_load.lock() = Some(Box::new(|guest| {
+        assert_eq!(guest.read(PAGE), 1);
+        Ok(())
+    }));
+    let (_, into) = pair.moved(&pair.start(|_| Fate::Pass));
+    assert!(into.figures.remote_faults >= 1);
+}
+
+#[test]
+fn with_postcopy_forbidden_every_page_comes_before_the_commit() {
+    let pair = with_a_missing_page(Postcopy::Never);
+    let delivered = Flag::default();
+    let moves = pair.start(move |frame| {
+        if frame.copy_of(PAGE) == Some(1) {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            delivered.raise();
+        }
+        if is_commit(frame) && !delivered.is_raised() { Fate::Reset } else { Fate::Pass }
+    });
+    let (out, into) = pair.moved(&moves);
+    assert_eq!((out.streams.len(), into.figures.remote_faults), (4, 0), "it took one session");
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn device_state_that_does_not_load_resumes_the_source() {
+    let pair = Pair::new(Postcopy::Auto);
+    *pair.new.on_load.lock() =
+        Some(Box::new(|_| Err(Error::Failed { action: "load", reason: "wrong CPU".into() })));
+    let failure = pair.stayed(&pair.start(|_| Fate::Pass));
+    assert!(failure.message.contains("wrong CPU"), "{failure:?}");
+    assert!(!pair.new.is_alive());
+}
+
+#[test]
+fn a_guest_that_stayed_can_be_moved_again_with_every_write() {
+    let mut pair = with_a_missing_page(Postcopy::Auto);
+    let is_state = |frame: &Frame| matches!(frame.message(), Some(ToDestination::State(_)));
+    let failure = pair.stayed(&pair.start(cut_at(is_state, &Flag::default())));
+    assert_eq!(failure.kind, FailureKind::PeerLost);
+
+    pair.old.write(PAGE + 1, 2);
+    pair.new = Puppet::new(&pair.new.path.with_extension("again"));
+    (pair.attempt.id.0, pair.attempt.epoch) = (2, 8);
+    pair.moved(&pair.start(|_| Fate::Pass));
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_lost_commit_is_sent_again() {
+    let (pair, healed) = (with_a_missing_page(Postcopy::Force), Flag::default());
+    let moves = pair.start(cut_at(is_commit, &healed));
+    until("the source is in doubt", || moves.out.migration().phase == Phase::PostcopyPaused);
+    assert!(!pair.old.is_running() && !pair.new.is_running());
+    assert!(moves.out.cancel().is_err());
+    healed.raise();
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_source_in_doubt_resumes_on_the_word_that_the_guest_never_ran() {
+    let (pair, healed) = (with_a_missing_page(Postcopy::Force), Flag::default());
+    let moves = pair.start(cut_at(is_commit, &healed));
+    until("the source is in doubt", || moves.out.migration().phase == Phase::PostcopyPaused);
+    moves.into.cancel().unwrap();
+    until("the destination renounces", || moves.into.custody() == Custody::Gone);
+    assert!(!pair.old.is_running());
+    healed.raise();
+    assert_eq!(pair.stayed(&moves).kind, FailureKind::Cancelled);
+}
+
+#[test]
+fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
+    let mut pair = with_a_missing_page(Postcopy::Force);
+    pair.attempt.goals.grace_ms = Some(1500);
+    let (new, cut) = (Arc::clone(&pair.new), Flag::default());
+    let moves = pair.start(move |frame| {
+        if frame.header.round == Round::FINAL
+            && frame.lane != Lane::Urgent
+            && frame.copy_of(PAGE).is_some()
+        {
+            until("the guest runs", || new.has_run().unwrap());
+            cut.raise();
+        }
+        if cut.is_raised() { Fate::Reset } else { Fate::Pass }
+    });
+    until("the destination gives up", || moves.into.custody() == Custody::Dead);
+    assert!(!pair.new.is_alive());
+    until("the source gives up", || moves.out.custody() == Custody::Held);
+    assert!(pair.old.is_alive() && !pair.old.is_running());
+    let fates = [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().fate);
+    assert_eq!(fates, [Outcome::InDoubt, Outcome::Lost]);
+}
+
+#[test]
+fn a_guest_that_outruns_the_link_stays_if_postcopy_is_forbidden() {
+    let mut pair = Pair::new(Postcopy::Never);
+    pair.attempt.goals.max_pause_ms = 1;
+    let guest = pair.old.clone();
+    let moves = pair.start(move |frame| {
+        if frame.copy_of(PAGE).is_some() {
+            (0..2000).for_each(|page| guest.write(page, 1));
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        Fate::Pass
+    });
+    assert_eq!(pair.stayed(&moves).kind, FailureKind::NotConverging);
+    until("the destination lets go", || moves.into.custody() == Custody::Gone);
+}

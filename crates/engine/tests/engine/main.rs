@@ -1,0 +1,8 @@
+//! Two real engines, real memory and real sockets in one process, with a tap on the wire between
+//! them that can hold any frame. Creating a userfaultfd needs root.
+
+mod guest;
+mod handover;
+mod ordering;
+mod pair;
+mod wiretap;

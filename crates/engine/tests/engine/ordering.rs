@@ -1,0 +1,161 @@
+//! Copies of a page that overtake each other, or never come.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use decant_api::{FailureKind, Postcopy};
+use decant_engine::ZeroPages;
+use decant_protocol::frame::Kind;
+use decant_protocol::handshake::Lane;
+use decant_protocol::{PAGE_BYTES, Page, Round};
+use parking_lot::Mutex;
+
+use crate::guest::{PAGES, Puppet};
+use crate::pair::{FILLED, Flag, INITIAL, Pair, until};
+use crate::wiretap::{Fate, Frame};
+
+/// The page that the tests watch.
+const PAGE: Page = 700;
+
+#[test]
+fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
+    let mut pair = Pair::new(Postcopy::Never);
+    // No pause is this short, so the rounds go on until the test has seen enough.
+    pair.attempt.goals.max_pause_ms = 0;
+    let copies = Arc::new(Mutex::new(Vec::new()));
+    let (overtaken, released) = (Flag::default(), Flag::default());
+    let tap = {
+        let (guest, copies) = (pair.old.clone(), copies.clone());
+        let (overtaken, released) = (overtaken.clone(), released.clone());
+        move |frame: &mut Frame| {
+            let Some(byte) = frame.copy_of(PAGE) else { return Fate::Pass };
+            let Round(round) = frame.header.round;
+            if round <= 5 {
+                // Fewer pages each time, so that the rounds look worth while.
+                (PAGE..PAGE + (2048 >> (round - 1))).for_each(|page| guest.write(page, round + 1));
+            }
+            if round == 5 {
+                overtaken.wait("round 6's copy is on the wire");
+                std::thread::sleep(std::time::Duration::from_millis(50));
+                released.raise();
+            } else if round == 6 {
+                overtaken.raise();
+            }
+            copies.lock().push((round, byte, frame.lane));
+            Fate::Pass
+        }
+    };
+    let moves = pair.start(tap);
+    released.wait("round 5's copy is released");
+    until("round 7 begins", || moves.out.migration().figures.rounds.len() >= 6);
+    moves.out.start_postcopy().unwrap();
+    let (out, _) = pair.moved(&moves);
+
+    let copies = copies.lock();
+    let [(6, 6, fast), (5, 5, slow), ..] = copies[4..] else { panic!("not forced: {copies:?}") };
+    assert_ne!(fast, slow);
+    assert_eq!(pair.new.read(PAGE), 6);
+    pair.assert_differs_in(&[]);
+    assert!((5..=out.figures.rounds.len() as u64 + 1).contains(&out.figures.fences));
+}
+
+#[test]
+fn a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch() {
+    let pair = Pair::new(Postcopy::Force);
+    let (in_flight, written, fetched) = (Flag::default(), Flag::default(), Flag::default());
+    // Another frame is held until this, so that postcopy lasts.
+    let landed = Flag::default();
+    let tap = {
+        let (in_flight, written, fetched, landed) =
+            (in_flight.clone(), written.clone(), fetched.clone(), landed.clone());
+        move |frame: &mut Frame| {
+            match (frame.lane, frame.copy_of(PAGE), frame.copy_of(0)) {
+                (Lane::Urgent, Some(1), _) => drop(fetched.raise()),
+                (Lane::Bulk { .. }, Some(1), _) => {
+                    in_flight.raise();
+                    written.wait("the guest has written the page");
+                }
+                (Lane::Bulk { .. }, _, Some(1)) => landed.wait("the late copy has landed"),
+                _ => {}
+            }
+            Fate::Pass
+        }
+    };
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        (0..64).chain([PAGE]).for_each(|page| guest.write(page, 1));
+        Ok(())
+    }));
+    let moves = pair.start(tap);
+    in_flight.wait("the bulk copy is in flight");
+    until("the guest runs", || pair.new.is_running());
+    assert_eq!(pair.new.read(PAGE), 1);
+    assert!(fetched.is_raised());
+    pair.new.write(PAGE, 2);
+    let refused = moves.into.migration().figures.stale_pages;
+    written.raise();
+    until("the bulk copy is refused", || moves.into.migration().figures.stale_pages > refused);
+    landed.raise();
+
+    pair.moved(&moves);
+    assert_eq!(pair.new.read(PAGE), 2);
+    pair.assert_differs_in(&[PAGE]);
+}
+
+#[test]
+fn a_peer_with_another_zero_page_format_is_refused_before_any_page() {
+    let pair = Pair::with_destination(Postcopy::Auto, ZeroPages::Literal);
+    let kinds = Arc::new(Mutex::new(Vec::new()));
+    let seen = kinds.clone();
+    let moves = pair.start(move |frame| {
+        seen.lock().push(frame.header.kind);
+        Fate::Pass
+    });
+    let failure = pair.stayed(&moves);
+    assert_eq!(failure.kind, FailureKind::Incompatible);
+    assert!(failure.message.contains("zero-markers") && failure.message.contains("zero-literal"));
+    let kinds = kinds.lock();
+    assert!(!kinds.is_empty() && kinds.iter().all(|&kind| kind == Kind::Handshake), "{kinds:?}");
+}
+
+#[test]
+fn zeros_overwrite_staged_data_and_holes_stay_holes() {
+    let pair = Pair::new(Postcopy::Auto);
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        guest.write(PAGE, 0);
+        guest.write(PAGES - 1, 9);
+        Ok(())
+    }));
+    pair.moved(&pair.start(|_| Fate::Pass));
+
+    // Chunks 6 and 7 were never touched.
+    let held = |guest: &Puppet| guest.path.metadata().unwrap().blocks() * 512 / PAGE_BYTES as u64;
+    assert!(
+        held(&pair.new) <= u64::from(PAGES - 1024) && held(&pair.old) <= u64::from(PAGES - 1024)
+    );
+    assert_eq!(
+        [PAGE, PAGE + 1, FILLED, PAGES - 1].map(|page| pair.new.read(page)),
+        [0, INITIAL, 0, 9]
+    );
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_stream_that_is_reset_corrupted_or_stalled_is_replaced() {
+    let pair = Pair::new(Postcopy::Never);
+    let [reset, corrupted, stalled, done] = std::array::from_fn(|_| Flag::default());
+    let unstall = done.clone();
+    let moves = pair.start(move |frame| {
+        if frame.copy_of(100).is_some() && reset.raise() {
+            return Fate::Reset;
+        } else if frame.copy_of(1100).is_some() && corrupted.raise() {
+            frame.body[5000] ^= 1;
+        } else if frame.copy_of(2100).is_some() && stalled.raise() {
+            unstall.wait("the test ends");
+        }
+        Fate::Pass
+    });
+    let (out, _) = pair.moved(&moves);
+    done.raise();
+    assert!(out.figures.streams_replaced >= 3, "{:?}", out.figures);
+    pair.assert_differs_in(&[]);
+}

@@ -1,0 +1,146 @@
+//! A source and a destination, and the means to wait for them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Attempt, Outgoing};
+use decant_api::{Goals, Migration, MigrationId, Phase, Postcopy};
+use decant_engine::{Custody, Engine, Move, Settings, ZeroPages};
+use decant_protocol::Page;
+use decant_vmm::Vmm;
+use tempfile::TempDir;
+
+use crate::guest::{PAGES, Puppet};
+use crate::wiretap::{self, Fate, Frame};
+
+/// The guest starts with this in the first `FILLED` pages, and holes after them.
+pub const INITIAL: u8 = 0xaa;
+pub const FILLED: u32 = 3000;
+
+pub struct Pair {
+    pub old: Arc<Puppet>,
+    pub new: Arc<Puppet>,
+    pub attempt: Attempt,
+    pub source: Engine,
+    pub destination: Engine,
+    _home: TempDir,
+}
+
+/// Both ends of an attempt.
+pub struct Moves {
+    pub out: Move,
+    pub into: Move,
+}
+
+impl Pair {
+    pub fn new(postcopy: Postcopy) -> Self {
+        Self::with_destination(postcopy, ZeroPages::Markers)
+    }
+
+    pub fn with_destination(postcopy: Postcopy, zero_pages: ZeroPages) -> Self {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let engine = |name: &str, zero_pages| {
+            let (listen, records) = (loopback(0), home.path().join(name));
+            let on_change = Arc::new(|| {});
+            let settings = Settings {
+                listen,
+                identity: None,
+                bandwidth: None,
+                zero_pages,
+                records,
+                on_change,
+            };
+            Engine::start(settings).inspect(Engine::open).unwrap()
+        };
+        let old = Puppet::new(&home.path().join("old"));
+        old.resume().unwrap();
+        (0..FILLED).for_each(|page| old.write(page, INITIAL));
+        let vm = serde_json::json!({ "name": "vm", "memory_mib": 17, "vmm": "puppet" });
+        let attempt = Attempt {
+            id: MigrationId(1),
+            ticket: "0123456789abcdef0123456789abcdef".into(),
+            vm: serde_json::from_value(vm).unwrap(),
+            epoch: 7,
+            source: "a".into(),
+            destination: "b".into(),
+            goals: Goals { postcopy, streams: 4, ..Goals::default() },
+        };
+        Self {
+            old,
+            new: Puppet::new(&home.path().join("new")),
+            attempt,
+            source: engine("a", ZeroPages::Markers),
+            destination: engine("b", zero_pages),
+            _home: home,
+        }
+    }
+
+    pub fn start(&self, tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) -> Moves {
+        let into = self.destination.receive(self.attempt.clone(), self.new.guest()).unwrap();
+        let address = wiretap::start(loopback(self.destination.port()), tap);
+        let out =
+            self.source.send(Outgoing { attempt: self.attempt.clone(), address }, self.old.guest());
+        Moves { out: out.unwrap(), into }
+    }
+
+    /// Waits for the move to complete, and gives the source's story and the destination's.
+    pub fn moved(&self, moves: &Moves) -> (Migration, Migration) {
+        until("the source is done", || moves.out.migration().phase.is_over());
+        assert_eq!(moves.out.migration().failure, None);
+        until("the guest is handed back", || moves.into.custody() == Custody::Running);
+        until("the old copy is killed", || !self.old.is_alive());
+        assert!(self.new.is_running());
+        assert_eq!(moves.into.migration().phase, Phase::Completed);
+        (moves.out.migration(), moves.into.migration())
+    }
+
+    /// Waits for the move to fail harmlessly, and gives the source's account of why.
+    pub fn stayed(&self, moves: &Moves) -> decant_api::Failure {
+        until("the guest is handed back", || moves.out.custody() == Custody::Running);
+        assert!(self.old.is_running() && !self.new.has_run().unwrap());
+        let failure = moves.out.migration().failure.unwrap();
+        assert_eq!(failure.fate, decant_api::Fate::Stayed);
+        failure
+    }
+
+    /// Compares every page of the two copies.
+    #[track_caller]
+    pub fn assert_differs_in(&self, expected: &[Page]) {
+        let differs = |&page: &Page| self.old.read(page) != self.new.read(page);
+        assert_eq!((0..PAGES).filter(differs).collect::<Vec<_>>(), expected);
+    }
+}
+
+pub fn loopback(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+/// Waits for something that must happen. The limit only turns a hang into a failure.
+pub fn until(what: &str, mut happened: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !happened() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Something that happens once, which threads can wait for.
+#[derive(Clone, Default)]
+pub struct Flag(Arc<AtomicBool>);
+
+impl Flag {
+    /// Says whether this call was the first.
+    pub fn raise(&self) -> bool {
+        !self.0.swap(true, SeqCst)
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.load(SeqCst)
+    }
+
+    pub fn wait(&self, what: &str) {
+        until(what, || self.is_raised());
+    }
+}

@@ -1,0 +1,101 @@
+//! A proxy that shows a test each frame from the source, and passes it on when the test lets it.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+
+use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
+use decant_protocol::handshake::{self, Hello, Lane};
+use decant_protocol::message::{self, ToDestination};
+use decant_protocol::pages::{Fill, Pages};
+use decant_protocol::{PAGE_BYTES, Page};
+
+use crate::guest::PAGES;
+
+/// A frame on its way to the destination.
+pub struct Frame {
+    pub lane: Lane,
+    pub header: Header,
+    /// Changing it damages the frame.
+    pub body: Vec<u8>,
+}
+
+/// What becomes of a frame.
+pub enum Fate {
+    Pass,
+    /// It is lost, with its connection.
+    Reset,
+}
+
+impl Frame {
+    /// The byte that this frame says `page` is full of, if it carries a copy.
+    pub fn copy_of(&self, page: Page) -> Option<u8> {
+        if self.header.kind != Kind::Pages {
+            return None;
+        }
+        let pages = Pages::parse(&self.body, self.header.round, PAGES).unwrap();
+        let (run, data) = pages.runs().find(|(run, _)| run.span.pages().contains(&page))?;
+        match run.fill {
+            Fill::Data => Some(data[(page - run.span.start) as usize * PAGE_BYTES]),
+            Fill::Zero => Some(0),
+            Fill::Keep => None,
+        }
+    }
+
+    pub fn message(&self) -> Option<ToDestination> {
+        (self.header.kind == Kind::Message).then(|| message::decode(&self.body).unwrap())
+    }
+}
+
+/// Gives the address to send to. `tap` runs on each connection's own thread, so it may wait.
+pub fn start(
+    to: SocketAddr,
+    tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, tap) = (listener.local_addr().unwrap(), Arc::new(tap));
+    thread::spawn(move || {
+        for source in listener.incoming().flatten() {
+            let (destination, tap) = (TcpStream::connect(to).unwrap(), tap.clone());
+            thread::spawn(move || relay(&source, &destination, &*tap));
+        }
+    });
+    address
+}
+
+fn relay(source: &TcpStream, destination: &TcpStream, tap: &impl Fn(&mut Frame) -> Fate) {
+    let hang_up = || [source, destination].map(|socket| socket.shutdown(Shutdown::Both));
+    [source, destination].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            _ = io::copy(&mut { destination }, &mut { source });
+            _ = hang_up();
+        });
+        _ = forward(source, destination, tap);
+        _ = hang_up();
+    });
+}
+
+fn forward(
+    mut source: &TcpStream,
+    mut destination: &TcpStream,
+    tap: impl Fn(&mut Frame) -> Fate,
+) -> io::Result<()> {
+    let mut lane = Lane::Control;
+    loop {
+        let mut sealed = [0; HEADER_BYTES];
+        source.read_exact(&mut sealed)?;
+        let expected = Header::open(sealed, &Kind::ALL).unwrap();
+        let mut body = vec![0; expected.body_bytes];
+        source.read_exact(&mut body)?;
+        if expected.header.kind == Kind::Handshake {
+            lane = handshake::decode::<Hello>(&body).unwrap().lane;
+        }
+        let mut frame = Frame { lane, header: expected.header, body };
+        match tap(&mut frame) {
+            Fate::Pass => destination.write_all(&[&sealed[..], &frame.body].concat())?,
+            Fate::Reset => return Ok(()),
+        }
+    }
+}
