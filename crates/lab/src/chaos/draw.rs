@@ -1,0 +1,173 @@
+//! Draws a small fleet and its faults from a seed.
+
+use decant_api::Postcopy;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::clock::Seconds;
+use crate::draw::{self, Generator};
+use crate::guest::Step;
+use crate::workload::{
+    Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
+};
+
+/// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a dead one.
+const GRACE: Seconds = 4.0;
+
+/// The fleet of one run. Every fault in it heals, and the drain can always finish.
+pub fn fleet(seed: u64, run: u64) -> Fleet {
+    let mut dice = Dice(draw::generator([seed, run]));
+    let (sources, destinations) = (dice.pick([1, 1, 1, 2]), dice.pick([1, 2, 2, 3]));
+    let names: Vec<String> = ('a'..).take(sources + destinations).map(String::from).collect();
+    let mut hosts: Vec<_> = names.iter().map(|name| dice.host(name)).collect();
+    if destinations > 1 && dice.chance(0.15) {
+        hosts[sources + destinations - 1].mismatched = true;
+    }
+    let mut vms: Vec<_> = (0..dice.0.random_range(1..=4))
+        .map(|index| dice.vm(index, &names[index % sources]))
+        .collect();
+    let movers = vms.len();
+    if dice.chance(0.3) {
+        vms.push(dice.vm(movers, &names[sources]));
+    }
+    let streams = dice.pick([1, 2, 4, 4, 8, 16]);
+    let mut faults = Vec::new();
+    for _ in 0..dice.pick([1, 1, 2, 2, 3, 4]) {
+        let victim = dice.0.random_range(0..movers);
+        faults.extend(dice.faults(&mut vms[victim], &names, streams));
+    }
+    Fleet {
+        drain: names[..sources].to_vec(),
+        patch_s: 0.0,
+        streams,
+        warmup_s: 0.05,
+        settle_s: 0.1,
+        deadline_s: 90.0,
+        grace_ms: (GRACE * 1e3) as u64,
+        hosts,
+        vms,
+        faults,
+    }
+}
+
+struct Dice(Generator);
+
+impl Dice {
+    fn host(&mut self, name: &str) -> Host {
+        let (link_gbit, delay_ms) =
+            (self.pick([0.5, 1.0, 1.0, 2.0, 5.0]), self.pick([0.0, 0.0, 0.0, 0.0, 0.3, 2.0]));
+        Host { name: name.into(), capacity_mib: 512, link_gbit, delay_ms, mismatched: false }
+    }
+
+    fn vm(&mut self, index: usize, host: &str) -> Vm {
+        let postcopy =
+            self.pick([Postcopy::Auto, Postcopy::Force, Postcopy::Force, Postcopy::Never]);
+        // Without postcopy a VM must write slowly enough to converge on a share of the slowest link.
+        let rates =
+            if postcopy == Postcopy::Never { [50., 100., 200.] } else { [500., 5000., 20_000.] };
+        let guest = Guest {
+            memory_mib: self.pick([1, 3, 8, 13, 16, 24, 32, 48]),
+            seed: self.0.random(),
+            zero_share: self.pick([0.0, 0.0, 0.3, 0.9]),
+            zero_run: self.pick([1, 37, 512, 1024]),
+            entropy: self.pick([1.0, 1.0, 0.25, 0.0]),
+            groups: (0..self.pick([0, 1, 1, 2, 2, 3])).map(|_| self.group(rates)).collect(),
+        };
+        Vm { name: format!("vm{index}"), host: host.into(), guest, postcopy, expect: None }
+    }
+
+    fn group(&mut self, rates: [f64; 3]) -> Group {
+        let (write, zero) = self.pick([(1.0, 0.0), (0.9, 0.1), (0.5, 0.5), (0.3, 0.0), (0.0, 0.0)]);
+        let (on_s, off_s) = self.pick([(None, None), (None, None), (Some(0.03), Some(0.05))]);
+        Group {
+            region: self.pick([[0.0, 1.0], [0.0, 1.0], [0.25, 0.5], [0.9, 1.0]]).into(),
+            scatter: self.chance(0.5),
+            window: self.pick([0, 0, 1, 200]),
+            move_every_s: self.pick([0.0, 0.02]),
+            pattern: self.pick([
+                Pattern::Uniform,
+                Pattern::Zipf,
+                Pattern::Sequential,
+                Pattern::Chase,
+            ]),
+            stride: self.pick([1, -1, 513]),
+            run: self.pick([1, 1, 16]),
+            threads: self.pick([1, 2, 3]),
+            write_bytes: self.pick([64, 1024, 4096]),
+            since: self.pick([Since::Boot, Since::Boot, Since::Boot, Since::Resume]),
+            write,
+            zero,
+            on_s,
+            off_s,
+            ..Group::at_rate(self.pick(rates))
+        }
+    }
+
+    /// One fault, or two that belong together.
+    fn faults(&mut self, vm: &mut Vm, hosts: &[String], streams: u8) -> Vec<Fault> {
+        let (when, after_s) = self.moment();
+        if when == Trigger::Postcopy {
+            vm.postcopy = Postcopy::Force;
+            vm.guest.groups.push(Group { write: 1.0, ..Group::at_rate(20_000.0) });
+        }
+        let slow = Kind::Slow(self.pick([0.001, 0.01, 0.1]));
+        #[rustfmt::skip]
+        let kind = self.pick([
+            Kind::AgentCrash, Kind::AgentCrash, Kind::AgentCrash, Kind::AgentCrash, Kind::Crash, Kind::Crash,
+            Kind::Rollback, Kind::Freeze, Kind::Cut, Kind::Cut, Kind::Reset, Kind::Reset, slow, Kind::Corrupt,
+            Kind::ControllerCrash, Kind::GuestExit, Kind::Cancel, Kind::FullTmpfs,
+        ]);
+        let of_link = matches!(kind, Kind::Cut | Kind::Reset | Kind::Slow(_) | Kind::Corrupt);
+        let target = match when {
+            Trigger::Drain => {
+                Target::Host(hosts.choose(&mut self.0).expect("there are hosts").clone())
+            }
+            _ if of_link && when != Trigger::Setup && self.chance(0.4) => {
+                Target::Stream(self.0.random_range(0..streams).into())
+            }
+            _ => self.pick([Target::Source, Target::Destination]),
+        };
+        let for_s = match kind {
+            Kind::Reset | Kind::Corrupt | Kind::GuestExit | Kind::Cancel => None,
+            Kind::AgentCrash | Kind::Freeze | Kind::Cut if self.chance(0.12) => Some(GRACE + 2.0),
+            _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
+        };
+        // The records to go back to are taken when the first page is sent.
+        let too_early = kind == Kind::Rollback && matches!(when, Trigger::Drain | Trigger::Setup);
+        let kind = if too_early { Kind::Crash } else { kind };
+        let fault = Fault { kind, target, when, vm: Some(vm.name.clone()), after_s, for_s };
+        // A host that loses power does not close its connections; a peer may also miss an agent's last words.
+        let silent =
+            matches!(kind, Kind::Crash | Kind::Rollback | Kind::AgentCrash) && self.chance(0.25);
+        let cut = silent.then(|| Fault { kind: Kind::Cut, for_s: Some(0.5), ..fault.clone() });
+        let after_s = after_s + if silent { 0.05 } else { 0.0 };
+        cut.into_iter().chain([Fault { after_s, ..fault }]).collect()
+    }
+
+    /// Half are aimed at a step of the handover, where the guest waits for them.
+    fn moment(&mut self) -> (Trigger, Seconds) {
+        let step = Trigger::Step(self.pick([
+            Step::Pause,
+            Step::Save,
+            Step::Load,
+            Step::Load,
+            Step::Resume,
+            Step::Resume,
+        ]));
+        if self.chance(0.5) {
+            return (step, self.pick([0.0, 0.0, 0.0, 0.001]));
+        }
+        use Trigger::{Completed, Copy, Drain, Postcopy, Setup};
+        let when = self.pick([Drain, Setup, Copy, Copy, Postcopy, Postcopy, Postcopy, Completed]);
+        let longest_ms = if matches!(when, Drain | Copy) { 100 } else { 10 };
+        (when, f64::from(self.0.random_range(0..longest_ms)) / 1e3)
+    }
+
+    fn pick<T: Clone, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices.choose(&mut self.0).expect("there is a choice").clone()
+    }
+
+    fn chance(&mut self, share: f64) -> bool {
+        self.0.random_bool(share)
+    }
+}

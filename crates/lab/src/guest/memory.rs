@@ -1,0 +1,212 @@
+//! The guest's memory, and the operations on it.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use decant_memory::{HUGE_PAGE_BYTES, Mapping, PAGE_BYTES};
+use parking_lot::RwLock;
+use rand::RngExt;
+use rustix::fs::{FallocateFlags, SeekFrom};
+
+use super::ledger::{Entry, Ledger};
+use super::page::{LINE_BYTES, LINES, Page, Stamp};
+use super::wire::Event;
+use super::{Meters, Uplink};
+use crate::clock::{self, Seconds};
+use crate::draw::{self, Generator};
+use crate::workload::Guest;
+
+const CHUNK_PAGES: u64 = (HUGE_PAGE_BYTES / PAGE_BYTES) as u64;
+/// Pages this far apart share a lock. Only one copy runs at a time, so the locks can be its own.
+const MAX_LOCKS: u64 = 32 * CHUNK_PAGES;
+const MAX_FLAWS_TOLD: u64 = 8;
+
+/// What an operation does after checking its page.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Operation {
+    Read,
+    Write { lines: usize },
+    Zero,
+}
+
+pub struct Memory {
+    guest: Guest,
+    file: File,
+    ram: Mapping,
+    locks: Vec<RwLock<()>>,
+    pub ledger: Ledger,
+    pub meters: Meters,
+    uplink: Arc<Uplink>,
+}
+
+impl Memory {
+    pub fn new(
+        guest: &Guest,
+        file: File,
+        (ledger, meters): (Ledger, Meters),
+        uplink: Arc<Uplink>,
+    ) -> io::Result<Self> {
+        let locks = (0..guest.pages().min(MAX_LOCKS)).map(|_| RwLock::new(())).collect();
+        let ram = Mapping::new(&file)?;
+        Ok(Self { guest: guest.clone(), file, ram, locks, ledger, meters, uplink })
+    }
+
+    pub fn address(&self) -> u64 {
+        self.ram.address()
+    }
+
+    /// Whether the initial fill writes this page.
+    pub fn starts_stamped(&self, number: u64) -> bool {
+        let draw = draw::hash([self.seed(), number / self.guest.zero_run, 0]);
+        (draw >> 11) as f64 / (1u64 << 53) as f64 >= self.guest.zero_share
+    }
+
+    pub fn fill(&self) {
+        self.in_parallel(|chunk, page| {
+            let mut random = draw::generator([self.seed(), chunk.start, 1]);
+            let written_ms = wrapping_ms(clock::now());
+            for number in chunk.filter(|&number| self.starts_stamped(number)) {
+                page.scribble(0..PAGE_BYTES, self.random_words(), &mut random);
+                let checksum = page.stamp(Stamp::of(self.seed(), number), 1);
+                self.ram.write(offset(number), &page.bytes);
+                self.ledger.set(number, Entry { version: 1, checksum, written_ms });
+            }
+        });
+    }
+
+    /// Loads one byte of a page, under no lock. This is where a thread waits for a missing page.
+    pub fn touch(&self, number: u64) {
+        let mut byte = [0];
+        self.ram.read(offset(number), &mut byte);
+        std::hint::black_box(byte);
+    }
+
+    /// Checks a page and operates on it, with `page` for scratch. Returns the checksum that it had.
+    pub fn operate(
+        &self,
+        number: u64,
+        operation: Operation,
+        page: &mut Page,
+        random: &mut Generator,
+    ) -> u64 {
+        let lock = self.lock(number);
+        let _shared = (operation == Operation::Read).then(|| lock.read());
+        let _exclusive = (operation != Operation::Read).then(|| lock.write());
+        let found = self.ledger.get(number);
+        self.verify(number, page, Event::SawWrongPage);
+        let version = found.version.wrapping_add(1);
+        let checksum = match operation {
+            Operation::Read => return found.checksum,
+            Operation::Write { lines } => self.write(number, lines, version, page, random),
+            Operation::Zero => {
+                self.ram.zero(offset(number)..offset(number + 1));
+                0
+            }
+        };
+        let written_ms = wrapping_ms(clock::now());
+        self.ledger.set(number, Entry { version, checksum, written_ms });
+        found.checksum
+    }
+
+    /// Reads every page through the guest's own mapping while it runs on. Returns how many.
+    pub fn check(&self) -> u64 {
+        let checked = AtomicU64::new(0);
+        self.in_parallel(|chunk, page| {
+            let _locks: Vec<_> = chunk.clone().map(|number| self.lock(number).read()).collect();
+            let bytes = offset(chunk.start) as u64..offset(chunk.end) as u64;
+            let was_hole = chunk.clone().all(|number| self.ledger.get(number).is_zero())
+                && self.is_hole(&bytes);
+            let right = chunk.clone().filter(|&at| self.verify(at, page, Event::HoldsWrongPage));
+            // Reading a hole allocates it, and a mostly empty guest may be larger than the machine.
+            if right.count() == chunk.clone().count() && was_hole {
+                let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                rustix::fs::fallocate(&self.file, punch, bytes.start, bytes.end - bytes.start)
+                    .expect("tmpfs can punch holes");
+            }
+            checked.fetch_add(chunk.end - chunk.start, Relaxed);
+        });
+        checked.into_inner()
+    }
+
+    fn is_hole(&self, bytes: &Range<u64>) -> bool {
+        let data = rustix::fs::seek(&self.file, SeekFrom::Data(bytes.start));
+        !data.is_ok_and(|data| data < bytes.end)
+    }
+
+    /// Copies a locked page out, and returns whether it is right.
+    fn verify(&self, number: u64, page: &mut Page, event: fn(String) -> Event) -> bool {
+        self.ram.read(offset(number), &mut page.bytes);
+        let entry = self.ledger.get(number);
+        let Err(flaw) = page.verify(Stamp::of(self.seed(), number), entry) else { return true };
+        if self.meters.count_failed_check() < MAX_FLAWS_TOLD {
+            let (version, zero) = (entry.version, if entry.is_zero() { ", zero" } else { "" });
+            self.uplink.tell(event(format!("page {number} {flaw}, not version {version}{zero}")));
+        }
+        false
+    }
+
+    /// Changes some lines of `page`, which is a copy of that page, and stores only those.
+    fn write(
+        &self,
+        number: u64,
+        lines: usize,
+        version: u32,
+        page: &mut Page,
+        random: &mut Generator,
+    ) -> u64 {
+        let start = random.random_range(0..LINES) * LINE_BYTES;
+        let end = start + lines * LINE_BYTES;
+        let (head, wrapped) = (start..end.min(PAGE_BYTES), 0..end.saturating_sub(PAGE_BYTES));
+        page.scribble(head.clone(), self.random_words(), random);
+        page.scribble(wrapped.clone(), self.random_words(), random);
+        let stamp = Stamp::of(self.seed(), number);
+        let checksum = page.stamp(stamp, version);
+        for bytes in [head, wrapped, stamp.bytes()] {
+            self.ram.write(offset(number) + bytes.start, &page.bytes[bytes]);
+        }
+        checksum
+    }
+
+    /// Shares out the huge pages among threads: one for each 64 MiB, as far as there are cores.
+    fn in_parallel(&self, work: impl Fn(Range<u64>, &mut Page) + Sync) {
+        let (pages, next) = (self.guest.pages(), AtomicU64::new(0));
+        let take_chunks = || {
+            let mut page = Page::zeroed();
+            let starts = std::iter::repeat_with(|| next.fetch_add(CHUNK_PAGES, Relaxed));
+            for start in starts.take_while(|&start| start < pages) {
+                work(start..pages.min(start + CHUNK_PAGES), &mut page);
+            }
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        std::thread::scope(|scope| {
+            for _ in 1..cores.min(self.guest.memory_mib as usize / 64) {
+                scope.spawn(take_chunks);
+            }
+            take_chunks();
+        });
+    }
+
+    fn lock(&self, number: u64) -> &RwLock<()> {
+        &self.locks[(number % MAX_LOCKS) as usize]
+    }
+
+    fn seed(&self) -> u64 {
+        self.guest.seed as u64
+    }
+
+    fn random_words(&self) -> usize {
+        (self.guest.entropy * 8.0).ceil() as usize
+    }
+}
+
+/// A moment as the ledger keeps it.
+pub fn wrapping_ms(moment: Seconds) -> u32 {
+    (moment * 1e3) as u64 as u32
+}
+
+fn offset(page: u64) -> usize {
+    page as usize * PAGE_BYTES
+}

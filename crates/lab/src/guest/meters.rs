@@ -1,0 +1,147 @@
+//! What a guest counts. The counts are in a file of the lab's, so they outlive each copy.
+//!
+//! In words: a line for the whole guest, a line for each thread, then a histogram of faults.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use decant_memory::Mapping;
+
+use super::ledger::map_words;
+use crate::workload::Guest;
+
+const LINE_WORDS: usize = 8;
+const FAILED_CHECKS: usize = 0;
+const LONGEST_FAULT_US: usize = 1;
+
+/// Each doubling of the time has this many buckets, so a quantile is at most 3% too high.
+const SUBBUCKETS: u64 = 32;
+const BUCKETS: usize = 28 * SUBBUCKETS as usize;
+
+/// What each thread counts.
+#[derive(Clone, Copy)]
+pub(super) enum Counter {
+    Done,
+    Written,
+    Lost,
+}
+
+/// A group's counts of operations since boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Work {
+    /// Finished.
+    pub done: f64,
+    /// Finished, and changed a page.
+    pub written: f64,
+    /// Dropped, or finished more than 10 ms after they were due.
+    pub lost: f64,
+}
+
+/// A guest's counts.
+pub struct Meters {
+    words: Mapping,
+    /// The threads of each group.
+    groups: Vec<Range<usize>>,
+}
+
+impl Meters {
+    /// Opens the meters in a guest's directory.
+    pub fn open(directory: &Path, guest: &Guest) -> io::Result<Self> {
+        let mut threads = 0;
+        let groups = guest.groups.iter().map(|group| {
+            threads += group.threads;
+            threads - group.threads..threads
+        });
+        let groups = groups.collect();
+        let words = (1 + threads) * LINE_WORDS + BUCKETS;
+        Ok(Self { words: map_words(&directory.join("meters"), words as u64)?, groups })
+    }
+
+    pub(super) fn prefault(&self) -> io::Result<()> {
+        self.words.populate(0..self.words.size())
+    }
+
+    pub(super) fn count(&self, thread: usize, counter: Counter, by: u64) {
+        // Only that thread writes the word, so it needs no locked instruction.
+        let word = self.counter(thread, counter);
+        word.store(word.load(Relaxed) + by, Relaxed);
+    }
+
+    /// Counts a failed check, and returns how many came before it.
+    pub(super) fn count_failed_check(&self) -> u64 {
+        self.words.words()[FAILED_CHECKS].fetch_add(1, Relaxed)
+    }
+
+    pub(super) fn count_fault(&self, us: u64) {
+        self.histogram()[bucket(us)].fetch_add(1, Relaxed);
+        self.words.words()[LONGEST_FAULT_US].fetch_max(us, Relaxed);
+    }
+
+    /// What each group has done so far.
+    pub fn work(&self) -> Vec<Work> {
+        let sum = |threads: &Range<usize>, counter| {
+            threads.clone().map(|thread| self.counter(thread, counter).load(Relaxed) as f64).sum()
+        };
+        let work = |threads| Work {
+            done: sum(threads, Counter::Done),
+            written: sum(threads, Counter::Written),
+            lost: sum(threads, Counter::Lost),
+        };
+        self.groups.iter().map(work).collect()
+    }
+
+    /// How many checks of a page have failed.
+    pub fn failed_checks(&self) -> u64 {
+        self.words.words()[FAILED_CHECKS].load(Relaxed)
+    }
+
+    /// The time within which that share of faults was served, if there were any.
+    pub fn fault_us(&self, share: f64) -> Option<u64> {
+        let counts: Vec<u64> = self.histogram().iter().map(|count| count.load(Relaxed)).collect();
+        let rank = ((counts.iter().sum::<u64>() as f64 * share).ceil() as u64).max(1);
+        let mut seen = 0;
+        let bucket = counts.iter().position(|count| {
+            seen += count;
+            seen >= rank
+        })?;
+        Some(upper_edge(bucket).min(self.words.words()[LONGEST_FAULT_US].load(Relaxed)))
+    }
+
+    fn counter(&self, thread: usize, counter: Counter) -> &AtomicU64 {
+        &self.words.words()[(1 + thread) * LINE_WORDS + counter as usize]
+    }
+
+    fn histogram(&self) -> &[AtomicU64; BUCKETS] {
+        self.words.words().last_chunk().expect("the file was sized for it")
+    }
+}
+
+fn bucket(us: u64) -> usize {
+    let shift = (us / SUBBUCKETS).max(1).ilog2();
+    ((u64::from(shift) * SUBBUCKETS + (us >> shift)) as usize).min(BUCKETS - 1)
+}
+
+fn upper_edge(bucket: usize) -> u64 {
+    let shift = (bucket as u64 / SUBBUCKETS).saturating_sub(1);
+    ((bucket as u64 - shift * SUBBUCKETS + 1) << shift) - 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_never_low_and_at_most_a_thirty_second_high() {
+        for us in (0..5000).chain([1 << 20, 30_000_000]) {
+            assert!((us..=us + us / 32).contains(&upper_edge(bucket(us))), "{us}");
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let meters = Meters::open(directory.path(), &Guest::idle(1)).unwrap();
+        assert_eq!(meters.fault_us(0.5), None);
+        (1..=1000).for_each(|us| meters.count_fault(us));
+        let quantiles = [0.5, 0.99, 1.0].map(|share| meters.fault_us(share).unwrap());
+        assert_eq!(quantiles, [503, 991, 1000]);
+    }
+}

@@ -1,0 +1,86 @@
+//! What a guest and the lab say to each other: one JSON value a line, on a Unix socket.
+
+use std::io::{self, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::clock::Seconds;
+
+/// The steps of a handover at which a guest can be made to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// The source's copy has stopped, and has yet to say so.
+    Pause,
+    /// It has saved its state, and has yet to hand it out.
+    Save,
+    /// The destination's copy has loaded the state, and has yet to say so.
+    Load,
+    /// It has been told to run for the first time, and has yet to.
+    Resume,
+}
+
+/// What a copy of a guest says first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// Its VM.
+    pub vm: String,
+    /// Its host.
+    pub host: String,
+    /// Its process.
+    pub pid: i32,
+    /// When it was launched.
+    pub at: Seconds,
+}
+
+/// What it says from then on, each with the time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// It is about to run. Each run of a VM takes the next turn, wherever it is, so two copies
+    /// that both go on from one pause take the same.
+    Running {
+        /// From 1.
+        turn: u64,
+    },
+    /// Its memory is filled.
+    Booted,
+    /// A load has completed, for the first time in this turn.
+    Accessed,
+    /// Every thread has stopped.
+    Paused {
+        /// When the last operation finished.
+        last_access: Seconds,
+    },
+    /// It has reached a step. If its settings say so, it waits for [`Command::Proceed`].
+    Reached(Step),
+    /// An operation found a page wrong. Only a VM's first few are told.
+    SawWrongPage(String),
+    /// The same, from [`Command::Check`].
+    HoldsWrongPage(String),
+    /// It has carried out [`Command::Check`].
+    Checked {
+        /// How many pages it read.
+        pages: u64,
+    },
+}
+
+/// What the lab says.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Go on from a step.
+    Proceed,
+    /// Check every page.
+    Check,
+}
+
+/// Sends one message, in one write.
+pub fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    socket.write_all(&line)
+}
+
+/// The messages that come, until the other end is gone.
+pub fn receive<T: DeserializeOwned>(reader: &mut BufReader<UnixStream>) -> impl Iterator<Item = T> {
+    io::BufRead::lines(reader).map_while(|line| serde_json::from_str(&line.ok()?).ok())
+}

@@ -1,0 +1,331 @@
+//! Everything that was seen of a run: what guests told, what the API claimed, what the lab did.
+//!
+//! Observers add to it, faults and the drain wait on it, and the verdict is a pure function of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use decant_api::agent::Report;
+use decant_api::controller::Drain;
+use decant_api::{Migration, MigrationId, Milestone, Phase, Vm, VmState};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::clock::{self, Seconds};
+use crate::guest::Step;
+use crate::guest::wire::{Event, Hello};
+use crate::workload::Fleet;
+
+/// The record of a run.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    /// The record of each VM.
+    pub vms: BTreeMap<String, VmHistory>,
+    /// The latest report of each agent, while it answers.
+    pub reports: BTreeMap<String, Report>,
+    /// What the controller last said of each host that it drains.
+    pub drains: BTreeMap<String, Drain>,
+    /// When the first drain was asked for.
+    pub drain_started: Option<Seconds>,
+    /// When the controller first called each host drained.
+    pub drained: BTreeMap<String, Seconds>,
+    /// What the lab did to hosts.
+    pub outages: Vec<Outage>,
+    /// The dead VMs that the lab has cleared away.
+    pub stopped: BTreeSet<String>,
+    /// The steps at which guests must wait, by the index of the fault that has yet to fire.
+    pub holds: BTreeMap<usize, (String, Step)>,
+    /// What became of each of the workload's faults.
+    pub faults: Vec<FaultState>,
+    /// Whether the run is over, for faults.
+    pub disarmed: bool,
+    /// What went wrong that is nobody's promise, such as a daemon that died by itself.
+    pub mishaps: Vec<String>,
+}
+
+/// The record of one VM.
+#[derive(Clone, Debug, Default)]
+pub struct VmHistory {
+    /// Every process that was launched for it, oldest first.
+    pub copies: Vec<Copy>,
+    /// Every attempt to move it, oldest first.
+    pub attempts: Vec<Attempt>,
+}
+
+/// One guest process.
+#[derive(Clone, Debug)]
+pub struct Copy {
+    /// Who and where it is.
+    pub hello: Hello,
+    /// What it told, and when.
+    pub events: Vec<(Seconds, Event)>,
+    /// When it was found to be gone.
+    pub exited: Option<Seconds>,
+}
+
+/// One migration, as each of its agents last reported it.
+#[derive(Clone, Debug, Default)]
+pub struct Attempt {
+    /// The source's view.
+    pub source: Option<Migration>,
+    /// The destination's view.
+    pub destination: Option<Migration>,
+    /// The milestones of both views, on the lab's clock.
+    pub marks: Vec<(Milestone, Seconds)>,
+    /// When either agent first ended it as completed.
+    pub completed: Option<Seconds>,
+}
+
+/// A span in which the lab harmed a host.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    /// The host.
+    pub host: String,
+    /// The harm.
+    pub harm: Harm,
+    /// Just before it began.
+    pub from: Seconds,
+    /// Just after it ended; infinite while it lasts.
+    pub until: Seconds,
+}
+
+/// What can be done to a host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// Its processes and memory are gone, by a fault.
+    Crashed,
+    /// The same, because the controller called it drained. That excuses nothing.
+    SwitchedOff,
+    /// Its agent is gone.
+    AgentDown,
+    /// Its processes are stopped.
+    Frozen,
+    /// Its link passes nothing.
+    Cut,
+    /// Its link is slower than it should be.
+    Slowed,
+    /// Its copy of that VM was killed.
+    GuestKilled(String),
+}
+
+/// How far a fault has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FaultState {
+    /// Whether its event has happened, and it has something more to do at a set time.
+    pub pending: bool,
+    /// When it fired.
+    pub fired: Option<Seconds>,
+    /// Whether it found something to act on.
+    pub acted: bool,
+    /// When it did the last thing that it will do.
+    pub finished: Option<Seconds>,
+}
+
+impl History {
+    /// Takes in what an agent says of itself.
+    pub fn record_report(&mut self, report: Report) {
+        for migration in &report.migrations {
+            let attempts = &mut self.vms.entry(migration.vm.clone()).or_default().attempts;
+            let known = attempts.iter().position(|attempt| attempt.id() == migration.id);
+            let index = known.unwrap_or_else(|| {
+                attempts.push(Attempt::default());
+                attempts.len() - 1
+            });
+            attempts[index].record(&report.host, migration);
+        }
+        self.reports.insert(report.host.clone(), report);
+    }
+
+    /// The harm that a host is suffering now.
+    pub fn harms(&self, host: &str) -> impl Iterator<Item = &Harm> {
+        let lasting = self.outages.iter().filter(|outage| outage.until.is_infinite());
+        lasting.filter(move |outage| outage.host == host).map(|outage| &outage.harm)
+    }
+
+    /// Whether a host's agent should be running, though its link may be cut.
+    pub fn is_awake(&self, host: &str) -> bool {
+        use Harm::*;
+        !self.harms(host).any(|harm| matches!(harm, Crashed | SwitchedOff | AgentDown | Frozen))
+    }
+
+    /// Whether others can reach a host's agent.
+    pub fn is_reachable(&self, host: &str) -> bool {
+        self.is_awake(host) && !self.harms(host).any(|harm| *harm == Harm::Cut)
+    }
+
+    /// Whether a fault is about to fire, or to heal.
+    pub fn has_pending_fault(&self) -> bool {
+        self.faults.iter().any(|fault| fault.pending)
+    }
+
+    /// Whether every agent that is awake says that nothing is on the move.
+    pub fn is_settled(&self, fleet: &Fleet) -> bool {
+        let at_rest =
+            |vm: &Vm| matches!(vm.state, VmState::Running | VmState::Held | VmState::Failed);
+        fleet.hosts.iter().filter(|host| self.is_awake(&host.name)).all(|host| {
+            self.reports.get(&host.name).is_some_and(|report| {
+                report.vms.iter().all(at_rest)
+                    && report.migrations.iter().all(|m| m.phase.is_over())
+            })
+        })
+    }
+
+    /// The copy of a VM that runs now.
+    pub fn running(&self, vm: &str) -> Option<&Copy> {
+        self.vms.get(vm)?.running()
+    }
+}
+
+impl VmHistory {
+    /// The copy that runs now.
+    pub fn running(&self) -> Option<&Copy> {
+        self.copies.iter().rfind(|copy| copy.runs_at(f64::INFINITY))
+    }
+
+    /// The copies that ever ran, oldest first.
+    pub fn lineage(&self) -> impl DoubleEndedIterator<Item = &Copy> {
+        self.copies.iter().filter(|copy| copy.turns().next().is_some())
+    }
+
+    /// The copy that was launched to receive an attempt.
+    pub fn receiver(&self, attempt: &Attempt) -> Option<&Copy> {
+        let (host, started) = (&attempt.view().destination, attempt.at(Milestone::Started)?);
+        let mut launched = self.copies.iter().skip(1);
+        launched.rfind(|copy| copy.hello.host == *host && copy.hello.at <= started)
+    }
+
+    /// The attempt that brought a copy, unless it booted where it is.
+    pub fn arrival(&self, copy: &Copy) -> Option<&Attempt> {
+        let received =
+            |attempt: &&Attempt| self.receiver(attempt).is_some_and(|it| std::ptr::eq(it, copy));
+        self.attempts.iter().find(received)
+    }
+
+    /// What all its copies told, in order of time.
+    pub fn events(&self) -> Vec<&(Seconds, Event)> {
+        let mut events: Vec<_> = self.copies.iter().flat_map(|copy| &copy.events).collect();
+        events.sort_by(|a, b| a.0.total_cmp(&b.0));
+        events
+    }
+}
+
+impl Copy {
+    /// When it first told of `event`.
+    pub fn told(&self, event: &Event) -> Option<Seconds> {
+        self.events.iter().find(|(_, told)| told == event).map(|&(at, _)| at)
+    }
+
+    /// The turns in which it ran, and when each began.
+    pub fn turns(&self) -> impl Iterator<Item = (Seconds, u64)> {
+        self.events.iter().filter_map(|(at, event)| match event {
+            Event::Running { turn } => Some((*at, *turn)),
+            _ => None,
+        })
+    }
+
+    /// When it was last paused.
+    pub fn last_pause(&self) -> Option<Seconds> {
+        self.events
+            .iter()
+            .rfind(|(_, event)| matches!(event, Event::Paused { .. }))
+            .map(|&(at, _)| at)
+    }
+
+    /// How many pages its latest check read.
+    pub fn pages_checked(&self) -> Option<u64> {
+        self.events.iter().rev().find_map(|(_, event)| match event {
+            Event::Checked { pages } => Some(*pages),
+            _ => None,
+        })
+    }
+
+    /// Whether it had been started and neither paused nor found gone, at that moment.
+    pub fn runs_at(&self, moment: Seconds) -> bool {
+        let mut told = self.events.iter().rev().filter(|(at, _)| *at <= moment);
+        let running = told.find_map(|(_, event)| match event {
+            Event::Running { .. } => Some(true),
+            Event::Paused { .. } => Some(false),
+            _ => None,
+        });
+        running == Some(true) && self.exited.is_none_or(|exited| exited > moment)
+    }
+}
+
+impl Attempt {
+    /// The views that there are: at least one.
+    pub fn views(&self) -> impl Iterator<Item = &Migration> {
+        self.source.iter().chain(&self.destination)
+    }
+
+    /// Either view, for what both agree on.
+    pub fn view(&self) -> &Migration {
+        self.views().next().expect("an attempt is known from a view of it")
+    }
+
+    /// Its name.
+    pub fn id(&self) -> MigrationId {
+        self.view().id
+    }
+
+    /// When a milestone was first reached.
+    pub fn at(&self, milestone: Milestone) -> Option<Seconds> {
+        let times = self.marks.iter().filter(|mark| mark.0 == milestone);
+        times.map(|mark| mark.1).reduce(f64::min)
+    }
+
+    fn record(&mut self, host: &str, migration: &Migration) {
+        let view = if migration.source == host { &mut self.source } else { &mut self.destination };
+        let known = view.replace(migration.clone()).map(|old| old.timeline).unwrap_or_default();
+        for mark in migration.timeline.iter().filter(|mark| !known.contains(mark)) {
+            self.marks.push((mark.milestone, clock::from_unix_us(mark.at_us)));
+        }
+        if migration.phase == Phase::Completed {
+            let ended = migration.timeline.iter().find(|mark| mark.milestone == Milestone::Ended);
+            let ended = ended.map_or_else(clock::now, |mark| clock::from_unix_us(mark.at_us));
+            self.completed = Some(self.completed.map_or(ended, |first| first.min(ended)));
+        }
+    }
+}
+
+/// A [`History`] that threads add to and wait on.
+#[derive(Default)]
+pub struct Log {
+    history: Mutex<History>,
+    changed: Condvar,
+}
+
+impl Log {
+    /// The history so far. Hold it only briefly.
+    pub fn read(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    /// Adds to the history, and wakes whoever waits on it.
+    pub fn write<T>(&self, change: impl FnOnce(&mut History) -> T) -> T {
+        let result = change(&mut self.history.lock());
+        self.changed.notify_all();
+        result
+    }
+
+    /// Waits until `find` finds something, or until the deadline.
+    pub fn wait_for<T>(
+        &self,
+        deadline: Seconds,
+        mut find: impl FnMut(&History) -> Option<T>,
+    ) -> Option<T> {
+        let (mut history, deadline) =
+            (self.history.lock(), Instant::now() + clock::until(deadline));
+        loop {
+            if let Some(found) = find(&history) {
+                return Some(found);
+            }
+            if self.changed.wait_until(&mut history, deadline).timed_out() {
+                return find(&history);
+            }
+        }
+    }
+
+    /// Waits until `holds` does, and returns whether that was by the deadline.
+    pub fn wait_until(&self, deadline: Seconds, holds: impl Fn(&History) -> bool) -> bool {
+        self.wait_for(deadline, |history| holds(history).then_some(())).is_some()
+    }
+}

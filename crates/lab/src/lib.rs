@@ -1,0 +1,17 @@
+//! The lab: real agents, a controller and stamping guests on one machine, judged from outside.
+//!
+//! A [`workload`] says what to do. A [`testbed`] sets it up in a [`sandbox`], with a [`guest`] for
+//! each VM, and writes what it sees in a [`history`]. A [`run`] drains it while faults fire, and
+//! the [`verdict`] holds the history against the promises. [`chaos`] does that for random workloads.
+
+pub mod chaos;
+pub mod clock;
+mod draw;
+pub mod guest;
+pub mod history;
+pub mod run;
+pub mod sandbox;
+pub mod testbed;
+pub mod up;
+pub mod verdict;
+pub mod workload;

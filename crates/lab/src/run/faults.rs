@@ -1,0 +1,253 @@
+//! Fires a workload's faults. Each has a thread that waits for its event, strikes, and heals.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use decant_api::{Migration, Milestone};
+use rustix::process::Signal;
+
+use super::{progress, signal};
+use crate::clock::{self, Seconds};
+use crate::guest::wire::Event;
+use crate::history::{Attempt, FaultState, Harm, History, VmHistory};
+use crate::testbed::{Blow, Heal, Host, Link, Records, Testbed, holds};
+use crate::workload::{Fault, Kind, Target, Trigger};
+
+/// How long the agents may take to report a migration that a guest has already felt.
+const NEWS: Seconds = 1.0;
+/// A connection stays on its detour this long after the flip, in case the packet is sent again.
+const RETRANSMISSION: Seconds = 0.3;
+
+/// The faults of a run.
+pub struct Faults {
+    testbed: Arc<Testbed>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Faults {
+    /// From now on, each fault fires when its time comes.
+    pub fn arm(testbed: &Arc<Testbed>) -> Self {
+        let count = testbed.fleet.faults.len();
+        testbed.log.write(|history| {
+            history.faults = vec![FaultState::default(); count];
+            history.holds = holds(&testbed.fleet);
+        });
+        let spawn = |index| {
+            let testbed = testbed.clone();
+            thread::spawn(move || {
+                let fault = &testbed.fleet.faults[index];
+                let result = Saboteur { testbed: &testbed, fault, index }.act();
+                testbed.log.write(|history| {
+                    let state = &mut history.faults[index];
+                    (state.pending, state.finished) = (false, Some(clock::now()));
+                    let mishap = result.err().map(|error| format!("the {fault} failed: {error:#}"));
+                    history.mishaps.extend(mishap);
+                });
+            })
+        };
+        Self { testbed: testbed.clone(), threads: (0..count).map(spawn).collect() }
+    }
+
+    /// Calls off those that have not fired, and heals now those that were to heal later.
+    pub fn disarm(self) {
+        self.testbed.log.write(|history| {
+            history.disarmed = true;
+            history.holds.clear();
+        });
+        for thread in self.threads {
+            thread.join().expect("a fault does not panic");
+        }
+    }
+}
+
+struct Saboteur<'a> {
+    testbed: &'a Testbed,
+    fault: &'a Fault,
+    index: usize,
+}
+
+impl<'a> Saboteur<'a> {
+    fn act(&self) -> Result<()> {
+        let mut records = Vec::new();
+        if self.fault.kind == Kind::Rollback && self.await_event(Trigger::Copy).is_some() {
+            records = self.testbed.hosts.iter().map(|host| (host, host.records())).collect();
+        }
+        let Some(raised) = self.await_event(self.fault.when) else { return Ok(()) };
+        self.update(|state| state.pending = true);
+        let migration = self.migration(raised);
+        if !self.sleep_until(raised + self.fault.after_s) {
+            return Ok(());
+        }
+        let fired = clock::now();
+        self.update(|state| state.fired = Some(fired));
+        let blow = match self.aim(migration.as_ref()) {
+            Some((host, stream)) => {
+                let records = records.into_iter().find(|(of, _)| of.name == host.name);
+                self.strike(host, stream, migration.as_ref(), records.map(|(_, records)| records))
+            }
+            None => Ok(instant(false)),
+        };
+        self.release_guest();
+        let blow = blow?;
+        self.update(|state| state.acted = blow.acted);
+        progress(format_args!(
+            "fault: {}{}",
+            self.fault,
+            if blow.acted { "" } else { " (missed)" }
+        ));
+        if let Some(for_s) = self.fault.for_s {
+            self.sleep_until(fired + for_s);
+            (blow.heal)()?;
+        }
+        Ok(())
+    }
+
+    /// Returns when the event first happened, unless the run ends first.
+    fn await_event(&self, trigger: Trigger) -> Option<Seconds> {
+        self.testbed.log.wait_for(f64::INFINITY, |history| {
+            let vm = self.vm(history);
+            let attempts = vm.iter().flat_map(|vm| &vm.attempts);
+            let first = |milestone| attempts.clone().find_map(|attempt| attempt.at(milestone));
+            let raised = match trigger {
+                Trigger::Drain => history.drain_started,
+                Trigger::Setup => first(Milestone::Started),
+                Trigger::Copy => first(Milestone::Copying),
+                Trigger::Postcopy => first(Milestone::Postcopy),
+                Trigger::Completed => attempts.clone().find_map(|attempt| attempt.completed),
+                Trigger::Step(step) => vm
+                    .iter()
+                    .flat_map(|vm| &vm.copies)
+                    .find_map(|copy| copy.told(&Event::Reached(step))),
+            };
+            if history.disarmed { Some(None) } else { raised.map(Some) }
+        })?
+    }
+
+    /// The migration that was the VM's latest at that moment.
+    fn migration(&self, moment: Seconds) -> Option<Migration> {
+        let latest = |history: &History| {
+            let begun = |attempt: &&Attempt| attempt.at(Milestone::Started) <= Some(moment);
+            self.vm(history)?.attempts.iter().rfind(begun).cloned()
+        };
+        if matches!(self.fault.when, Trigger::Step(_)) {
+            self.testbed.log.wait_until(clock::now() + NEWS, |history| {
+                let open =
+                    |attempt: Attempt| attempt.at(Milestone::Ended).is_none_or(|at| at > moment);
+                latest(history).is_some_and(open)
+            });
+        }
+        latest(&self.testbed.log.read()).map(|attempt| attempt.view().clone())
+    }
+
+    /// The host to strike and, for a stream, its port there.
+    fn aim(&self, migration: Option<&Migration>) -> Option<(&'a Host, Option<u16>)> {
+        let (host, stream) = match &self.fault.target {
+            Target::Host(name) => (name, None),
+            Target::Source => (&migration?.source, None),
+            Target::Destination => (&migration?.destination, None),
+            Target::Stream(index) => {
+                let (id, history) = (migration?.id, self.testbed.log.read());
+                let attempt =
+                    self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
+                (&migration?.source, Some(attempt.source.as_ref()?.streams.get(*index)?.port()))
+            }
+        };
+        Some((self.testbed.host(host), stream))
+    }
+
+    fn strike(
+        &self,
+        host: &'a Host,
+        stream: Option<u16>,
+        migration: Option<&Migration>,
+        records: Option<Records>,
+    ) -> Result<Blow<'a>> {
+        match self.fault.kind {
+            Kind::Crash | Kind::Rollback => host.power_off(Harm::Crashed, records),
+            Kind::AgentCrash => host.kill_agent(),
+            Kind::Freeze => host.freeze(),
+            Kind::FullTmpfs => Ok(Blow { acted: true, heal: host.fill_tmpfs()? }),
+            Kind::GuestExit => Ok(instant(self.kill_guest(host)?)),
+            Kind::Reset => Ok(instant(host.with_link(|link| link.reset(stream))?)),
+            Kind::Corrupt => Ok(instant(self.corrupt(host, stream)?)),
+            Kind::Cut => on_link(host, stream, Harm::Cut, |link| link.cut(stream)),
+            Kind::Slow(gbit) => on_link(host, stream, Harm::Slowed, |link| link.slow(stream, gbit)),
+            Kind::Cancel => Ok(instant(migration.is_some_and(|migration| self.cancel(migration)))),
+            Kind::ControllerCrash => {
+                let controller = &self.testbed.controller;
+                Ok(Blow { acted: controller.kill()?, heal: Box::new(|| controller.start()) })
+            }
+        }
+    }
+
+    fn kill_guest(&self, host: &Host) -> Result<bool> {
+        let victim = self.vm(&self.testbed.log.read()).and_then(|vm| {
+            let copy = vm.copies.iter().rfind(|copy| copy.hello.host == host.name)?;
+            copy.exited.is_none().then(|| copy.hello.clone())
+        });
+        let Some(victim) = victim else { return Ok(false) };
+        let heal = host.suffer(Harm::GuestKilled(victim.vm.clone()));
+        let killed = signal(&victim, Signal::KILL);
+        heal().map(|()| killed)
+    }
+
+    /// Gives up if too little is sent before the run ends.
+    fn corrupt(&self, host: &Host, stream: Option<u16>) -> Result<bool> {
+        let (flip, heal) = host.with_link(|link| link.corrupt(stream))?;
+        self.release_guest();
+        // Waiting for bytes that may never come must not keep a blocked drain from ending.
+        self.update(|state| state.pending = false);
+        while !flip.is_done() && self.sleep_until(clock::now() + 0.005) {}
+        self.sleep_until(clock::now() + RETRANSMISSION);
+        heal().map(|()| flip.is_done())
+    }
+
+    /// An agent that is waiting for a held guest may answer only once the guest goes on.
+    fn cancel(&self, migration: &Migration) -> bool {
+        let (api, id) = (self.testbed.api.clone(), migration.id);
+        let cancel = self.testbed.runtime.spawn(async move { api.cancel(id).await });
+        thread::sleep(Duration::from_millis(20));
+        self.release_guest();
+        matches!(self.testbed.runtime.block_on(cancel), Ok(Ok(_)))
+    }
+
+    fn release_guest(&self) {
+        self.testbed.log.write(|history| history.holds.remove(&self.index));
+    }
+
+    /// Returns false if the run ends first.
+    fn sleep_until(&self, moment: Seconds) -> bool {
+        !self.testbed.log.wait_until(moment, |history| history.disarmed)
+    }
+
+    fn update(&self, change: impl FnOnce(&mut FaultState)) {
+        self.testbed.log.write(|history| change(&mut history.faults[self.index]));
+    }
+
+    fn vm<'h>(&self, history: &'h History) -> Option<&'h VmHistory> {
+        history.vms.get(self.fault.vm.as_ref()?)
+    }
+}
+
+fn instant(acted: bool) -> Blow<'static> {
+    Blow { acted, heal: Box::new(|| Ok(())) }
+}
+
+/// Harm to a single stream is no outage of its host, and so excuses nothing.
+fn on_link<'a>(
+    host: &'a Host,
+    stream: Option<u16>,
+    harm: Harm,
+    strike: impl FnOnce(&'a Link) -> Result<Heal<'a>>,
+) -> Result<Blow<'a>> {
+    let Some(port) = stream else {
+        let end_outage = host.suffer(harm);
+        let heal = host.with_link(strike)?;
+        let heal = move || host.with_link(|_| heal()).and_then(|()| end_outage());
+        return Ok(Blow { acted: true, heal: Box::new(heal) });
+    };
+    let (heal, acted) = host.with_link(|link| anyhow::Ok((strike(link)?, link.is_open(port)?)))?;
+    Ok(Blow { acted, heal: Box::new(move || host.with_link(|_| heal())) })
+}

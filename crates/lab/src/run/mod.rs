@@ -1,0 +1,192 @@
+//! One run of a fleet file: boot, warm up, drain while faults fire, settle, check, report.
+
+mod drain;
+mod faults;
+mod reserve;
+mod sampler;
+
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use anyhow::Result;
+use decant_api::VmState;
+use decant_api::controller::ReleaseVm;
+use rustix::process::{Pid, Signal, kill_process};
+
+pub use faults::Faults;
+
+use crate::clock::{self, Seconds};
+use crate::guest::wire::Hello;
+use crate::guest::{self, Ledger};
+use crate::history::Harm;
+use crate::sandbox::DIRECTORY;
+use crate::testbed::{Options, Testbed};
+use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
+use crate::workload::Fleet;
+use drain::Drainer;
+use reserve::Reserve;
+use sampler::Sampler;
+
+/// How long the API may lag behind the truth once nothing moves.
+const AGREEMENT: Seconds = 15.0;
+
+/// How to carry out a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Manner {
+    /// Keep no reserve of warm memory.
+    pub cold: bool,
+    /// Let the `decant` command show the drain's progress.
+    pub show_cli: bool,
+    /// Deal with lost and held VMs as an operator would, so that the drain has to finish.
+    pub attend: bool,
+}
+
+/// Runs a fleet. Call it once, in a sandbox.
+pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
+    progress(format_args!("starting {} hosts and {} VMs", fleet.hosts.len(), fleet.vms.len()));
+    let reserve = if manner.cold { None } else { Reserve::warm(&fleet)? };
+    let testbed = Testbed::start(fleet, options)?;
+    let (fleet, booted) = (&testbed.fleet, testbed.boot()?);
+    let (sampler, faults) = (Sampler::start(fleet)?, Faults::arm(&testbed));
+    clock::sleep_until(booted + fleet.warmup_s);
+
+    let stamped_pages = stamped_pages(fleet)?;
+    progress(format_args!("draining {}", fleet.drain.join(", ")));
+    if let Some(reserve) = reserve {
+        reserve.release(testbed.clone());
+    }
+    let before = accounts(&testbed)?;
+    let mut violations = Vec::new();
+    let (started, ending) = drain(&testbed, manner, &mut violations)?;
+    let accounts = accounts(&testbed)?.since(&before);
+
+    clock::sleep_until(clock::now() + fleet.settle_s);
+    faults.disarm();
+    if ending != Ending::Unfinished {
+        violations.extend(settle(&testbed, started + fleet.deadline_s)?);
+    }
+    let readings = sampler.finish();
+    check_pages(&testbed)?;
+    let agent_peak_mib = testbed.hosts.iter().map(|host| host.agent.peak_mib()).fold(0.0, f64::max);
+    let history = testbed.log.read().clone();
+    std::fs::write(testbed.options.logs.join("_history.txt"), format!("{history:#?}"))?;
+    let unthrottled = testbed.options.unthrottled;
+    let evidence = Evidence {
+        history,
+        ending,
+        stamped_pages,
+        accounts,
+        agent_peak_mib,
+        readings,
+        unthrottled,
+        violations,
+    };
+    Ok(Report::new(fleet, evidence))
+}
+
+/// Tells the person who waits what is happening.
+pub fn progress(news: impl std::fmt::Display) {
+    static START: LazyLock<Seconds> = LazyLock::new(clock::now);
+    let start = *START;
+    eprintln!("{:7.2} s  {news}", clock::now() - start);
+}
+
+fn drain(
+    testbed: &Arc<Testbed>,
+    manner: Manner,
+    violations: &mut Vec<Violation>,
+) -> Result<(Seconds, Ending)> {
+    let mut drainer = Drainer::new(testbed)?;
+    for host in testbed.fleet.drain.iter().filter(|_| manner.show_cli) {
+        testbed.cli()?.args(["host", "drain", host]).status()?;
+    }
+    let ending = drainer.drive(|| Ok(manner.attend && attend(testbed, violations)?))?;
+    Ok((drainer.started, ending))
+}
+
+/// Resumes each held copy that never ran elsewhere, and stops each VM that is dead. Returns whether
+/// there were any. They are judged first, since this destroys the evidence.
+fn attend(testbed: &Testbed, violations: &mut Vec<Violation>) -> Result<bool> {
+    let listed = testbed.insist(async |api| api.vms().await)?;
+    let history = testbed.log.read().clone();
+    let stranded = listed.iter().filter(|vm| {
+        matches!(vm.state, VmState::Held | VmState::Failed)
+            && history.running(&vm.spec.name).is_none()
+    });
+    for vm in stranded.clone() {
+        let (name, record) = (&vm.spec.name, &history.vms[&vm.spec.name]);
+        violations.extend(verdict::loss(&testbed.fleet, &history, name));
+        if record.lineage().next_back().is_some_and(|copy| copy.exited.is_none()) {
+            progress(format_args!("releasing {name}"));
+            testbed.insist(async |api| api.release_vm(name, &ReleaseVm { resume: true }).await)?;
+        } else {
+            progress(format_args!("stopping {name}"));
+            testbed.log.write(|history| history.stopped.insert(name.clone()));
+            testbed.insist(async |api| api.stop_vm(name).await)?;
+        }
+    }
+    Ok(stranded.count() > 0)
+}
+
+/// Waits until nothing moves and the controller tells the truth. Returns what it still has wrong.
+pub fn settle(testbed: &Testbed, deadline: Seconds) -> Result<Vec<Violation>> {
+    let Testbed { fleet, log, .. } = testbed;
+    let deadline = deadline.max(clock::now() + AGREEMENT);
+    if let Err(error) = testbed
+        .expect(deadline, "migrations to end", |history| history.is_settled(fleet).then_some(()))
+    {
+        log.write(|history| history.mishaps.push(error.to_string()));
+        return Ok(Vec::new());
+    }
+    let deadline = clock::now() + AGREEMENT;
+    loop {
+        let listed = testbed.insist(async |api| api.vms().await)?;
+        let untruths = verdict::untruths(fleet, &log.read(), &listed);
+        if untruths.is_empty() || clock::now() > deadline {
+            return Ok(untruths);
+        }
+        clock::sleep_until(clock::now() + 0.05);
+    }
+}
+
+/// The final check. No drained host is left to help, and no controller starts another move.
+fn check_pages(testbed: &Testbed) -> Result<()> {
+    progress("checking every page");
+    testbed.controller.kill()?;
+    let history = testbed.log.read().clone();
+    for host in &testbed.hosts {
+        if testbed.fleet.patch_s == 0.0 && history.drained.contains_key(&host.name) {
+            host.power_off(Harm::SwitchedOff, None).map(drop)?;
+        }
+    }
+    // The guests of a host that is frozen for good can be checked, unless they still need its agent.
+    for vm in history.vms.values() {
+        if let Some(copy) = vm.running()
+            && history.harms(&copy.hello.host).any(|harm| *harm == Harm::Frozen)
+        {
+            let whole = vm.arrival(copy).is_none_or(|attempt| attempt.completed.is_some());
+            signal(&copy.hello, if whole { Signal::CONT } else { Signal::KILL });
+        }
+    }
+    testbed.check_pages();
+    Ok(())
+}
+
+/// Returns whether the guest was still there.
+fn signal(guest: &Hello, signal: Signal) -> bool {
+    Pid::from_raw(guest.pid).is_some_and(|pid| kill_process(pid, signal).is_ok())
+}
+
+fn stamped_pages(fleet: &Fleet) -> Result<u64> {
+    let leaving = fleet.vms.iter().filter(|vm| fleet.drains(&vm.host));
+    let ledgers = leaving.map(|vm| {
+        Ledger::open(&guest::directory(Path::new(DIRECTORY), &vm.name), vm.guest.pages())
+    });
+    ledgers.map(|ledger| Ok(ledger?.stamped_pages())).sum()
+}
+
+fn accounts(testbed: &Testbed) -> Result<Accounts> {
+    let sent = testbed.hosts.iter().map(|host| host.with_link(|link| link.sent_bytes()));
+    let agents_cpu = testbed.hosts.iter().map(|host| host.agent.cpu()).sum();
+    Ok(Accounts { sent_bytes: sent.collect::<Result<_>>()?, agents_cpu })
+}

@@ -1,0 +1,227 @@
+//! One host: a network namespace, a tmpfs, an agent and its guests.
+
+use std::ffi::CString;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::link::{Heal, Link};
+use super::{Daemon, Options, Trust};
+use crate::clock;
+use crate::history::{Harm, Log, Outage};
+use crate::sandbox::DIRECTORY;
+use crate::workload;
+
+const API_PORT: u16 = 7400;
+const STREAM_PORT: u16 = 7401;
+
+/// One host.
+pub struct Host {
+    /// Its name.
+    pub name: String,
+    /// Its agent.
+    pub agent: Daemon,
+    /// Its agent's `memory_dir`.
+    pub memory_dir: PathBuf,
+    /// Its agent's `state_dir`.
+    pub state_dir: PathBuf,
+    /// Its agent's API.
+    pub address: SocketAddr,
+    pub(super) link: Link,
+    tmpfs_bytes: u64,
+    log: Arc<Log>,
+    /// The lab's tools run in the host's namespace too, and must not be frozen or killed with it.
+    busy: Mutex<()>,
+}
+
+/// A fault that has been dealt.
+pub struct Blow<'a> {
+    /// Whether it found something to act on.
+    pub acted: bool,
+    /// Ends it.
+    pub heal: Heal<'a>,
+}
+
+/// The files of a host's `state_dir`, with their contents.
+pub struct Records(Vec<(PathBuf, Vec<u8>)>);
+
+impl Host {
+    pub(super) fn start(
+        index: u32,
+        spec: &workload::Host,
+        options: &Options,
+        trust: &Trust,
+        log: Arc<Log>,
+    ) -> Result<Self> {
+        let gbit = (!options.unthrottled).then_some(spec.link_gbit);
+        let link = Link::new(index, gbit, spec.delay_ms / 1e3)?;
+        let directory = Path::new(DIRECTORY).join(format!("h{index}"));
+        let (memory_dir, state_dir) = (directory.join("memory"), directory.join("state"));
+        fs::create_dir_all(&memory_dir)?;
+        fs::create_dir_all(&state_dir)?;
+
+        let (name, address) = (spec.name.clone(), SocketAddr::from((link.address, API_PORT)));
+        let text = |path: &Path| path.display().to_string();
+        let guest = [&text(&options.lab), "guest", "--host", &name].map(String::from).to_vec();
+        let mut config = toml::toml! {
+            name = (name.clone())
+            listen = (address.to_string())
+            stream_port = (i64::from(STREAM_PORT))
+            capacity_mib = (spec.capacity_mib as i64)
+            memory_dir = (text(&memory_dir))
+            state_dir = (text(&state_dir))
+            zero_pages = (if spec.mismatched { "literal" } else { "markers" })
+            [vmm.lab]
+            kind = "process"
+            command = guest
+        };
+        trust.configure(&mut config, &decant_trust::Principal::Host(name.clone()))?;
+        let (config, log_file) = ((directory.join("agent.toml"), config), options.log_file(&name));
+        let agent = Daemon::new(&options.decant, "agent", config, log_file)?;
+        // A limit, not an allocation. It is generous, so that only `capacity_mib` turns VMs away.
+        let tmpfs_bytes = (spec.capacity_mib.min(1 << 40) * 8 + 64) << 20;
+        let busy = Mutex::default();
+        let host =
+            Self { name, agent, memory_dir, state_dir, address, link, tmpfs_bytes, log, busy };
+        host.mount()?;
+        host.link.netns.enter(|| host.agent.start())?;
+        Ok(host)
+    }
+
+    /// Acts on its link.
+    pub fn with_link<'a, T>(&'a self, act: impl FnOnce(&'a Link) -> T) -> T {
+        let _busy = self.busy.lock();
+        act(&self.link)
+    }
+
+    /// Runs `work` in its network namespace.
+    pub fn enter<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        self.link.netns.enter(work)
+    }
+
+    /// Notes that it suffers `harm` from now until it is healed.
+    pub fn suffer(&self, harm: Harm) -> Heal<'_> {
+        let outage =
+            Outage { host: self.name.clone(), harm, from: clock::now(), until: f64::INFINITY };
+        let index = self.log.write(|history| {
+            history.outages.push(outage);
+            history.outages.len() - 1
+        });
+        Box::new(move || {
+            let busy = self.busy.lock();
+            self.log.write(|history| history.outages[index].until = clock::now());
+            self.revive(&busy)
+        })
+    }
+
+    /// Kills all its processes at one instant and empties it. It comes back with `records`.
+    pub fn power_off(&self, harm: Harm, records: Option<Records>) -> Result<Blow<'_>> {
+        let busy = self.busy.lock();
+        let acted = self.is_on();
+        let heal = self.suffer(harm);
+        self.stop_all(&busy)?;
+        self.agent.kill()?;
+        while self.signal_all(Signal::KILL, &busy)? > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        unmount(&self.memory_dir, UnmountFlags::DETACH)?;
+        self.mount()?;
+        fs::remove_dir_all(&self.state_dir)?;
+        fs::create_dir(&self.state_dir)?;
+        for (path, contents) in records.into_iter().flat_map(|records| records.0) {
+            fs::create_dir_all(path.parent().expect("it is in `state_dir`"))?;
+            fs::write(path, contents)?;
+        }
+        Ok(Blow { acted, heal })
+    }
+
+    /// Kills its agent alone.
+    pub fn kill_agent(&self) -> Result<Blow<'_>> {
+        let _busy = self.busy.lock();
+        let heal = self.suffer(Harm::AgentDown);
+        Ok(Blow { acted: self.agent.kill()?, heal })
+    }
+
+    /// Stops all its processes.
+    pub fn freeze(&self) -> Result<Blow<'_>> {
+        let busy = self.busy.lock();
+        let heal = self.suffer(Harm::Frozen);
+        Ok(Blow { acted: self.stop_all(&busy)? > 0, heal })
+    }
+
+    /// Shrinks its tmpfs to what is in use.
+    pub fn fill_tmpfs(&self) -> Result<Heal<'_>> {
+        let resize = |bytes: u64| {
+            mount_remount(&self.memory_dir, MountFlags::empty(), format!("size={}", bytes.max(1)))
+        };
+        let _busy = self.busy.lock();
+        while let Err(error) = resize(self.used_bytes()?) {
+            ensure!(error == Errno::INVAL, error); // Otherwise more is in use by now.
+        }
+        Ok(Box::new(move || {
+            let _busy = self.busy.lock();
+            Ok(resize(self.tmpfs_bytes)?)
+        }))
+    }
+
+    /// How much of its tmpfs is in use.
+    pub fn used_bytes(&self) -> Result<u64> {
+        let tmpfs = rustix::fs::statvfs(&self.memory_dir)?;
+        Ok((tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize)
+    }
+
+    /// A copy of its records as they are now.
+    pub fn records(&self) -> Records {
+        let (mut files, mut paths) = (Vec::new(), vec![self.state_dir.clone()]);
+        while let Some(path) = paths.pop() {
+            paths.extend(
+                fs::read_dir(&path).into_iter().flatten().flatten().map(|file| file.path()),
+            );
+            files.extend(fs::read(&path).map(|contents| (path, contents)));
+        }
+        Records(files)
+    }
+
+    /// Its processes.
+    pub fn processes(&self) -> Result<Vec<Pid>> {
+        self.link.netns.processes()
+    }
+
+    fn is_on(&self) -> bool {
+        let off = |harm: &Harm| matches!(harm, Harm::Crashed | Harm::SwitchedOff);
+        !self.log.read().harms(&self.name).any(off)
+    }
+
+    /// Harms may overlap, so the host is only as alive as those that are left allow.
+    fn revive(&self, busy: &MutexGuard<()>) -> Result<()> {
+        let frozen = self.log.read().harms(&self.name).any(|harm| *harm == Harm::Frozen);
+        if !frozen {
+            self.signal_all(Signal::CONT, busy)?;
+        }
+        let awake = self.log.read().is_awake(&self.name);
+        if awake { self.enter(|| self.agent.start()) } else { Ok(()) }
+    }
+
+    /// Twice, for a process that was being started the first time.
+    fn stop_all(&self, busy: &MutexGuard<()>) -> Result<usize> {
+        self.signal_all(Signal::STOP, busy)?;
+        self.signal_all(Signal::STOP, busy)
+    }
+
+    fn signal_all(&self, signal: Signal, _busy: &MutexGuard<()>) -> Result<usize> {
+        Ok(self.processes()?.into_iter().filter(|&pid| kill_process(pid, signal).is_ok()).count())
+    }
+
+    fn mount(&self) -> Result<()> {
+        let options = CString::new(format!("huge=always,size={}", self.tmpfs_bytes))?;
+        Ok(mount("memory", &self.memory_dir, "tmpfs", MountFlags::empty(), &*options)?)
+    }
+}

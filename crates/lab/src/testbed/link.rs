@@ -1,0 +1,219 @@
+//! A host's link to the lab's router, and all that can go wrong with it.
+//!
+//! ```text
+//! host's namespace                 the lab's namespace: router and controller
+//!     eth0 ── tbf ──────────────────▶ hN ── (detour) ── (cuts) ── routing
+//!          ◀────────────────── tbf ──
+//! ```
+//!
+//! Faults act on packets, so TCP meets them as it would on a real path. Without a delay or a
+//! flipped bit, no packet leaves the kernel.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use super::detour::{Detour, Flip};
+use super::netns::{Netns, ip, nft, tc, tool};
+use crate::clock::Seconds;
+
+/// The router's address, which is the controller's too.
+pub const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 231, 0, 1);
+const ROUTER_MAC: &str = "02:00:00:00:00:01";
+const HOST_MAC: &str = "02:00:00:00:00:02";
+
+/// Undoes a fault.
+pub type Heal<'a> = Box<dyn FnOnce() -> Result<()> + 'a>;
+
+/// Makes the calling thread's namespace a router. Links are made and harmed from there.
+pub fn become_router() -> Result<()> {
+    Netns::unshare()?;
+    fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+    // Packets that took a detour come back through another device.
+    for devices in ["all", "default"] {
+        fs::write(format!("/proc/sys/net/ipv4/conf/{devices}/rp_filter"), "0")?;
+    }
+    ip(&format!("link set lo up\naddress add {ROUTER}/32 dev lo"))
+}
+
+/// One host's link. In its methods, `stream` is the port of one of the host's connections.
+pub struct Link {
+    pub(super) netns: Netns,
+    /// The host's address.
+    pub address: Ipv4Addr,
+    /// The router's end.
+    port: String,
+    /// Its own rate in Gbit/s, if it has one, and those of `slow` faults. The least counts.
+    limits: Mutex<Vec<f64>>,
+    detour: Mutex<Option<Arc<Detour>>>,
+}
+
+impl Link {
+    pub(super) fn new(index: u32, gbit: Option<f64>, delay: Seconds) -> Result<Self> {
+        let (netns, port) = (Netns::new()?, format!("h{index}"));
+        let address = Ipv4Addr::from_bits(ROUTER.to_bits() + 1 + index);
+        // Fixed neighbours, since all namespaces share one small table for those that are not.
+        ip(&format!(
+            "link add {port} address {ROUTER_MAC} mtu 9000 type veth \
+                 peer name eth0 address {HOST_MAC} mtu 9000 netns {}
+             link set {port} up
+             route add {address}/32 dev {port} src {ROUTER}
+             neighbour add {address} lladdr {HOST_MAC} dev {port} nud permanent",
+            netns.path()
+        ))?;
+        netns.enter(|| {
+            ip(&format!(
+                "link set lo up
+                 address add {address} peer {ROUTER} dev eth0
+                 link set eth0 up
+                 route add default via {ROUTER}
+                 neighbour add {ROUTER} lladdr {ROUTER_MAC} dev eth0 nud permanent"
+            ))
+        })?;
+        let link = Self { netns, address, port, limits: Mutex::default(), detour: None.into() };
+        if let Some(gbit) = gbit {
+            link.change_limits(|limits| limits.push(gbit))?;
+        }
+        if delay > 0.0 {
+            link.detour(delay)?;
+            link.divert(None).map(drop)?;
+        }
+        Ok(link)
+    }
+
+    /// The bytes that the host has sent, as the link counted them.
+    pub fn sent_bytes(&self) -> Result<u64> {
+        let (devices, name) = (fs::read_to_string("/proc/thread-self/net/dev")?, &self.port);
+        let counters =
+            devices.lines().find_map(|line| line.trim().strip_prefix(&format!("{name}:")));
+        let received = counters.and_then(|counters| counters.split_whitespace().next());
+        Ok(received.context("the link has no counters")?.parse()?)
+    }
+
+    /// Whether that connection is open.
+    pub fn is_open(&self, stream: u16) -> Result<bool> {
+        self.connections("-Htn", Some(stream))
+    }
+
+    /// Closes connections with a reset, and returns whether there were any.
+    pub fn reset(&self, stream: Option<u16>) -> Result<bool> {
+        self.connections("-HtnK", stream)
+    }
+
+    /// Drops every packet, both ways.
+    pub fn cut(&self, stream: Option<u16>) -> Result<Heal<'_>> {
+        let (table, address) = (format!("ip cut{}", serial()), self.address);
+        let port = |side| stream.map(|port| format!("tcp {side} {port}")).unwrap_or_default();
+        let (from, to) = (port("sport"), port("dport"));
+        nft(&format!(
+            "table {table} {{
+                 chain entering {{
+                     type filter hook prerouting priority 0; ip saddr {address} {from} drop
+                 }}
+                 chain leaving {{
+                     type filter hook postrouting priority 0; ip daddr {address} {to} drop
+                 }}
+             }}\n"
+        ))?;
+        Ok(Box::new(move || nft(&format!("delete table {table}\n"))))
+    }
+
+    /// Limits the rate of the whole link, or of what one connection sends.
+    pub fn slow(&self, stream: Option<u16>, gbit: f64) -> Result<Heal<'_>> {
+        if let Some(stream) = stream {
+            return self.slow_stream(stream, gbit);
+        }
+        self.change_limits(|limits| limits.push(gbit))?;
+        Ok(Box::new(move || {
+            self.change_limits(|limits| {
+                let own = limits.iter().position(|&limit| limit == gbit);
+                limits.swap_remove(own.expect("it was added"));
+            })
+        }))
+    }
+
+    /// Flips a bit in the middle of the next 64 KiB that are sent. Healing ends the detour.
+    pub fn corrupt(&self, stream: Option<u16>) -> Result<(Arc<Flip>, Heal<'_>)> {
+        let flip = self.detour(0.0)?.flip(stream);
+        Ok((flip, self.divert(stream)?))
+    }
+
+    /// The connection's packets queue on a device of their own, then rejoin the link's queue.
+    fn slow_stream(&self, stream: u16, gbit: f64) -> Result<Heal<'_>> {
+        let number = serial();
+        let shape = move |gbit: f64| {
+            let (rate, burst) = (bits(gbit), (bits(gbit) / 8000).clamp(10_000, 1 << 20));
+            format!("qdisc replace dev slow{number} root tbf rate {rate} burst {burst} limit 64mb")
+        };
+        self.netns.enter(|| {
+            ip(&format!("link add slow{number} mtu 9000 up type ifb"))?;
+            tc(&format!(
+                "{}
+                 qdisc replace dev eth0 clsact
+                 filter add dev eth0 egress prio {number} protocol ip u32 \
+                     match ip sport {stream} 0xffff action mirred egress redirect dev slow{number}",
+                shape(gbit)
+            ))
+        })?;
+        let heal = format!("{}\nfilter delete dev eth0 egress prio {number}", shape(1000.0));
+        Ok(Box::new(move || self.netns.enter(|| tc(&heal))))
+    }
+
+    fn change_limits(&self, change: impl FnOnce(&mut Vec<f64>)) -> Result<()> {
+        let mut limits = self.limits.lock();
+        change(&mut limits);
+        let shape = |device: &str| match limits.iter().copied().reduce(f64::min).map(bits) {
+            Some(rate) => tc(&format!(
+                "qdisc replace dev {device} root tbf rate {rate} burst 1mb latency 10ms"
+            )),
+            None => tc(&format!("qdisc delete dev {device} root")),
+        };
+        shape(&self.port)?;
+        self.netns.enter(|| shape("eth0"))
+    }
+
+    /// The link's detour, which is made with that delay if there is none.
+    fn detour(&self, delay: Seconds) -> Result<Arc<Detour>> {
+        let mut detour = self.detour.lock();
+        if detour.is_none() {
+            *detour = Some(Detour::start(&format!("{}detour", self.port), delay)?);
+        }
+        Ok(detour.clone().expect("it was just made"))
+    }
+
+    /// Sends what comes from the host through the detour.
+    fn divert(&self, stream: Option<u16>) -> Result<Heal<'_>> {
+        let (port, number) = (&self.port, serial());
+        let packets = stream.map_or("u32 0 0".into(), |stream| format!("ip sport {stream} 0xffff"));
+        tc(&format!(
+            "qdisc replace dev {port} clsact
+             filter add dev {port} ingress prio {number} protocol ip u32 \
+                 match {packets} action mirred egress redirect dev {port}detour"
+        ))?;
+        Ok(Box::new(move || tc(&format!("filter delete dev {port} ingress prio {number}"))))
+    }
+
+    /// Runs `ss` on connections that cross the link, and returns whether there were any.
+    fn connections(&self, flags: &str, stream: Option<u16>) -> Result<bool> {
+        let which = match stream {
+            Some(port) => format!("sport = :{port}"),
+            None => format!("not dst {}", self.address),
+        };
+        let arguments = format!("{flags} state established {which}");
+        Ok(!self.netns.enter(|| tool("ss", &arguments, ""))?.trim().is_empty())
+    }
+}
+
+fn bits(gbit: f64) -> u64 {
+    ((gbit * 1e9) as u64).max(8)
+}
+
+/// A number for a filter, table or device that no other has.
+fn serial() -> u32 {
+    static NEXT: AtomicU32 = AtomicU32::new(1);
+    NEXT.fetch_add(1, Relaxed)
+}

@@ -1,0 +1,307 @@
+//! A fleet on one machine: hosts, links, agents, a controller and guests.
+//!
+//! A testbed lives in a [sandbox](crate::sandbox), one in each, and is taken down with it.
+
+mod daemon;
+mod detour;
+mod host;
+mod link;
+mod netns;
+mod observers;
+mod trust;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use decant_api::controller::{AddHost, StartVm};
+use decant_api::{Goals, VmSpec};
+use decant_http::{AgentClient, ControllerClient};
+use decant_trust::Principal;
+use tokio::runtime::Runtime;
+
+pub use daemon::Daemon;
+pub(crate) use daemon::kib;
+pub use host::{Blow, Host, Records};
+pub use link::{Heal, Link};
+pub use trust::Trust;
+
+use crate::clock::{self, Seconds};
+use crate::guest::wire::{Command, Event};
+use crate::guest::{self, Step};
+use crate::history::{History, Log};
+use crate::sandbox::{self, DIRECTORY};
+use crate::workload::{self, Fleet};
+use observers::Switchboard;
+
+/// How long daemons may take to start, and guests to fill or check their memory.
+const PATIENCE: Seconds = 60.0;
+const PATIENCE_PER_GIB: Seconds = 5.0;
+
+/// How to build a testbed.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `decant` under test.
+    pub decant: PathBuf,
+    /// `decant-lab`, which is the guest too.
+    pub lab: PathBuf,
+    /// Where daemons log.
+    pub logs: PathBuf,
+    /// Plain TCP in place of mutual TLS.
+    pub plaintext: bool,
+    /// Links with no limit on their rate.
+    pub unthrottled: bool,
+    /// How often each guest's heartbeat reads a page.
+    pub heartbeat_us: NonZeroU64,
+}
+
+impl Options {
+    /// The defaults, with the `decant` that is beside `lab`.
+    pub fn new(lab: &Path) -> Self {
+        Self {
+            decant: lab.with_file_name("decant"),
+            lab: lab.into(),
+            logs: Path::new(DIRECTORY).join("logs"),
+            plaintext: false,
+            unthrottled: false,
+            heartbeat_us: guest::Settings::default().heartbeat_us,
+        }
+    }
+
+    fn log_file(&self, daemon: &str) -> PathBuf {
+        self.logs.join(format!("{daemon}.log"))
+    }
+}
+
+/// A running fleet.
+pub struct Testbed {
+    /// What it was built from.
+    pub fleet: Fleet,
+    /// How it was built.
+    pub options: Options,
+    /// Its hosts, in the fleet's order.
+    pub hosts: Vec<Host>,
+    /// Its controller's process.
+    pub controller: Daemon,
+    /// Its controller, for an operator.
+    pub api: ControllerClient,
+    /// Its certificates.
+    pub trust: Trust,
+    /// What has been seen of it.
+    pub log: Arc<Log>,
+    /// Runs calls to the API.
+    pub runtime: Runtime,
+    switchboard: Arc<Switchboard>,
+}
+
+impl Testbed {
+    /// The controller's API, for threads that the testbed's starter starts.
+    pub const CONTROLLER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(link::ROUTER), 7300);
+
+    /// Starts the hosts and the controller, with no VM yet. The calling thread joins their network.
+    pub fn start(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
+        ensure!(sandbox::is_inside(), "a testbed needs a sandbox");
+        link::become_router()?;
+        fs::create_dir_all(&options.logs)?;
+        let (trust, log) = (Trust::new(options.plaintext)?, Arc::<Log>::default());
+        let switchboard = Switchboard::start(holds(&fleet).into_values().collect(), log.clone())?;
+        let operator = trust.identity(&Trust::operator())?;
+        let mut hosts = Vec::new();
+        for (spec, index) in fleet.hosts.iter().zip(0..) {
+            let host = Host::start(index, spec, &options, &trust, log.clone())?;
+            let agent = AgentClient::new(&host.name, host.address, operator.as_ref());
+            observers::watch_agent(&host, agent, log.clone())?;
+            hosts.push(host);
+        }
+        let testbed = Arc::new(Self {
+            controller: start_controller(&options, &trust)?,
+            api: ControllerClient::new(Self::CONTROLLER, operator.as_ref()),
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(2)
+                .enable_all()
+                .build()?,
+            fleet,
+            options,
+            hosts,
+            trust,
+            log,
+            switchboard,
+        });
+        let supervised = testbed.clone();
+        thread::spawn(move || supervised.supervise());
+        testbed.register_hosts()?;
+        Ok(testbed)
+    }
+
+    /// Boots the fleet's VMs, and returns when the last one had filled its memory.
+    pub fn boot(&self) -> Result<Seconds> {
+        for vm in &self.fleet.vms {
+            let start = StartVm { spec: self.spec(vm), host: Some(vm.host.clone()) };
+            let started = self.runtime.block_on(self.api.start_vm(&start));
+            started.with_context(|| format!("starting VM `{}`", vm.name))?;
+        }
+        let (deadline, mut last) = (self.guests_deadline(), 0.0f64);
+        for vm in &self.fleet.vms {
+            let booted =
+                self.expect(deadline, &format!("VM `{}` to boot", vm.name), |history| {
+                    let copy = history.vms.get(&vm.name)?.copies.first()?;
+                    copy.told(&Event::Booted).map(Some).or(copy.exited.map(|_| None))
+                })?;
+            last = last.max(booted.with_context(|| format!("VM `{}` died as it booted", vm.name))?);
+        }
+        Ok(if self.fleet.vms.is_empty() { clock::now() } else { last })
+    }
+
+    /// What an agent needs to launch one of the fleet's VMs.
+    pub fn spec(&self, vm: &workload::Vm) -> VmSpec {
+        let settings = guest::Settings {
+            guest: Some(vm.guest.clone()),
+            heartbeat_us: self.options.heartbeat_us,
+            holds: holds(&self.fleet)
+                .into_values()
+                .filter(|hold| hold.0 == vm.name)
+                .map(|hold| hold.1)
+                .collect(),
+        };
+        let (streams, grace_ms) = (self.fleet.streams, Some(self.fleet.grace_ms));
+        VmSpec {
+            name: vm.name.clone(),
+            memory_mib: vm.guest.memory_mib,
+            vmm: "lab".into(),
+            settings: serde_json::to_value(settings).expect("settings are plain data"),
+            goals: Goals { postcopy: vm.postcopy, streams, grace_ms, ..Goals::default() },
+            group: None,
+        }
+    }
+
+    /// Has every running guest check all its pages. What they find goes in the history.
+    pub fn check_pages(&self) {
+        let (asked, deadline) = (clock::now(), self.guests_deadline());
+        let running = |history: &History| {
+            let copies = history.vms.values().filter_map(|vm| vm.running());
+            copies.map(|copy| copy.hello.clone()).collect::<Vec<_>>()
+        };
+        let guests = running(&self.log.read());
+        guests.iter().for_each(|guest| self.switchboard.command(guest.pid, Command::Check));
+        for guest in guests {
+            self.log.wait_until(deadline, |history| {
+                let checked = |(at, event): &(Seconds, Event)| {
+                    *at > asked && matches!(event, Event::Checked { .. })
+                };
+                history.running(&guest.vm).is_none_or(|copy| copy.events.iter().any(checked))
+            });
+        }
+    }
+
+    /// The host of that name.
+    pub fn host(&self, name: &str) -> &Host {
+        self.hosts.iter().find(|host| host.name == name).expect("the host is in the fleet")
+    }
+
+    /// The `decant` command, pointed at this testbed's controller.
+    pub fn cli(&self) -> Result<std::process::Command> {
+        let mut command = std::process::Command::new(&self.options.decant);
+        command.env("DECANT_CONTROLLER", Self::CONTROLLER.to_string());
+        match self.trust.directory(&Trust::operator())? {
+            Some(certs) => command.env("DECANT_CERTS", certs).env_remove("DECANT_PLAINTEXT"),
+            None => command.env("DECANT_PLAINTEXT", "true").env_remove("DECANT_CERTS"),
+        };
+        Ok(command)
+    }
+
+    /// Waits for what should come without fail. A daemon's death ends the wait.
+    pub fn expect<T>(
+        &self,
+        deadline: Seconds,
+        what: &str,
+        find: impl Fn(&History) -> Option<T>,
+    ) -> Result<T> {
+        let found = self.log.wait_for(deadline, |history| match history.mishaps.first() {
+            Some(mishap) => Some(Err(mishap.clone())),
+            None => find(history).map(Ok),
+        });
+        match found {
+            Some(Ok(found)) => Ok(found),
+            Some(Err(mishap)) => bail!(mishap),
+            None => bail!("timed out waiting for {what}"),
+        }
+    }
+
+    /// Repeats a call until the controller answers it, since faults may take the controller away.
+    pub fn insist<T>(
+        &self,
+        call: impl AsyncFn(&ControllerClient) -> Result<T, decant_http::Error>,
+    ) -> Result<T> {
+        let deadline = clock::now() + PATIENCE;
+        loop {
+            match self.runtime.block_on(call(&self.api)) {
+                Err(decant_http::Error::Unanswered { .. }) if clock::now() < deadline => {
+                    self.expect(0.0, "nothing", |_| Some(()))?;
+                    thread::sleep(Duration::from_millis(10));
+                }
+                answer => return Ok(answer?),
+            }
+        }
+    }
+
+    fn register_hosts(&self) -> Result<()> {
+        self.expect(clock::now() + PATIENCE, "the agents to start", |history| {
+            (history.reports.len() == self.hosts.len()).then_some(())
+        })?;
+        for host in &self.hosts {
+            let add = AddHost { address: host.address, rack: None };
+            self.insist(async |api| api.add_host(&host.name, &add).await)?;
+        }
+        for name in &self.fleet.drain {
+            self.runtime.spawn(observers::watch_drain(
+                name.clone(),
+                self.api.clone(),
+                self.log.clone(),
+            ));
+        }
+        Ok(())
+    }
+
+    fn supervise(&self) {
+        let agents =
+            self.hosts.iter().map(|host| (format!("the agent of {}", host.name), &host.agent));
+        let daemons: Vec<_> = agents.chain([("the controller".into(), &self.controller)]).collect();
+        loop {
+            for (name, daemon) in &daemons {
+                if let Some(how) = daemon.supervise() {
+                    self.log.write(|history| history.mishaps.push(format!("{name} died: {how}")));
+                }
+            }
+            thread::sleep(Duration::from_millis(daemons.len().max(20) as u64));
+        }
+    }
+
+    fn guests_deadline(&self) -> Seconds {
+        let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
+        clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
+    }
+}
+
+/// The steps at which VMs wait for faults, by the fault's index.
+pub(crate) fn holds(fleet: &Fleet) -> BTreeMap<usize, (String, Step)> {
+    let faults = fleet.faults.iter().enumerate();
+    faults.filter_map(|(index, fault)| Some((index, fault.vm.clone().zip(fault.hold())?))).collect()
+}
+
+fn start_controller(options: &Options, trust: &Trust) -> Result<Daemon> {
+    let mut config = toml::toml! {
+        listen = (Testbed::CONTROLLER.to_string())
+        store = (format!("{DIRECTORY}/controller.store"))
+    };
+    trust.configure(&mut config, &Principal::controller())?;
+    let config = (Path::new(DIRECTORY).join("controller.toml"), config);
+    let daemon =
+        Daemon::new(&options.decant, "controller", config, options.log_file("_controller"))?;
+    daemon.start()?;
+    Ok(daemon)
+}

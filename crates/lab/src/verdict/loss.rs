@@ -1,0 +1,108 @@
+//! Promises 3 and 4: a VM may be lost only with a host that it depended on.
+//!
+//! A VM always depends on the host where it last ran. From the moment that a destination has loaded
+//! its state until the migration completes, it depends on both. Before that moment no commit can
+//! have been made, so nothing that happens to the destination is an excuse.
+
+use std::ops::Range;
+
+use super::Violation;
+use crate::clock::Seconds;
+use crate::guest::Step;
+use crate::guest::wire::Event;
+use crate::history::{Copy, Harm, History, Outage, VmHistory};
+use crate::workload::Fleet;
+
+/// How much shorter than the grace a silence may be and still seem as long to a host: it had last
+/// heard from its peer a little before, and takes a little while to reach it again.
+const SILENCE_SLACK: Seconds = 1.0;
+
+/// A time in which a VM needs two hosts.
+struct Handover<'a> {
+    hosts: [&'a str; 2],
+    span: Range<Seconds>,
+}
+
+/// What is wrong with a VM's not running, if it does not and nothing excuses that.
+pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
+    let vm = history.vms.get(name).filter(|vm| vm.running().is_none())?;
+    let last = vm.lineage().next_back()?;
+    let life = last.hello.at..last.exited.unwrap_or(f64::INFINITY);
+    let handovers = [arrival(vm, last), departure(vm, last)];
+    let needs = |outage: &Outage| {
+        let in_handover =
+            |it: &Handover| it.hosts.contains(&&*outage.host) && it.span.contains(&outage.from);
+        (outage.host == last.hello.host && life.contains(&outage.from))
+            || handovers.iter().flatten().any(in_handover)
+    };
+    let mut blows = history.outages.iter().filter(|outage| needs(outage));
+    let struck = blows.clone().any(|outage| match &outage.harm {
+        Harm::Crashed => true,
+        Harm::GuestKilled(victim) => victim == name,
+        Harm::Frozen => outage.host == last.hello.host && outage.until.is_infinite(),
+        _ => false,
+    });
+    let grace = fleet.grace_ms as f64 / 1e3;
+    if struck
+        || handovers.iter().flatten().any(|it| longest_silence(history, it) > grace - SILENCE_SLACK)
+    {
+        return None;
+    }
+    let (host, state) = (&last.hello.host, if last.exited.is_some() { "dead" } else { "paused" });
+    Some(match blows.find(|outage| outage.harm == Harm::SwitchedOff) {
+        Some(off) => Violation::new(
+            7,
+            name,
+            format!("it still needed {}, which was called drained", off.host),
+        ),
+        None => {
+            let promise = if handovers.iter().any(Option::is_some) { 4 } else { 3 };
+            Violation::new(
+                promise,
+                name,
+                format!("it is {state} on {host}, though no host that it needed was lost"),
+            )
+        }
+    })
+}
+
+fn arrival<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
+    let (source, loaded) = (vm.lineage().nth_back(1)?, copy.told(&Event::Reached(Step::Load))?);
+    let completed = vm.arrival(copy).and_then(|attempt| attempt.completed);
+    let end = completed.or(copy.exited).unwrap_or(f64::INFINITY);
+    // The source may be lost after it has saved the state and before the destination has loaded it.
+    let start = source.last_pause().unwrap_or(loaded);
+    Some(Handover { hosts: [&source.hello.host, &copy.hello.host], span: start..end })
+}
+
+fn departure<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
+    let paused = copy.last_pause().filter(|&paused| copy.turns().all(|(at, _)| at < paused))?;
+    vm.copies.iter().rev().find_map(|successor| {
+        let loaded =
+            successor.told(&Event::Reached(Step::Load)).filter(|&loaded| loaded > paused)?;
+        Some(Handover {
+            hosts: [&copy.hello.host, &successor.hello.host],
+            span: loaded..f64::INFINITY,
+        })
+    })
+}
+
+/// The longest time, reaching into the handover, for which its hosts could not hear each other.
+fn longest_silence(history: &History, handover: &Handover) -> Seconds {
+    let silences = history.outages.iter().filter(|outage| {
+        handover.hosts.contains(&&*outage.host)
+            && matches!(outage.harm, Harm::AgentDown | Harm::Frozen | Harm::Cut)
+    });
+    let mut stretches: Vec<Range<Seconds>> = Vec::new();
+    for silence in silences {
+        match stretches.last_mut() {
+            Some(last) if silence.from < last.end + SILENCE_SLACK => {
+                last.end = last.end.max(silence.until)
+            }
+            _ => stretches.push(silence.from..silence.until),
+        }
+    }
+    let reaching =
+        stretches.iter().filter(|it| it.start < handover.span.end && it.end > handover.span.start);
+    reaching.map(|stretch| stretch.end - stretch.start).fold(0.0, f64::max)
+}

@@ -1,0 +1,99 @@
+//! Judges a run from its history. Nothing here does anything.
+
+mod figures;
+mod loss;
+mod promises;
+mod report;
+mod table;
+
+use decant_api::controller::{Drain, Obstacle};
+use serde::{Deserialize, Serialize};
+
+pub use figures::Readings;
+pub use loss::loss;
+pub use promises::{untruths, violations};
+pub use report::{Accounts, Evidence, Report, VmReport};
+
+use crate::history::{Harm, History};
+use crate::workload::Fleet;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// Its number, from 1 to 7.
+    pub promise: u8,
+    /// The VM that it was broken to.
+    pub vm: String,
+    /// What was seen.
+    pub detail: String,
+}
+
+impl Violation {
+    fn new(promise: u8, vm: &str, detail: impl ToString) -> Self {
+        Self { promise, vm: vm.into(), detail: detail.to_string() }
+    }
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "promise {} is broken for {}: {}", self.promise, self.vm, self.detail)
+    }
+}
+
+/// How a drain ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Every host was emptied, and came back if it was patched.
+    Drained,
+    /// The controller said that it could do no more.
+    Blocked {
+        /// What it said was in the way.
+        obstacles: Vec<Obstacle>,
+        /// Whether a fault or a mismatch accounts for each.
+        explained: bool,
+    },
+    /// Time ran out, or a daemon died.
+    Unfinished,
+}
+
+/// The ending of a drain that stays as blocked as it is.
+pub fn blocked(fleet: &Fleet, history: &History) -> Ending {
+    let (mut all, mut explained) = (Vec::new(), true);
+    for (host, drain) in
+        history.drains.iter().filter(|(host, _)| !history.drained.contains_key(*host))
+    {
+        if let Drain::Blocked { obstacles } = drain {
+            explained &= history.harms(host).next().is_some()
+                || obstacles.iter().all(|it| {
+                    it.vm.as_ref().is_some_and(|vm| is_stranded(fleet, history, host, vm))
+                });
+            all.extend(obstacles.iter().cloned());
+        }
+    }
+    Ending::Blocked { obstacles: all, explained }
+}
+
+/// Whether faults took the VM, or they or a mismatch took every host that has room for it.
+fn is_stranded(fleet: &Fleet, history: &History, host: &str, vm: &str) -> bool {
+    let (Some(spec), Some(source)) = (fleet.vm(vm), fleet.host(host)) else { return false };
+    if history.running(vm).is_none() {
+        return loss(fleet, history, vm).is_none();
+    }
+    let others = fleet.destinations().filter(|other| other.name != host);
+    let (sound, ruled_out): (Vec<_>, Vec<_>) = others.partition(|other| {
+        other.mismatched == source.mismatched
+            && history.harms(&other.name).all(|harm| *harm == Harm::SwitchedOff)
+    });
+    let used = |host: &str| -> u64 {
+        let here = fleet
+            .vms
+            .iter()
+            .filter(|vm| history.running(&vm.name).is_some_and(|copy| copy.hello.host == host));
+        here.map(|vm| vm.guest.memory_mib).sum()
+    };
+    !ruled_out.is_empty()
+        && sound.iter().all(|other| used(&other.name) + spec.guest.memory_mib > other.capacity_mib)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,230 @@
+//! What goes wrong, where and when. A file can ask for some of it, and chaos runs for all.
+
+use std::fmt;
+
+use serde::Deserialize;
+
+use super::{Fleet, Invalid, above_zero, at_least_zero, require};
+use crate::clock::Seconds;
+use crate::guest::Step;
+
+/// One fault.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// What happens.
+    pub kind: Kind,
+    /// What it happens to.
+    pub target: Target,
+    /// The event that sets it off, the first time that it happens.
+    pub when: Trigger,
+    /// The VM that the event is about. Only [`Trigger::Drain`] needs none.
+    pub vm: Option<String>,
+    /// The delay after the event.
+    pub after_s: Seconds,
+    /// How long it lasts, if it ends before the run does.
+    pub for_s: Option<Seconds>,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// Kills every process of a host, which comes back empty.
+    Crash,
+    /// The same, but it comes back with the records that it had when the VM's first page was sent.
+    Rollback,
+    /// Kills a host's agent.
+    AgentCrash,
+    /// Kills the controller.
+    ControllerCrash,
+    /// Kills a host's copy of the VM.
+    GuestExit,
+    /// Stops every process of a host.
+    Freeze,
+    /// Drops every packet.
+    Cut,
+    /// Closes connections.
+    Reset,
+    /// Limits the rate, to that many Gbit/s.
+    Slow(f64),
+    /// Flips one bit.
+    Corrupt,
+    /// Leaves no free space on a host's tmpfs.
+    FullTmpfs,
+    /// Cancels the migration, as an operator would.
+    Cancel,
+}
+
+/// What a fault acts on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// The host of that name.
+    Host(String),
+    /// The source of the migration that raised the event.
+    Source,
+    /// Its destination.
+    Destination,
+    /// One of its bulk streams, in order of connection.
+    Stream(usize),
+}
+
+/// The events that can set a fault off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// The drain starts.
+    Drain,
+    /// The VM's destination accepts it.
+    Setup,
+    /// Its first page is sent.
+    Copy,
+    /// Its guest reaches a step of the handover. With no delay, it waits there for the fault.
+    Step(Step),
+    /// It resumes with pages missing.
+    Postcopy,
+    /// An agent says that its migration has completed.
+    Completed,
+}
+
+impl Fault {
+    /// The step at which the guest waits until this has fired.
+    pub fn hold(&self) -> Option<Step> {
+        match self.when {
+            Trigger::Step(step) if self.after_s == 0.0 => Some(step),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.kind {
+            Kind::Crash => f.write_str("crash of"),
+            Kind::Rollback => f.write_str("crash and rollback of"),
+            Kind::AgentCrash => f.write_str("agent crash on"),
+            Kind::ControllerCrash => f.write_str("controller crash"),
+            Kind::GuestExit => f.write_str("guest exit on"),
+            Kind::Freeze => f.write_str("freeze of"),
+            Kind::Cut => f.write_str("cut of"),
+            Kind::Reset => f.write_str("reset of"),
+            Kind::Slow(gbit) => write!(f, "limit of {gbit} Gbit/s on"),
+            Kind::Corrupt => f.write_str("flipped bit from"),
+            Kind::FullTmpfs => f.write_str("full tmpfs on"),
+            Kind::Cancel => f.write_str("cancel"),
+        }?;
+        match &self.target {
+            _ if matches!(self.kind, Kind::ControllerCrash | Kind::Cancel) => Ok(()),
+            Target::Host(name) => write!(f, " host {name}"),
+            Target::Source => f.write_str(" the source"),
+            Target::Destination => f.write_str(" the destination"),
+            Target::Stream(index) => write!(f, " stream {index}"),
+        }?;
+        if let Some(for_s) = self.for_s {
+            write!(f, " for {for_s} s")?;
+        }
+        let when = match self.when {
+            Trigger::Step(step) => format!("{step:?}"),
+            other => format!("{other:?}"),
+        };
+        write!(f, ", {} s after `{}`", self.after_s, when.to_lowercase())?;
+        self.vm.iter().try_for_each(|vm| write!(f, " of {vm}"))
+    }
+}
+
+/// A `[[fault]]` as written.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Entry {
+    kind: EntryKind,
+    #[serde(default)]
+    when: When,
+    #[serde(default)]
+    after_s: f64,
+    vm: Option<String>,
+    host: Option<String>,
+    stream: Option<usize>,
+    #[serde(default)]
+    for_s: f64,
+    gbit: Option<f64>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum EntryKind {
+    Crash,
+    AgentCrash,
+    Freeze,
+    Cut,
+    Reset,
+    Slow,
+    Corrupt,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum When {
+    #[default]
+    Drain,
+    Copy,
+    Pause,
+    Postcopy,
+}
+
+impl Entry {
+    pub(super) fn resolve(self, fleet: &Fleet) -> Result<Fault, Invalid> {
+        at_least_zero("after_s", self.after_s)?;
+        at_least_zero("for_s", self.for_s)?;
+        match &self.vm {
+            Some(vm) => require(fleet.vm(vm).is_some(), format_args!("no VM is named `{vm}`")),
+            None => {
+                require(self.when == When::Drain, "`vm` is required unless `when` is \"drain\"")
+            }
+        }?;
+        let (kind, target) = (self.kind()?, self.target(fleet)?);
+        let needs_host = matches!(kind, Kind::Crash | Kind::AgentCrash | Kind::Freeze);
+        require(!needs_host || self.stream.is_none(), "this kind needs a `host`, not a `stream`")?;
+        let for_s = (self.for_s > 0.0).then_some(self.for_s);
+        match kind {
+            Kind::AgentCrash => above_zero("for_s", self.for_s),
+            Kind::Reset | Kind::Corrupt => require(for_s.is_none(), "this kind takes no `for_s`"),
+            _ => Ok(()),
+        }?;
+        let when = match self.when {
+            When::Drain => Trigger::Drain,
+            When::Copy => Trigger::Copy,
+            When::Pause => Trigger::Step(Step::Pause),
+            When::Postcopy => Trigger::Postcopy,
+        };
+        Ok(Fault { kind, target, when, vm: self.vm, after_s: self.after_s, for_s })
+    }
+
+    fn kind(&self) -> Result<Kind, Invalid> {
+        match (self.kind, self.gbit) {
+            (EntryKind::Slow, Some(gbit)) => above_zero("gbit", gbit).map(|()| Kind::Slow(gbit)),
+            (EntryKind::Slow, None) => Err(Invalid::new("\"slow\" needs `gbit`")),
+            (_, Some(_)) => Err(Invalid::new("`gbit` is only for \"slow\"")),
+            (EntryKind::Crash, None) => Ok(Kind::Crash),
+            (EntryKind::AgentCrash, None) => Ok(Kind::AgentCrash),
+            (EntryKind::Freeze, None) => Ok(Kind::Freeze),
+            (EntryKind::Cut, None) => Ok(Kind::Cut),
+            (EntryKind::Reset, None) => Ok(Kind::Reset),
+            (EntryKind::Corrupt, None) => Ok(Kind::Corrupt),
+        }
+    }
+
+    fn target(&self, fleet: &Fleet) -> Result<Target, Invalid> {
+        let target = match (self.host.as_deref(), self.stream) {
+            (Some("source"), None) => Target::Source,
+            (Some("destination"), None) => Target::Destination,
+            (Some(name), None) => {
+                return fleet.known_host(name).map(|()| Target::Host(name.into()));
+            }
+            (None, Some(index)) => {
+                let streams = usize::from(fleet.streams);
+                require(index < streams, format_args!("`stream` must be below {streams}"))?;
+                Target::Stream(index)
+            }
+            _ => return Err(Invalid::new("give exactly one of `host` and `stream`")),
+        };
+        require(self.when != When::Drain, "no migration raises \"drain\", so name a host")?;
+        Ok(target)
+    }
+}

@@ -1,0 +1,243 @@
+//! A fleet file: hosts, their VMs, what to drain and what goes wrong.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use decant_api::{Goals, Postcopy};
+use decant_trust::Principal;
+use serde::{Deserialize, Serialize};
+
+use super::{Fault, Guest, Invalid, above_zero, at_least_zero, fault, number, require};
+use crate::clock::Seconds;
+
+const MAX_COUNT: u32 = 100_000;
+
+/// A fleet file, checked and with its VMs spelt out. `docs/workloads.md` explains each key.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub struct Fleet {
+    pub drain: Vec<String>,
+    pub patch_s: Seconds,
+    pub streams: u8,
+    pub warmup_s: Seconds,
+    pub settle_s: Seconds,
+    pub deadline_s: Seconds,
+    /// How long a host waits for a silent peer. A file cannot change it.
+    pub grace_ms: u64,
+    pub hosts: Vec<Host>,
+    pub vms: Vec<Vm>,
+    pub faults: Vec<Fault>,
+}
+
+/// A `[[host]]`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Host {
+    pub name: String,
+    pub capacity_mib: u64,
+    #[serde(default = "number::<_, 25>")]
+    pub link_gbit: f64,
+    #[serde(default)]
+    pub delay_ms: f64,
+    #[serde(default)]
+    pub mismatched: bool,
+}
+
+/// One of the VMs that a `[[vm]]` stands for.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub struct Vm {
+    pub name: String,
+    pub host: String,
+    pub guest: Guest,
+    pub postcopy: Postcopy,
+    pub expect: Option<Outcome>,
+}
+
+/// What became of a VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Outcome {
+    /// It runs, and has changed hosts.
+    Moved,
+    /// It runs where it booted, and never ran elsewhere.
+    Stayed,
+    /// It runs nowhere.
+    Failed,
+}
+
+impl std::fmt::Display for Outcome {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    drain: Vec<String>,
+    #[serde(default)]
+    patch_s: f64,
+    #[serde(default = "number::<_, 16>")]
+    streams: i64,
+    #[serde(default = "number::<_, 5>")]
+    warmup_s: f64,
+    #[serde(default = "number::<_, 2>")]
+    settle_s: f64,
+    #[serde(default = "number::<_, 600>")]
+    deadline_s: f64,
+    host: Vec<Host>,
+    #[serde(default)]
+    vm: Vec<VmEntry>,
+    #[serde(default)]
+    fault: Vec<fault::Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct VmEntry {
+    name: String,
+    host: String,
+    guest: toml::Value,
+    #[serde(default = "number::<_, 1>")]
+    count: u32,
+    memory_mib: Option<u64>,
+    seed: Option<i64>,
+    #[serde(default)]
+    postcopy: Postcopy,
+    expect: Option<Outcome>,
+}
+
+impl Fleet {
+    /// Reads a fleet file and the guest files that it names.
+    pub fn read(path: &Path) -> Result<Self, Invalid> {
+        let directory = path.parent().unwrap_or(path);
+        read_with(path, |text| Self::parse(text, directory))
+    }
+
+    /// Parses a fleet file whose guest files are relative to `directory`.
+    pub fn parse(text: &str, directory: &Path) -> Result<Self, Invalid> {
+        let table: toml::Table = toml::from_str(text).map_err(Invalid::new)?;
+        require(table.contains_key("host"), "this is not a fleet file: it has no [[host]]")?;
+        let file: File = toml::from_str(text).map_err(Invalid::new)?;
+        let streams = u8::try_from(file.streams).ok().filter(|streams| (1..=64).contains(streams));
+        let mut fleet = Self {
+            drain: file.drain,
+            patch_s: file.patch_s,
+            streams: streams.ok_or_else(|| Invalid::new("`streams` must be from 1 to 64"))?,
+            warmup_s: file.warmup_s,
+            settle_s: file.settle_s,
+            deadline_s: file.deadline_s,
+            grace_ms: Goals::default().grace_ms.expect("the default grace has an end"),
+            hosts: file.host,
+            vms: Vec::new(),
+            faults: Vec::new(),
+        };
+        for entry in file.vm {
+            let vms = entry.expand(directory);
+            fleet.vms.extend(vms.map_err(|error| error.within(format!("VM `{}`", entry.name)))?);
+        }
+        fleet.validate()?;
+        for (entry, number) in file.fault.into_iter().zip(1..) {
+            let fault = entry.resolve(&fleet);
+            fleet.faults.push(fault.map_err(|error| error.within(format!("fault {number}")))?);
+        }
+        Ok(fleet)
+    }
+
+    /// The host of that name.
+    pub fn host(&self, name: &str) -> Option<&Host> {
+        self.hosts.iter().find(|host| host.name == name)
+    }
+
+    /// The VM of that name.
+    pub fn vm(&self, name: &str) -> Option<&Vm> {
+        self.vms.iter().find(|vm| vm.name == name)
+    }
+
+    /// Whether the host is one of those to drain.
+    pub fn drains(&self, host: &str) -> bool {
+        self.drain.iter().any(|name| name == host)
+    }
+
+    /// The hosts that may receive VMs at some time.
+    pub fn destinations(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| self.patch_s > 0.0 || !self.drains(&host.name))
+    }
+
+    pub(super) fn known_host(&self, name: &str) -> Result<(), Invalid> {
+        require(self.host(name).is_some(), format_args!("no host is named `{name}`"))
+    }
+
+    fn validate(&self) -> Result<(), Invalid> {
+        at_least_zero("patch_s", self.patch_s)?;
+        at_least_zero("warmup_s", self.warmup_s)?;
+        at_least_zero("settle_s", self.settle_s)?;
+        above_zero("deadline_s", self.deadline_s)?;
+        require(!self.hosts.is_empty(), "a fleet needs a [[host]]")?;
+        unique("host", self.hosts.iter().map(|host| &host.name))?;
+        unique("VM", self.vms.iter().map(|vm| &vm.name))?;
+        unique("host in `drain`", self.drain.iter())?;
+        for name in self.drain.iter().chain(self.vms.iter().map(|vm| &vm.host)) {
+            self.known_host(name)?;
+        }
+        self.hosts.iter().try_for_each(|host| {
+            host.validate(&self.vms).map_err(|error| error.within(format!("host `{}`", host.name)))
+        })
+    }
+}
+
+impl Host {
+    fn validate(&self, vms: &[Vm]) -> Result<(), Invalid> {
+        Principal::Host(self.name.clone()).check().map_err(Invalid::new)?;
+        require(!["source", "destination"].contains(&&*self.name), "that name is reserved")?;
+        require(self.capacity_mib > 0, "`capacity_mib` must be 1 or more")?;
+        above_zero("link_gbit", self.link_gbit)?;
+        at_least_zero("delay_ms", self.delay_ms)?;
+        let here = vms.iter().filter(|vm| vm.host == self.name);
+        let used: u64 = here.map(|vm| vm.guest.memory_mib).sum();
+        let fits = used <= self.capacity_mib;
+        require(fits, format_args!("no room: its VMs take {used} MiB, above `capacity_mib`"))
+    }
+}
+
+impl VmEntry {
+    fn expand(&self, directory: &Path) -> Result<Vec<Vm>, Invalid> {
+        let plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+        let well_named = !self.name.is_empty() && self.name.chars().all(plain);
+        require(well_named, "a name is made of letters, digits, `-` and `_`")?;
+        let counted = (1..=MAX_COUNT).contains(&self.count);
+        require(counted, format_args!("`count` must be from 1 to {MAX_COUNT}"))?;
+        let mut guest: Guest = match &self.guest {
+            toml::Value::String(path) => {
+                read_with(&directory.join(path), |text| toml::from_str(text).map_err(Invalid::new))
+            }
+            table @ toml::Value::Table(_) => table.clone().try_into().map_err(Invalid::new),
+            _ => Err(Invalid::new("`guest` must be a path or a table")),
+        }?;
+        guest.memory_mib = self.memory_mib.unwrap_or(guest.memory_mib);
+        guest.seed = self.seed.unwrap_or(guest.seed);
+        guest.validate()?;
+        let vm = |index: u32| Vm {
+            name: if self.count > 1 { format!("{}-{index}", self.name) } else { self.name.clone() },
+            host: self.host.clone(),
+            guest: Guest { seed: guest.seed.wrapping_add(index.into()), ..guest.clone() },
+            postcopy: self.postcopy,
+            expect: self.expect,
+        };
+        Ok((0..self.count).map(vm).collect())
+    }
+}
+
+fn read_with<T>(path: &Path, parse: impl Fn(&str) -> Result<T, Invalid>) -> Result<T, Invalid> {
+    let text = std::fs::read_to_string(path).map_err(Invalid::new);
+    text.and_then(|text| parse(&text)).map_err(|error| error.within(path.display()))
+}
+
+fn unique<'a>(what: &str, mut names: impl Iterator<Item = &'a String>) -> Result<(), Invalid> {
+    let mut seen = BTreeSet::new();
+    names.try_for_each(|name| {
+        require(seen.insert(name), format_args!("more than one {what} is named `{name}`"))
+    })
+}
