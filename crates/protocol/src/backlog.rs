@@ -122,6 +122,12 @@ impl Backlog {
         oldest.map(|(&id, &(stream, _))| (id, stream))
     }
 
+    /// Whether `stream` still has pages of an earlier round in flight.
+    pub fn is_behind(&self, stream: StreamId) -> bool {
+        let earlier = |batch: &Batch| batch.round < self.round && !batch.runs.is_empty();
+        self.in_flight.values().any(|(other, batch)| *other == stream && earlier(batch))
+    }
+
     /// Whether the last scan has covered every page.
     pub fn is_judged(&self) -> bool {
         self.round == Round::FINAL && self.unjudged == 0

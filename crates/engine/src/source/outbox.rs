@@ -231,7 +231,8 @@ impl Outbox {
             } else if round.is_precopy() && *fenced < round {
                 *fenced = round;
                 break (Kind::Fence, Batch::empty(Round(round.0 - 1)));
-            } else if let Some(batch) = self.verdict(&mut state).or_else(|| self.batch(&mut state))
+            } else if !state.backlog.is_behind(stream.id)
+                && let Some(batch) = self.verdict(&mut state).or_else(|| self.batch(&mut state))
             {
                 break (Kind::Pages, batch);
             }
@@ -330,6 +331,9 @@ impl Outbox {
         let mut state = self.state.lock();
         let Some(batch) = state.backlog.placed(id) else { return false };
         state.delivered += u64::from(batch.data_pages());
+        if batch.round < state.backlog.round() {
+            self.work.notify_all();
+        }
         if state.backlog.oldest_in_flight().is_none() {
             self.progress.notify_all();
         }

@@ -20,8 +20,6 @@ pub struct Outlook {
     pub duration: Duration,
     /// Pages that would be missing after a pause now.
     pub missing: u64,
-    /// How long a scan takes.
-    pub scan: Duration,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -57,7 +55,7 @@ impl Policy {
             ),
             Postcopy::Auto => Decision::Continue,
             Postcopy::Never => {
-                let pause = rest + outlook.scan;
+                let pause = rest;
                 self.fruitless =
                     if pause.mul_f64(1.05) < self.shortest { 0 } else { self.fruitless + 1 };
                 self.shortest = self.shortest.min(pause);

@@ -39,7 +39,6 @@ pub fn run(this: &Move, outbox: &Outbox, control: &Sender) -> Result<String, Err
         }
         let (duration, pages) = (began.elapsed(), outbox.delivered_pages() - delivered);
         missing = outbox.survey()?;
-        let scan = began.elapsed() - duration;
 
         let per_second =
             |pages: u64| (pages as f64 * PAGE_BYTES as f64 / duration.as_secs_f64()) as u64;
@@ -51,8 +50,7 @@ pub fn run(this: &Move, outbox: &Outbox, control: &Sender) -> Result<String, Err
             figures.transfer_rate = per_second(pages);
             figures.dirty_rate = per_second(missing.len().into());
         });
-        match policy.decide(Outlook { sent: pages, duration, missing: missing.len().into(), scan })
-        {
+        match policy.decide(Outlook { sent: pages, duration, missing: missing.len().into() }) {
             Decision::Continue => {}
             Decision::SwitchOver(reason) => return Ok(reason),
             Decision::GiveUp { pause } => {

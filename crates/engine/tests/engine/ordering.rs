@@ -20,7 +20,7 @@ const PAGE: Page = 700;
 #[test]
 fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
     let mut pair = Pair::new(Postcopy::Never);
-    // No pause is this short, so the rounds go on until the test has seen enough.
+    // So the rounds go on for as long as the guest writes.
     pair.attempt.goals.max_pause_ms = 0;
     let copies = Arc::new(Mutex::new(Vec::new()));
     let (overtaken, released) = (Flag::default(), Flag::default());
@@ -47,8 +47,6 @@ fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
     };
     let moves = pair.start(tap);
     released.wait("round 5's copy is released");
-    until("round 7 begins", || moves.out.migration().figures.rounds.len() >= 6);
-    moves.out.start_postcopy().unwrap();
     let (out, _) = pair.moved(&moves);
 
     let copies = copies.lock();
@@ -139,23 +137,34 @@ fn zeros_overwrite_staged_data_and_holes_stay_holes() {
     pair.assert_differs_in(&[]);
 }
 
+/// Does `harm` to the first frame that carries the page, and expects its stream to be replaced.
+fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
+    let (pair, harmed) = (Pair::new(Postcopy::Never), Flag::default());
+    let is_victim = move |frame: &Frame| frame.copy_of(PAGE).is_some() && harmed.raise();
+    let (out, _) = pair
+        .moved(&pair.start(move |frame| if is_victim(frame) { harm(frame) } else { Fate::Pass }));
+    assert!(out.figures.streams_replaced >= 1, "{:?}", out.figures);
+    pair.assert_differs_in(&[]);
+}
+
 #[test]
-fn a_stream_that_is_reset_corrupted_or_stalled_is_replaced() {
-    let pair = Pair::new(Postcopy::Never);
-    let [reset, corrupted, stalled, done] = std::array::from_fn(|_| Flag::default());
-    let unstall = done.clone();
-    let moves = pair.start(move |frame| {
-        if frame.copy_of(100).is_some() && reset.raise() {
-            return Fate::Reset;
-        } else if frame.copy_of(1100).is_some() && corrupted.raise() {
-            frame.body[5000] ^= 1;
-        } else if frame.copy_of(2100).is_some() && stalled.raise() {
-            unstall.wait("the test ends");
-        }
+fn a_stream_that_is_reset_is_replaced() {
+    survives(|_| Fate::Reset);
+}
+
+#[test]
+fn a_stream_that_flips_a_bit_is_replaced() {
+    survives(|frame| {
+        frame.body[2000] ^= 1;
         Fate::Pass
     });
-    let (out, _) = pair.moved(&moves);
-    done.raise();
-    assert!(out.figures.streams_replaced >= 3, "{:?}", out.figures);
-    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_stream_that_stalls_is_replaced() {
+    survives(|_| {
+        loop {
+            std::thread::park();
+        }
+    });
 }
