@@ -2,7 +2,7 @@
 //!
 //! The offsets mirror `guests/metal/work.c`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -79,13 +79,7 @@ impl Mailbox {
 
     /// The mailbox of the copy that runs on `host`. Write tracking does not see the lab's writes.
     pub fn on(rig: &Rig, host: &str) -> Result<Self> {
-        let ram = poll("an earlier copy to be cleared away", || {
-            let files = fs::read_dir(&rig.testbed.host(host).memory_dir)?.flatten();
-            let rams =
-                files.map(|file| file.path()).filter(|it| it.extension() == Some("ram".as_ref()));
-            Ok(<[_; 1]>::try_from(rams.collect::<Vec<_>>()).ok())
-        })?;
-        Self::at(&ram[0], MAILBOX)
+        Self::at(&rig.ram(host)?, MAILBOX)
     }
 
     /// Gives a booting guest its orders, and returns once it has filled its memory.

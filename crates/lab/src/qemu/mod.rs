@@ -70,6 +70,16 @@ impl Rig {
         self.testbed.insist(async |api| api.start_vm(&start).await).map(drop)
     }
 
+    /// The RAM file of the copy on `host`, once any earlier one has been cleared away.
+    pub fn ram(&self, host: &str) -> Result<PathBuf> {
+        poll("a host to have one RAM file", || {
+            let files = std::fs::read_dir(&self.testbed.host(host).memory_dir)?.flatten();
+            let mut rams =
+                files.map(|it| it.path()).filter(|it| it.extension() == Some("ram".as_ref()));
+            Ok(rams.next().filter(|_| rams.next().is_none()))
+        })
+    }
+
     /// Starts to move the VM.
     pub fn send(&self, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
         let goals = Some(Goals { postcopy, ..Goals::default() });

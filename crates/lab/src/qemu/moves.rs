@@ -11,7 +11,6 @@ use super::linux::Linux;
 use super::metal::{self, Mailbox, Work};
 use crate::clock::{self, Seconds};
 use crate::run::progress;
-use crate::testbed::Options;
 
 /// What runs in the VM.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -45,19 +44,18 @@ pub struct Report {
     pub errors: Vec<String>,
 }
 
-/// Call it once, in a sandbox.
-pub fn to_and_fro(guest: Guest, memory_mib: u64, moves: u64, options: Options) -> Result<Report> {
-    let rig = Rig::start(&[("a", &[]), ("b", &[])], 25.0, options)?;
+/// Boots a guest on the rig's host `a`, and moves it between there and `b`.
+pub fn to_and_fro(rig: &Rig, guest: Guest, memory_mib: u64, moves: u64) -> Report {
     progress(format_args!("booting {memory_mib} MiB of {guest:?}"));
     let mut report = Report::default();
     let outcome = match guest {
-        Guest::Linux => report.move_linux(&rig, memory_mib, moves),
-        Guest::Metal => report.move_metal(&rig, memory_mib, moves),
+        Guest::Linux => report.move_linux(rig, memory_mib, moves),
+        Guest::Metal => report.move_metal(rig, memory_mib, moves),
     };
     report.errors.extend(outcome.err().map(|error| format!("{error:#}")));
     report.errors.extend(rig.testbed.log.read().mishaps.clone());
     report.ok = report.errors.is_empty() && report.guest_check_failures == 0;
-    Ok(report)
+    report
 }
 
 impl Report {
