@@ -36,6 +36,10 @@ fn in_precopy(migration: &Migration) -> bool {
     migration.phase == Phase::Active && migration.figures.sent_bytes > 0
 }
 
+fn in_the_pause(migration: &Migration) -> bool {
+    migration.phase == Phase::Handover
+}
+
 fn in_postcopy(migration: &Migration) -> bool {
     migration.timeline.iter().any(|mark| mark.milestone == Milestone::Postcopy)
 }
@@ -106,12 +110,14 @@ fn any_failure_before_the_commit_leaves_linux_running_on_the_source() {
             [&|| destination.power_off(Harm::Crashed, None), &|| destination.kill_agent(), &|| {
                 source.kill_agent()
             }];
-        for fault in faults {
-            let id = rig.send("b", Postcopy::Auto)?;
-            rig.until(id, in_precopy)?;
-            (fault()?.heal)()?;
-            assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Stayed)));
-            assert_runs_on(&rig, &mut linux, "a")?;
+        for moment in [in_precopy, in_the_pause] {
+            for fault in faults {
+                let id = rig.send("b", Postcopy::Never)?;
+                rig.until(id, moment)?;
+                (fault()?.heal)()?;
+                assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Stayed)));
+                assert_runs_on(&rig, &mut linux, "a")?;
+            }
         }
 
         let id = rig.send("odd", Postcopy::Force)?;
@@ -169,7 +175,6 @@ fn linux_notices_wrong_pages() {
             ram.write_all_at(&[0x5b; 4096], mib << 20)?;
         }
         let verdict = linux.finish();
-        eprintln!("{verdict:?}");
         assert!(!verdict.is_ok_and(|tally| tally.failures.is_empty()));
         Ok(())
     });

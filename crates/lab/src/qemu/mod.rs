@@ -80,9 +80,9 @@ impl Rig {
         })
     }
 
-    /// Starts to move the VM.
+    /// Starts to move the VM. With postcopy forbidden, it pauses for whatever one round leaves.
     pub fn send(&self, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
-        let goals = Some(Goals { postcopy, ..Goals::default() });
+        let goals = Some(Goals { postcopy, max_pause_ms: 8000, ..Goals::default() });
         let request = MigrateVm { destination: Some(to.into()), goals };
         Ok(self.testbed.insist(async |api| api.migrate_vm(VM, &request).await)?.id)
     }
