@@ -80,11 +80,7 @@ pub enum Error {
 impl Error {
     /// What a peer's step means, if it ends the attempt.
     pub(crate) fn from_peer(reason: Option<Reason>) -> Self {
-        reason.map_or(Self::PeerConfused, |mut reason| {
-            // It goes to logs and terminals.
-            reason.text = reason.text.chars().filter(|it| !it.is_control()).take(500).collect();
-            Self::PeerGaveUp(reason)
-        })
+        reason.map_or(Self::PeerConfused, Self::PeerGaveUp)
     }
 
     pub(crate) fn kind(&self) -> FailureKind {

@@ -71,7 +71,8 @@ impl Format {
         if compatible {
             return Ok(common);
         }
-        Err(Refusal::Format { ours: destination.to_string(), theirs: self.to_string() })
+        let [ours, theirs] = [destination, self].map(|it| crate::text::printable(&it.to_string()));
+        Err(Refusal::Format { ours, theirs })
     }
 }
 
@@ -131,8 +132,10 @@ pub enum Refusal {
     )]
     Format {
         /// The destination's.
+        #[serde(deserialize_with = "crate::text::deserialize")]
         ours: String,
         /// The source's.
+        #[serde(deserialize_with = "crate::text::deserialize")]
         theirs: String,
     },
     /// They disagree about the guest.

@@ -14,6 +14,7 @@ pub mod handshake;
 pub mod message;
 mod page_set;
 pub mod pages;
+mod text;
 mod units;
 
 pub use page_set::PageSet;

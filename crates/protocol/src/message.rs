@@ -54,6 +54,7 @@ pub struct Reason {
     /// Whether an operator asked it to.
     pub cancelled: bool,
     /// For people.
+    #[serde(deserialize_with = "crate::text::deserialize")]
     pub text: String,
 }
 
