@@ -1,6 +1,5 @@
 //! Accepts connections and hands their requests to a router.
 
-use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Method, Uri};
 use decant_api::ProblemKind;
-use decant_trust::{Identity, Principal};
+use decant_trust::{Identity, Lobby, Principal};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -23,7 +22,7 @@ use crate::{Caller, PING_INTERVAL, PING_TIMEOUT, Refusal};
 
 /// A new connection must make a request within this time,
 const GREETING_TIME: Duration = Duration::from_secs(10);
-/// and before this many newer ones arrive. So silent ones cannot use up the descriptors.
+/// and before it is crowded out of a lobby of this size. So silent ones cannot use up the descriptors.
 const GREETING_ROOM: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -33,13 +32,13 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Router) -> ! {
     let tls = identity.map(|identity| TlsAcceptor::from(identity.server_config()));
     let router = router.fallback(no_route).method_not_allowed_fallback(no_route);
-    let mut newest = VecDeque::new();
+    let mut lobby = Lobby::<oneshot::Sender<()>>::new(GREETING_ROOM);
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => {
+            Ok((socket, from)) => {
                 let (place, crowded_out) = oneshot::channel();
-                newest.push_front(place);
-                newest.truncate(GREETING_ROOM);
+                lobby.retain(|place| !place.is_closed());
+                drop(lobby.enter(from.ip(), place));
                 tokio::spawn(attend(socket, tls.clone(), router.clone(), crowded_out));
             }
             Err(error) => {
@@ -93,8 +92,10 @@ async fn converse(
             (Box::new(stream), Caller::Verified(principal))
         }
     };
+    // No API has anything for a host, so one that was broken into stays a stranger however it asks.
+    let is_welcome = !matches!(caller, Caller::Verified(Principal::Host(_)));
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
-        greeted.store(true, Ordering::Relaxed);
+        greeted.store(is_welcome, Ordering::Relaxed);
         request.extensions_mut().insert(caller.clone());
         let handler = router.clone().oneshot(request);
         tokio::spawn(async { handler.await.unwrap_or_else(|never| match never {}) })

@@ -9,7 +9,7 @@ use decant_api::controller::ReleaseVm;
 use decant_http::{Caller, ControllerClient, Error, Path, Refusal, serve};
 use decant_trust::{Authority, Identity, Principal};
 use tempfile::{TempDir, tempdir};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 fn identity(authority: &TempDir, principal: Principal) -> Identity {
@@ -72,4 +72,28 @@ async fn silent_connections_are_crowded_out_and_starve_nobody() {
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
     let newest = silent[299].try_read(&mut [0]);
     assert_eq!(newest.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[tokio::test]
+async fn only_a_host_is_crowded_out_after_it_has_asked() {
+    let ca = tempdir().unwrap();
+    let address = start(Some(identity(&ca, Principal::controller()))).await;
+    let connect = async |principal| {
+        let tls = tokio_rustls::TlsConnector::from(identity(&ca, principal).client_config());
+        let socket = TcpStream::connect(address).await.unwrap();
+        tls.connect(Principal::controller().server_name(), socket).await.unwrap()
+    };
+    let is_answered = async |stream: &mut tokio_rustls::client::TlsStream<_>| {
+        let asked = stream.write_all(b"HEAD /v1/vms/vm HTTP/1.1\r\n\r\n").await;
+        asked.and(stream.read(&mut [0; 1024]).await).is_ok_and(|bytes| bytes > 0)
+    };
+    let mut host = connect(Principal::Host("a".into())).await;
+    let mut operator = connect(Principal::Operator("ann".into())).await;
+    assert!(is_answered(&mut host).await && is_answered(&mut operator).await);
+    let mut silent = Vec::new();
+    for _ in 0..300 {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
+    assert!(!is_answered(&mut host).await && is_answered(&mut operator).await);
 }

@@ -5,12 +5,14 @@
 
 mod authority;
 mod identity;
+mod lobby;
 mod principal;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
 pub use identity::Identity;
+pub use lobby::Lobby;
 pub use principal::Principal;
 
 const CA: &str = "ca.pem";

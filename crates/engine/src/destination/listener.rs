@@ -1,25 +1,23 @@
 //! The stream port: who may come in, and for which attempt.
 
-use std::collections::VecDeque;
 use std::net::{Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
 
 use decant_api::MigrationId;
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::ToDestination;
-use decant_trust::Principal;
+use decant_trust::{Lobby, Principal};
 
 use super::session::{Session, standing};
 use crate::net::{Connection, Error};
 use crate::silence::{self, TICK};
 use crate::{Host, Move, record};
 
-/// Callers that may be in their handshake at once. One more pushes the oldest out, so those who
-/// connect and say nothing cannot keep out a source, which needs milliseconds.
+/// Callers that may be in their handshake at once.
 const MAX_STRANGERS: usize = 512;
 
 pub fn listen(host: &Arc<Host>) {
-    let mut strangers = VecDeque::<Weak<TcpStream>>::new();
+    let mut strangers = Lobby::<Weak<TcpStream>>::new(MAX_STRANGERS);
     loop {
         let accepted = host
             .listener
@@ -31,13 +29,11 @@ pub fn listen(host: &Arc<Host>) {
             continue;
         };
         strangers.retain(|stranger| stranger.strong_count() > 0);
-        if strangers.len() >= MAX_STRANGERS
-            && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
-        {
-            _ = oldest.shutdown(Shutdown::Both);
-        }
         let (host, stranger) = (host.clone(), Arc::new(handle));
-        strangers.push_back(Arc::downgrade(&stranger));
+        let crowded_out = strangers.enter(from.ip(), Arc::downgrade(&stranger));
+        if let Some(socket) = crowded_out.and_then(|it| it.upgrade()) {
+            _ = socket.shutdown(Shutdown::Both);
+        }
         // A stranger who finds the host out of threads is hung up on.
         _ = std::thread::Builder::new().name("receive".into()).spawn(move || {
             let greeted = Connection::answer(socket, host.settings.identity.as_ref());
