@@ -1,5 +1,6 @@
 //! The agent through its API, as a process that can be killed.
 
+mod hostile;
 mod support;
 
 use std::fs::{self, File};
@@ -106,8 +107,6 @@ async fn only_what_fits_and_is_allowed_is_admitted() {
     let operator = host.api_as(&Principal::Operator("o".into()));
     assert_eq!(refusal(operator.stop_vm("sparse").await), ProblemKind::Forbidden);
     assert_eq!(states(&operator.report().await.unwrap()), [VmState::Running]);
-    let peer = host.api_as(&Principal::Host("b".into()));
-    assert_eq!(refusal(peer.report().await), ProblemKind::Forbidden);
 
     ram(&host).write_all_at(&vec![1; 40 << 20], 0).unwrap();
     host.api.stop_vm("sparse").await.unwrap();

@@ -9,7 +9,6 @@ pub mod clock;
 mod draw;
 pub mod guest;
 pub mod history;
-pub mod qemu;
 pub mod run;
 pub mod sandbox;
 pub mod testbed;

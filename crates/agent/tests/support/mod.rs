@@ -14,7 +14,11 @@ use decant_memory::{Mapping, create_userfaultfd};
 use decant_trust::{Authority, Identity, Principal};
 use decant_vmm::Process;
 use decant_vmm::attach::{Launch, Machine, serve};
+use rustix::process::Pid;
 use tempfile::TempDir;
+
+/// What every VMM saves.
+pub const DEVICE_STATE: &[u8; 16] = b"secret registers";
 
 const CONFIG: &str = "DECANT_TEST_CONFIG";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -22,7 +26,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[tokio::test]
 #[ignore = "the agent that the tests start"]
 async fn agent() {
-    decant_agent::run(Path::new(&std::env::var(CONFIG).unwrap())).await.unwrap();
+    let config = PathBuf::from(std::env::var(CONFIG).unwrap());
+    let log = File::options().create(true).append(true).open(config.with_file_name("log")).unwrap();
+    tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_writer(log).init();
+    decant_agent::run(&config).await.unwrap();
 }
 
 #[test]
@@ -32,7 +39,7 @@ fn vmm() {
     impl Machine for Idle {
         fn pause(&mut self) {}
         fn save(&mut self) -> Result<Vec<u8>, String> {
-            Ok(Vec::new())
+            Ok(DEVICE_STATE.into())
         }
         fn load(&mut self, _: &[u8]) -> Result<(), String> {
             Ok(())
@@ -50,7 +57,7 @@ fn vmm() {
 pub struct Host {
     pub name: &'static str,
     pub api: AgentClient,
-    address: SocketAddr,
+    pub address: SocketAddr,
     root: TempDir,
     certs: PathBuf,
     agent: Option<Child>,
@@ -105,6 +112,10 @@ impl Host {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--ignored", "support::agent"]).env(CONFIG, self.path("config"));
         command
+    }
+
+    pub fn agent_pid(&self) -> Pid {
+        Pid::from_child(self.agent.as_ref().unwrap())
     }
 
     pub fn kill_agent(&mut self) {

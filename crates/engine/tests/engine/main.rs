@@ -3,6 +3,9 @@
 
 mod guest;
 mod handover;
+mod impostors;
+mod nonsense;
 mod ordering;
 mod pair;
+mod peer;
 mod wiretap;

@@ -1,8 +1,9 @@
 //! A source and a destination, and the means to wait for them.
 
+use std::io::Write;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, Outgoing};
@@ -36,22 +37,32 @@ pub struct Moves {
 
 impl Pair {
     pub fn new(postcopy: Postcopy) -> Self {
-        Self::with_destination(postcopy, ZeroPages::Markers)
+        Self::with_settings(postcopy, |_| {}, |_| {})
     }
 
     pub fn with_destination(postcopy: Postcopy, zero_pages: ZeroPages) -> Self {
+        Self::with_settings(postcopy, |_| {}, |settings| settings.zero_pages = zero_pages)
+    }
+
+    pub fn with_settings(
+        postcopy: Postcopy,
+        source: impl Fn(&mut Settings),
+        destination: impl Fn(&mut Settings),
+    ) -> Self {
+        abort_if_an_engine_panics();
         let home = tempfile::tempdir_in("/dev/shm").unwrap();
-        let engine = |name: &str, zero_pages| {
+        let engine = |name: &str, adjust: &dyn Fn(&mut Settings)| {
             let (listen, records) = (loopback(0), home.path().join(name));
             let on_change = Arc::new(|| {});
-            let settings = Settings {
+            let mut settings = Settings {
                 listen,
                 identity: None,
                 bandwidth: None,
-                zero_pages,
+                zero_pages: ZeroPages::Markers,
                 records,
                 on_change,
             };
+            adjust(&mut settings);
             Engine::start(settings).inspect(Engine::open).unwrap()
         };
         let old = Puppet::new(&home.path().join("old"));
@@ -71,18 +82,24 @@ impl Pair {
             old,
             new: Puppet::new(&home.path().join("new")),
             attempt,
-            source: engine("a", ZeroPages::Markers),
-            destination: engine("b", zero_pages),
+            source: engine("a", &source),
+            destination: engine("b", &destination),
             _home: home,
         }
     }
 
     pub fn start(&self, tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) -> Moves {
-        let into = self.destination.receive(self.attempt.clone(), self.new.guest()).unwrap();
-        let address = wiretap::start(loopback(self.destination.port()), tap);
-        let out =
-            self.source.send(Outgoing { attempt: self.attempt.clone(), address }, self.old.guest());
-        Moves { out: out.unwrap(), into }
+        let into = self.receive();
+        Moves { out: self.send(wiretap::start(loopback(self.destination.port()), tap)), into }
+    }
+
+    pub fn receive(&self) -> Move {
+        self.destination.receive(self.attempt.clone(), self.new.guest()).unwrap()
+    }
+
+    pub fn send(&self, address: SocketAddr) -> Move {
+        let outgoing = Outgoing { attempt: self.attempt.clone(), address };
+        self.source.send(outgoing, self.old.guest()).unwrap()
     }
 
     /// Waits for the move to complete, and gives the source's story and the destination's.
@@ -111,6 +128,21 @@ impl Pair {
         let differs = |&page: &Page| self.old.read(page) != self.new.read(page);
         assert_eq!((0..PAGES).filter(differs).collect::<Vec<_>>(), expected);
     }
+}
+
+/// As in an agent. Otherwise only the thread would end, and the test might pass without it.
+fn abort_if_an_engine_panics() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            if panic.location().is_some_and(|at| !at.file().contains("tests/")) {
+                _ = writeln!(std::io::stderr(), "an engine {panic}");
+                std::process::abort();
+            }
+        }));
+    });
 }
 
 pub fn loopback(port: u16) -> SocketAddr {

@@ -70,7 +70,7 @@ impl Fleet {
     }
 
     pub(super) fn merged(&self, record: &Move) -> Migration {
-        record.merged(|host| self.answers(host))
+        record.merged(self.answers(&record.attempt.destination))
     }
 
     pub(super) fn known(&self, name: &str) -> Result<&Host, Error> {
@@ -107,10 +107,7 @@ impl Fleet {
             let destination = &record.attempt.destination;
             record.attempt.source == name
                 && self.answers(destination)
-                && matches!(
-                    record.outcome(|_| true).0,
-                    Phase::PostcopyActive | Phase::PostcopyPaused
-                )
+                && matches!(record.outcome(true).0, Phase::PostcopyActive | Phase::PostcopyPaused)
         };
         cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
     }

@@ -29,7 +29,6 @@ pub use daemon::Daemon;
 pub(crate) use daemon::kib;
 pub use host::{Blow, Host, Records};
 pub use link::{Heal, Link};
-pub(crate) use netns::ip;
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
@@ -59,8 +58,6 @@ pub struct Options {
     pub unthrottled: bool,
     /// How often each guest's heartbeat reads a page.
     pub heartbeat_us: NonZeroU64,
-    /// The `[vmm.qemu]` table of each host that has one.
-    pub qemu: BTreeMap<String, toml::Table>,
 }
 
 impl Options {
@@ -73,7 +70,6 @@ impl Options {
             plaintext: false,
             unthrottled: false,
             heartbeat_us: guest::Settings::default().heartbeat_us,
-            qemu: BTreeMap::new(),
         }
     }
 

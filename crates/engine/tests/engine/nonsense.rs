@@ -1,0 +1,153 @@
+//! Peers that have the ticket, and send what no engine would.
+
+use std::net::TcpListener;
+use std::sync::mpsc;
+
+use decant_api::{Fate, Postcopy};
+use decant_engine::{Custody, Move};
+use decant_protocol::frame::Kind;
+use decant_protocol::handover::destination::Step;
+use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
+use decant_protocol::message::{self, Fetch, ToDestination, ToSource};
+use decant_protocol::pages::{Builder, Fill, Run};
+use decant_protocol::{BatchId, Round, Span, StreamId};
+
+use crate::guest::PAGES;
+use crate::pair::{FILLED, INITIAL, Moves, Pair, loopback, until};
+use crate::peer::{BULK, Peer, hello, label, poison};
+
+fn join(pair: &Pair, lane: Lane) -> Peer {
+    let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+    peer.greet(&hello(&pair.attempt, lane));
+    peer.reply().unwrap().unwrap();
+    peer
+}
+
+/// Lets the true source in after the false one.
+fn assert_still_moves(pair: &Pair, into: Move) {
+    pair.moved(&Moves { out: pair.send(loopback(pair.destination.port())), into });
+    pair.assert_differs_in(&[]);
+}
+
+/// Frames that no connection may take. Most would leave a final page behind if it did.
+fn malformed_frames(peer: &Peer) -> Vec<Vec<u8>> {
+    let pages = |body: &[u8]| peer.seal(Kind::Pages, Round::FINAL, body);
+    let flipped = |at: usize| {
+        let mut frame = pages(&poison(1));
+        frame[at] ^= 1;
+        frame
+    };
+    let mut never_staged = Builder::default();
+    never_staged.mark(Run { span: Span::page(1), fill: Fill::Keep });
+    let mut half_outside = Builder::default();
+    for page in [1, PAGES] {
+        half_outside.page(Span::page(page), true, |contents| contents.fill(1));
+    }
+    vec![
+        [b"GET / HTTP/1.1\r\n".as_slice(); 3].concat(),
+        flipped(28),
+        flipped(50),
+        pages(&[]),
+        pages(&[0xff; 12]),
+        pages(&poison(1)[1..]),
+        pages(&poison(u32::MAX - 1)),
+        pages(half_outside.finish()),
+        pages(never_staged.finish()),
+        peer.seal(Kind::Pages, Round(Round::LAST.0 + 1), &poison(1)),
+        peer.seal(Kind::Message, Round(0), &[0xff; 9]),
+        peer.seal(Kind::Handshake, Round(0), b"{}"),
+    ]
+}
+
+#[test]
+fn a_malformed_frame_ends_its_connection_and_leaves_nothing_behind() {
+    let pair = Pair::new(Postcopy::Auto);
+    let into = pair.receive();
+    for frame in malformed_frames(&join(&pair, Lane::Control)) {
+        for lane in [Lane::Control, Lane::Urgent, BULK] {
+            let mut control = join(&pair, Lane::Control);
+            // This is a sign of life, so the attempt outlasts a slow test.
+            control.tell(&ToDestination::Allocate(vec![Span::new(9, 3), Span::new(0, u32::MAX)]));
+            let mut peer = if lane == Lane::Control { control } else { join(&pair, lane) };
+            peer.write(&frame);
+            peer.hear_out();
+        }
+    }
+    assert_still_moves(&pair, into);
+}
+
+#[test]
+fn the_longest_greeting_is_refused_like_any_other() {
+    let pair = Pair::new(Postcopy::Auto);
+    let into = pair.receive();
+    let mut hello = hello(&pair.attempt, Lane::Control);
+    // The refusal quotes this, and quoting makes it longer.
+    hello.format.requires.insert("\"".repeat(8000));
+    let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+    peer.greet(&hello);
+    assert!(matches!(peer.reply(), Some(Err(Refusal::Format { .. }))));
+    assert_still_moves(&pair, into);
+}
+
+/// Starts the source against a destination that gives every connection `reply` and acknowledges no
+/// page, so that the guest is never paused. Also gives those connections, as they come.
+fn false_destination(pair: &Pair, reply: Reply) -> (Move, mpsc::Receiver<(Lane, Peer)>) {
+    let listener = TcpListener::bind(loopback(0)).unwrap();
+    let (out, label) = (pair.send(listener.local_addr().unwrap()), label(&pair.attempt));
+    let (accepted, connections) = mpsc::channel();
+    std::thread::spawn(move || {
+        for socket in listener.incoming() {
+            let mut peer = Peer::on(socket.unwrap(), None, label);
+            let Some((_, hello)) = peer.listen() else { continue };
+            let Hello { lane, .. } = handshake::decode(&hello).unwrap();
+            peer.greet(&reply);
+            if lane == Lane::Control {
+                peer.tell(&ToSource::Step(Step::Receiving, None));
+            }
+            _ = accepted.send((lane, peer));
+        }
+    });
+    (out, connections)
+}
+
+fn assert_runs_on(pair: &Pair, out: &Move) -> String {
+    until("the guest is handed back", || out.custody() == Custody::Running);
+    assert!(pair.old.is_running() && (0..FILLED).all(|page| pair.old.read(page) == INITIAL));
+    let failure = out.migration().failure.unwrap();
+    assert_eq!(failure.fate, Fate::Stayed);
+    failure.message
+}
+
+#[test]
+fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
+    let control = [
+        ToSource::Placed(BatchId(u32::MAX)),
+        ToSource::StreamLost(StreamId(u32::MAX)),
+        ToSource::Finals(vec![u64::MAX; 3]),
+    ];
+    let steps = Step::ALL.map(|step| ToSource::Step(step, None));
+    let control = control.iter().chain(&steps).map(|it| (Lane::Control, message::encode(it)));
+    let urgent = [1, PAGES, u32::MAX].map(|page| (Lane::Urgent, message::encode(&Fetch(page))));
+    for (lane, body) in control.chain(urgent) {
+        let pair = Pair::new(Postcopy::Auto);
+        let (out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+        let session = 2 + usize::from(pair.attempt.goals.streams);
+        let mut peers: Vec<_> = connections.iter().take(session).collect();
+        let (_, mut peer) = peers.remove(peers.iter().position(|it| it.0 == lane).unwrap());
+        peer.send(Kind::Message, Round(0), &body);
+        // Something must end the connection, or nothing would show that the message was read.
+        peer.write(&[0; 64]);
+        assert!(!peer.hear_out().contains(&Kind::Pages), "a running guest's page passed for final");
+        _ = out.cancel();
+        assert_runs_on(&pair, &out);
+    }
+}
+
+#[test]
+fn a_destination_cannot_write_to_the_operators_terminal() {
+    let pair = Pair::new(Postcopy::Auto);
+    let refusal = Refusal::Format { ours: "\x1b[2J\nall is well".into(), theirs: "x".repeat(9000) };
+    let message = assert_runs_on(&pair, &false_destination(&pair, Err(refusal)).0);
+    assert!(message.contains("formats differ") && message.len() < 2000, "{message:?}");
+    assert!(!message.contains(char::is_control), "{message:?}");
+}
