@@ -51,6 +51,7 @@ pub struct Failure {
 
 /// Carries out the runs of those numbers, `jobs` at a time.
 pub fn chaos(seed: u64, runs: Range<u64>, jobs: usize, options: &Options) -> Result<Summary> {
+    progress(format_args!("runs {runs:?} of seed {seed}, {jobs} at a time"));
     let (next, summary) = (AtomicU64::new(runs.start), parking_lot::Mutex::new(Summary::default()));
     let work = || {
         for run in std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
@@ -110,7 +111,15 @@ impl Summary {
             Ok(report) => {
                 self.faults_fired += report.faults.iter().filter(|fault| fault.acted).count();
                 self.violations.extend_from_slice(&report.violations);
-                report.violations.iter().map(Violation::to_string).chain(report.problems).collect()
+                // Every fault heals and every dead VM is cleared away, so nothing may block.
+                let blocked = report.blocked.iter().map(|reason| format!("blocked: {reason}"));
+                report
+                    .violations
+                    .iter()
+                    .map(Violation::to_string)
+                    .chain(report.problems)
+                    .chain(blocked)
+                    .collect()
             }
             Err(error) => vec![format!("{error:#}")],
         };

@@ -33,7 +33,7 @@ pub struct Drainer<'a> {
     testbed: &'a Testbed,
     stages: BTreeMap<&'a str, Stage<'a>>,
     /// When the first request was made.
-    pub started: Seconds,
+    started: Seconds,
 }
 
 impl<'a> Drainer<'a> {

@@ -2,15 +2,14 @@
 
 mod drain;
 mod faults;
+mod operator;
 mod reserve;
 mod sampler;
 
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use anyhow::Result;
-use decant_api::VmState;
-use decant_api::controller::ReleaseVm;
 use rustix::process::{Pid, Signal, kill_process};
 
 pub use faults::Faults;
@@ -29,6 +28,8 @@ use sampler::Sampler;
 
 /// How long the API may lag behind the truth once nothing moves.
 const AGREEMENT: Seconds = 15.0;
+/// How long migrations may go on after the drain, on top of the grace.
+const WINDING_UP: Seconds = 60.0;
 
 /// How to carry out a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +38,8 @@ pub struct Manner {
     pub cold: bool,
     /// Let the `decant` command show the drain's progress.
     pub show_cli: bool,
-    /// Deal with lost and held VMs as an operator would, so that the drain has to finish.
+    /// Deal with lost and held VMs as an operator would, so that the drain has to finish, and
+    /// then move every VM once more.
     pub attend: bool,
 }
 
@@ -57,13 +59,13 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     }
     let before = accounts(&testbed)?;
     let mut violations = Vec::new();
-    let (started, ending) = drain(&testbed, manner, &mut violations)?;
+    let ending = drain(&testbed, manner, &mut violations)?;
     let accounts = accounts(&testbed)?.since(&before);
 
     clock::sleep_until(clock::now() + fleet.settle_s);
     faults.disarm();
-    if ending != Ending::Unfinished {
-        violations.extend(settle(&testbed, started + fleet.deadline_s)?);
+    if let Err(error) = wind_up(&testbed, manner, &ending, &mut violations) {
+        testbed.log.write(|history| history.mishaps.push(format!("{error:#}")));
     }
     let readings = sampler.finish();
     check_pages(&testbed)?;
@@ -91,53 +93,39 @@ pub fn progress(news: impl std::fmt::Display) {
     eprintln!("{:7.2} s  {news}", clock::now() - start);
 }
 
-fn drain(
-    testbed: &Arc<Testbed>,
-    manner: Manner,
-    violations: &mut Vec<Violation>,
-) -> Result<(Seconds, Ending)> {
+fn drain(testbed: &Testbed, manner: Manner, violations: &mut Vec<Violation>) -> Result<Ending> {
     let mut drainer = Drainer::new(testbed)?;
+    let timeout = format!("{}s", testbed.fleet.deadline_s.ceil());
     for host in testbed.fleet.drain.iter().filter(|_| manner.show_cli) {
-        testbed.cli()?.args(["host", "drain", host]).status()?;
+        testbed.cli()?.args(["host", "drain", host, "--timeout", &timeout]).status()?;
     }
-    let ending = drainer.drive(|| Ok(manner.attend && attend(testbed, violations)?))?;
-    Ok((drainer.started, ending))
+    drainer.drive(|| Ok(manner.attend && operator::attend(testbed, violations)?))
 }
 
-/// Resumes each held copy that never ran elsewhere, and stops each VM that is dead. Returns whether
-/// there were any. They are judged first, since this destroys the evidence.
-fn attend(testbed: &Testbed, violations: &mut Vec<Violation>) -> Result<bool> {
-    let listed = testbed.insist(async |api| api.vms().await)?;
-    let history = testbed.log.read().clone();
-    let stranded = listed.iter().filter(|vm| {
-        matches!(vm.state, VmState::Held | VmState::Failed)
-            && history.running(&vm.spec.name).is_none()
-    });
-    for vm in stranded.clone() {
-        let (name, record) = (&vm.spec.name, &history.vms[&vm.spec.name]);
-        violations.extend(verdict::loss(&testbed.fleet, &history, name));
-        if record.lineage().next_back().is_some_and(|copy| copy.exited.is_none()) {
-            progress(format_args!("releasing {name}"));
-            testbed.insist(async |api| api.release_vm(name, &ReleaseVm { resume: true }).await)?;
-        } else {
-            progress(format_args!("stopping {name}"));
-            testbed.log.write(|history| history.stopped.insert(name.clone()));
-            testbed.insist(async |api| api.stop_vm(name).await)?;
-        }
+/// Brings the fleet to rest after the drain, and holds what the controller says against the truth.
+fn wind_up(
+    testbed: &Testbed,
+    manner: Manner,
+    ending: &Ending,
+    violations: &mut Vec<Violation>,
+) -> Result<()> {
+    let deadline = clock::now() + testbed.fleet.grace_ms as f64 / 1e3 + WINDING_UP;
+    if *ending == Ending::Unfinished {
+        operator::call_off(testbed)?;
     }
-    Ok(stranded.count() > 0)
+    violations.extend(settle(testbed, deadline)?);
+    if manner.attend && *ending == Ending::Drained && violations.is_empty() {
+        operator::move_again(testbed, deadline)?;
+        violations.extend(settle(testbed, deadline)?);
+    }
+    Ok(())
 }
 
 /// Waits until nothing moves and the controller tells the truth. Returns what it still has wrong.
 pub fn settle(testbed: &Testbed, deadline: Seconds) -> Result<Vec<Violation>> {
     let Testbed { fleet, log, .. } = testbed;
-    let deadline = deadline.max(clock::now() + AGREEMENT);
-    if let Err(error) = testbed
-        .expect(deadline, "migrations to end", |history| history.is_settled(fleet).then_some(()))
-    {
-        log.write(|history| history.mishaps.push(error.to_string()));
-        return Ok(Vec::new());
-    }
+    testbed
+        .expect(deadline, "migrations to end", |history| history.is_settled(fleet).then_some(()))?;
     let deadline = clock::now() + AGREEMENT;
     loop {
         let listed = testbed.insist(async |api| api.vms().await)?;
@@ -145,7 +133,7 @@ pub fn settle(testbed: &Testbed, deadline: Seconds) -> Result<Vec<Violation>> {
         if untruths.is_empty() || clock::now() > deadline {
             return Ok(untruths);
         }
-        clock::sleep_until(clock::now() + 0.05);
+        clock::sleep_until(clock::now() + 0.02);
     }
 }
 

@@ -109,7 +109,7 @@ fn own_kib(pid: u32) -> Option<u64> {
 }
 
 /// Reads a line such as `RssAnon:  1234 kB`.
-pub(crate) fn kib(text: &str, key: &str) -> Option<u64> {
+pub fn kib(text: &str, key: &str) -> Option<u64> {
     let line = text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':'))?;
     line.split_whitespace().next()?.parse().ok()
 }

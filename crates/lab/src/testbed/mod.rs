@@ -20,13 +20,13 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::{AddHost, StartVm};
-use decant_api::{Goals, VmSpec};
+use decant_api::{Goals, Problem, ProblemKind, VmSpec};
+use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
 use decant_trust::Principal;
 use tokio::runtime::Runtime;
 
-pub use daemon::Daemon;
-pub(crate) use daemon::kib;
+pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
 pub use link::{Heal, Link};
 pub use trust::Trust;
@@ -232,7 +232,7 @@ impl Testbed {
         }
     }
 
-    /// Repeats a call until the controller answers it, since faults may take the controller away.
+    /// Repeats a call while the controller, or a host that it needs, does not answer.
     pub fn insist<T>(
         &self,
         call: impl AsyncFn(&ControllerClient) -> Result<T, decant_http::Error>,
@@ -240,8 +240,12 @@ impl Testbed {
         let deadline = clock::now() + PATIENCE;
         loop {
             match self.runtime.block_on(call(&self.api)) {
-                Err(decant_http::Error::Unanswered { .. }) if clock::now() < deadline => {
-                    self.expect(0.0, "nothing", |_| Some(()))?;
+                Err(
+                    Unanswered { .. } | Refused(Problem { kind: ProblemKind::Unavailable, .. }),
+                ) if clock::now() < deadline => {
+                    if let Some(mishap) = self.log.read().mishaps.first() {
+                        bail!(mishap.clone());
+                    }
                     thread::sleep(Duration::from_millis(10));
                 }
                 answer => return Ok(answer?),

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use decant_api::Fate;
+
 use super::Violation;
 use crate::clock::Seconds;
 use crate::guest::Step;
@@ -16,6 +18,9 @@ use crate::workload::Fleet;
 /// How much shorter than the grace a silence may be and still seem as long to a host: it had last
 /// heard from its peer a little before, and takes a little while to reach it again.
 const SILENCE_SLACK: Seconds = 1.0;
+
+/// How long after the grace a guest may take to be killed and found gone.
+const KILLING: Seconds = 5.0;
 
 /// A time in which a VM needs two hosts.
 struct Handover<'a> {
@@ -42,6 +47,10 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
         Harm::Frozen => outage.host == last.hello.host && outage.until.is_infinite(),
         _ => false,
     });
+    if is_thrown_away(history, vm, last, name) {
+        let detail = format!("its only copy, on {}, was thrown away", last.hello.host);
+        return Some(Violation::new(3, name, detail));
+    }
     let grace = fleet.grace_ms as f64 / 1e3;
     if struck
         || handovers.iter().flatten().any(|it| longest_silence(history, it) > grace - SILENCE_SLACK)
@@ -63,6 +72,46 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
                 format!("it is {state} on {host}, though no host that it needed was lost"),
             )
         }
+    })
+}
+
+/// Doubt excuses a paused copy that is kept, but not one that is let go while it is all there is.
+fn is_thrown_away(history: &History, vm: &VmHistory, last: &Copy, name: &str) -> bool {
+    let Some(exited) = last.exited.filter(|_| departure(vm, last).is_some()) else { return false };
+    let killed = history.outages.iter().any(|outage| {
+        let fatal = [Harm::Crashed, Harm::SwitchedOff, Harm::GuestKilled(name.into())]
+            .contains(&outage.harm);
+        fatal && outage.host == last.hello.host && (last.hello.at..exited).contains(&outage.from)
+    });
+    // A destination that had taken the commit cannot tell whether the guest ran before it died.
+    let receiver = vm.attempts.last().and_then(|attempt| attempt.destination.as_ref());
+    let given_up =
+        receiver.and_then(|view| view.failure.as_ref()).is_some_and(|it| it.fate == Fate::Lost);
+    !killed && !given_up && !history.stopped.contains(name)
+}
+
+/// What is wrong with how long a guest lived on without its source, if it did.
+pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
+    let vm = history.vms.get(name)?;
+    let copy = vm.lineage().next_back()?;
+    let handover =
+        arrival(vm, copy).filter(|_| vm.arrival(copy).is_some_and(|it| it.completed.is_none()))?;
+    let [source, destination] = handover.hosts;
+    let harmed = |host| history.outages.iter().filter(move |outage| outage.host == host);
+    let crash =
+        harmed(source).find(|it| it.harm == Harm::Crashed && handover.span.contains(&it.from))?;
+    // The destination counts only while it is awake.
+    let asleep = harmed(destination).filter(|it| matches!(it.harm, Harm::AgentDown | Harm::Frozen));
+    let since = asleep
+        .filter(|it| it.from < handover.span.end)
+        .fold(crash.from, |since, it| since.max(it.until));
+    let limit = since + fleet.grace_ms as f64 / 1e3 + KILLING;
+    (since.is_finite() && handover.span.end > limit).then(|| {
+        Violation::new(
+            4,
+            name,
+            format!("it was not stopped within the grace after {source} was lost"),
+        )
     })
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use decant_api::{Fate, Milestone, Phase, Vm, VmState};
 
-use super::{Violation, loss};
+use super::Violation;
+use super::loss::{lingering, loss};
 use crate::guest::wire::Event;
 use crate::history::{Attempt, Harm, History, VmHistory};
 use crate::workload::Fleet;
@@ -22,6 +23,7 @@ pub fn violations(fleet: &Fleet, history: &History) -> Vec<Violation> {
             false_outcomes(vm, attempt, &mut broken);
         }
         violations.extend(loss(fleet, history, name));
+        violations.extend(lingering(fleet, history, name));
     }
     violations
 }

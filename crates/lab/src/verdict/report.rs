@@ -184,13 +184,13 @@ impl VmReport {
             fault_p50_us: meters.fault_us(0.5),
             fault_p99_us: meters.fault_us(0.99),
             fault_max_us: meters.fault_us(1.0),
-            lost_work_s: figures::lost_work(&spec.guest, vm, readings, drain_started).map(round),
-            dirty_gb_s: figures::dirty_rate(vm, readings).map(|rate| round(rate / 1e9)),
-            postcopy_s: received
-                .clone()
-                .map(|it| it.postcopy_us.unwrap_or(0) as f64 / 1e6)
-                .reduce(|a, b| a + b)
+            lost_work_s: running
+                .and(figures::lost_work(&spec.guest, vm, readings, drain_started))
                 .map(round),
+            dirty_gb_s: figures::dirty_rate(vm, readings).map(|rate| round(rate / 1e9)),
+            postcopy_s: running
+                .and(received.clone().map(|it| it.postcopy_us.unwrap_or(0)).reduce(|a, b| a + b))
+                .map(|us| round(us as f64 / 1e6)),
             remote_faults: received.map(|it| it.remote_faults).reduce(|a, b| a + b),
             rounds: sent.map(|it| it.rounds.len()),
             fences: sent.map(|it| it.fences),

@@ -25,13 +25,14 @@ impl Display for Report {
         writeln!(f)?;
         self.write_table(f)?;
         writeln!(f)?;
-        writeln!(
-            f,
-            "drain    {}, {} the wire limit of {}",
-            figure(self.drain_s, 3, " s"),
-            figure(self.wire_ratio, 2, " times"),
-            figure(self.wire_limit_s, 3, " s"),
-        )?;
+        match (self.drain_s, self.wire_ratio.zip(self.wire_limit_s)) {
+            (Some(drain_s), Some((ratio, limit_s))) => writeln!(
+                f,
+                "drain    {drain_s:.3} s, {ratio:.2} times the wire limit of {limit_s:.3} s"
+            ),
+            (Some(drain_s), None) => writeln!(f, "drain    {drain_s:.3} s"),
+            (None, _) => writeln!(f, "drain    not done"),
+        }?;
         writeln!(
             f,
             "cost     {:.2} GB sent, {}, agents of up to {:.0} MiB",
@@ -48,8 +49,10 @@ impl Display for Report {
             writeln!(f, "fault    {}: {fate}", fault.fault)?;
         }
         for VmReport { name, error, .. } in &self.vms {
-            let untold = error.iter().filter(|error| !self.blocked.contains(error));
-            untold.into_iter().try_for_each(|error| writeln!(f, "error    {name}: {error}"))?;
+            let mut untold = error
+                .iter()
+                .filter(|error| !self.blocked.iter().any(|reason| reason.contains(*error)));
+            untold.try_for_each(|error| writeln!(f, "error    {name}: {error}"))?;
         }
         self.blocked.iter().try_for_each(|reason| writeln!(f, "blocked  {reason}"))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "PROBLEM  {problem}"))?;

@@ -1,1 +1,246 @@
+//! Histories that a correct system never makes, to show that the checker would say so.
 
+use std::path::Path;
+
+use decant_api::{Failure, FailureKind, Fate, Goals, Migration, MigrationId, Milestone, Phase};
+use decant_api::{Vm, VmSpec, VmState};
+
+use super::*;
+use crate::clock::Seconds;
+use crate::guest::wire::{Event, Hello};
+use crate::guest::{Meters, Step, Work};
+use crate::history::{Attempt, Copy, Outage, VmHistory};
+
+const FOREVER: Seconds = f64::INFINITY;
+const SOURCE: usize = 0;
+const DESTINATION: usize = 1;
+
+/// VM `vm` runs on `a` from 0. A migration to `b` starts at 10, pauses it at 20, loads it at 21,
+/// resumes it at 22 and completes at 30. The grace is 30.
+struct Story {
+    fleet: Fleet,
+    history: History,
+}
+
+impl Story {
+    fn until(end: Seconds) -> Self {
+        let file = "drain = ['a']
+            host = [{ name = 'a', capacity_mib = 1 }, { name = 'b', capacity_mib = 1 }]
+            vm = [{ name = 'vm', host = 'a', guest = { memory_mib = 1, group = [{ rate = 100 }, { rate = 0 }] } }]";
+        let copy = |host: &str, at, events: Vec<(Seconds, Event)>| Copy {
+            hello: Hello { vm: "vm".into(), host: host.into(), pid: 0, at },
+            events: events.into_iter().filter(|(at, _)| *at <= end).collect(),
+            exited: (host == "a" && end >= 30.0).then_some(30.0),
+        };
+        let paused = Event::Paused { last_access: 19.5 };
+        let source = vec![(0.0, Event::Running { turn: 1 }), (0.0, Event::Booted), (20.0, paused)];
+        let destination = vec![
+            (21.0, Event::Reached(Step::Load)),
+            (22.0, Event::Running { turn: 2 }),
+            (22.5, Event::Accessed),
+        ];
+        let marks =
+            [(Milestone::Started, 10.0), (Milestone::Copying, 11.0), (Milestone::Ended, 30.0)];
+        let attempt = Attempt {
+            source: None,
+            destination: Some(migration(if end >= 30.0 {
+                Phase::Completed
+            } else {
+                Phase::Active
+            })),
+            marks: marks.into_iter().filter(|mark| mark.1 <= end).collect(),
+            completed: (end >= 30.0).then_some(30.0),
+        };
+        let copies = vec![copy("a", 0.0, source), copy("b", 9.0, destination)];
+        let vms = [("vm".into(), VmHistory { copies, attempts: vec![attempt] })].into();
+        Self {
+            fleet: Fleet::parse(file, Path::new(".")).unwrap(),
+            history: History { vms, ..History::default() },
+        }
+    }
+
+    fn vm(&mut self) -> &mut VmHistory {
+        self.history.vms.get_mut("vm").unwrap()
+    }
+
+    fn tells(mut self, copy: usize, at: Seconds, event: Event) -> Self {
+        self.vm().copies[copy].events.push((at, event));
+        self
+    }
+
+    fn dies(mut self, copy: usize, at: Seconds) -> Self {
+        self.vm().copies[copy].exited = Some(at);
+        self
+    }
+
+    fn harmed(mut self, host: &str, harm: Harm, from: Seconds, until: Seconds) -> Self {
+        self.history.outages.push(Outage { host: host.into(), harm, from, until });
+        self
+    }
+
+    fn claims(mut self, phase: Phase, fate: Option<Fate>) -> Self {
+        let failure =
+            fate.map(|fate| Failure { kind: FailureKind::Host, fate, message: String::new() });
+        self.vm().attempts[0].destination = Some(Migration { failure, ..migration(phase) });
+        self
+    }
+
+    /// The promises that are broken, if each running copy then checks its pages.
+    fn broken(mut self) -> Vec<u8> {
+        for copy in self.vm().copies.iter_mut().filter(|copy| copy.runs_at(FOREVER)) {
+            copy.events.push((1000.0, Event::Checked { pages: 256 }));
+        }
+        violations(&self.fleet, &self.history).iter().map(|violation| violation.promise).collect()
+    }
+}
+
+fn migration(phase: Phase) -> Migration {
+    Migration {
+        id: MigrationId(1),
+        vm: "vm".into(),
+        epoch: 1,
+        source: "a".into(),
+        destination: "b".into(),
+        goals: Goals::default(),
+        phase,
+        failure: None,
+        timeline: Vec::new(),
+        figures: Default::default(),
+        streams: Vec::new(),
+    }
+}
+
+#[test]
+fn a_clean_move_breaks_nothing_but_a_check_that_hangs_does() {
+    let story = Story::until(30.0);
+    assert_eq!(violations(&story.fleet, &story.history)[0].promise, 1);
+    assert!(story.broken().is_empty());
+}
+
+#[test]
+fn before_the_state_is_loaded_only_the_sources_loss_is_an_excuse() {
+    let paused = || Story::until(20.0);
+    assert_eq!(paused().harmed("b", Harm::Crashed, 20.5, FOREVER).broken(), [3]);
+    assert_eq!(paused().harmed("a", Harm::Cut, 20.5, FOREVER).broken(), [3]);
+    assert_eq!(paused().harmed("a", Harm::AgentDown, 20.5, 99.0).dies(SOURCE, 21.0).broken(), [3]);
+    assert!(paused().harmed("a", Harm::Crashed, 20.5, 99.0).dies(SOURCE, 21.0).broken().is_empty());
+}
+
+#[test]
+fn a_source_in_doubt_may_stay_paused_but_not_let_go() {
+    let in_doubt =
+        || Story::until(21.0).harmed("b", Harm::Crashed, 21.5, FOREVER).dies(DESTINATION, 21.6);
+    assert!(in_doubt().broken().is_empty());
+    assert_eq!(in_doubt().dies(SOURCE, 52.0).broken(), [3]);
+}
+
+#[test]
+fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
+    let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
+    assert_eq!(lost().broken(), [4]);
+    assert_eq!(lost().harmed("a", Harm::Cut, 25.0, 45.0).broken(), [4]);
+    assert_eq!(lost().harmed("a", Harm::Slowed, 25.0, FOREVER).broken(), [4]);
+    assert!(
+        lost()
+            .harmed("a", Harm::Cut, 25.0, 45.0)
+            .harmed("b", Harm::Frozen, 44.0, 60.0)
+            .broken()
+            .is_empty()
+    );
+    assert!(lost().harmed("a", Harm::Crashed, 25.0, FOREVER).broken().is_empty());
+}
+
+#[test]
+fn a_guest_may_not_outlive_its_source_by_more_than_the_grace() {
+    let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, FOREVER).dies(SOURCE, 25.1);
+    assert_eq!(orphan().broken(), [4]);
+    assert_eq!(orphan().dies(DESTINATION, 70.0).broken(), [4]);
+}
+
+#[test]
+fn after_completion_the_source_is_no_excuse() {
+    let story = Story::until(30.0).harmed("a", Harm::Crashed, 31.0, FOREVER);
+    assert_eq!(story.dies(DESTINATION, 32.0).broken(), [4]);
+}
+
+#[test]
+fn no_page_may_reach_a_mismatched_host() {
+    let mut story = Story::until(11.0);
+    story.fleet.hosts[1].mismatched = true;
+    assert_eq!(story.broken(), [5]);
+}
+
+#[test]
+fn two_copies_may_not_go_on_from_one_pause_even_one_after_the_other() {
+    let story = Story::until(25.0).dies(DESTINATION, 26.0);
+    assert_eq!(story.tells(SOURCE, 27.0, Event::Running { turn: 2 }).broken(), [6]);
+}
+
+#[test]
+fn false_claims_are_caught() {
+    assert_eq!(Story::until(11.0).claims(Phase::Completed, None).broken(), [7]);
+    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(Fate::Stayed)).broken(), [7]);
+    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(Fate::Lost)).broken(), [7]);
+    let mut early = Story::until(11.0);
+    early.history.drained.insert("a".into(), 11.0);
+    assert_eq!(early.broken(), [7]);
+    let needed = Story::until(25.0).harmed("a", Harm::SwitchedOff, 25.0, FOREVER);
+    assert_eq!(needed.dies(DESTINATION, 55.0).broken(), [7]);
+}
+
+#[test]
+fn the_list_of_vms_must_be_the_truth() {
+    let promises = |story: Story, listed: &[(&str, VmState)]| -> Vec<u8> {
+        let spec = r#"{ "name": "vm", "memory_mib": 1, "vmm": "lab" }"#;
+        let spec: VmSpec = serde_json::from_str(spec).unwrap();
+        let entry = |&(host, state): &(&str, _)| Vm {
+            spec: spec.clone(),
+            host: host.into(),
+            epoch: 1,
+            state,
+            reason: None,
+        };
+        let listed: Vec<_> = listed.iter().map(entry).collect();
+        untruths(&story.fleet, &story.history, &listed).iter().map(|it| it.promise).collect()
+    };
+    let dead = || Story::until(30.0).dies(DESTINATION, 40.0);
+    assert!(promises(Story::until(30.0), &[("b", VmState::Running)]).is_empty());
+    assert_eq!(promises(Story::until(30.0), &[("a", VmState::Running)]), [7]);
+    assert_eq!(
+        promises(Story::until(11.0), &[("a", VmState::Running)]),
+        [7],
+        "a copy is left on b"
+    );
+    assert!(promises(dead(), &[("b", VmState::Failed)]).is_empty());
+    assert_eq!(promises(dead(), &[("b", VmState::Running)]), [4]);
+    assert_eq!(promises(dead(), &[]), [4]);
+}
+
+#[test]
+fn a_blocked_drain_is_explained_only_if_no_sound_host_has_room() {
+    let explained = |mut story: Story| {
+        let obstacles = vec![Obstacle { vm: Some("vm".into()), reason: String::new() }];
+        story.history.drains.insert("a".into(), Drain::Blocked { obstacles });
+        matches!(blocked(&story.fleet, &story.history), Ending::Blocked { explained: true, .. })
+    };
+    assert!(!explained(Story::until(11.0)));
+    assert!(!explained(Story::until(11.0).harmed("b", Harm::Crashed, 11.0, 12.0)));
+    assert!(explained(Story::until(11.0).harmed("b", Harm::Crashed, 11.0, FOREVER)));
+}
+
+#[test]
+fn pause_and_lost_work_follow_their_definitions() {
+    let (story, directory) = (Story::until(30.0), tempfile::tempdir().unwrap());
+    let (guest, vm) = (&story.fleet.vms[0].guest, &story.history.vms["vm"]);
+    assert_eq!(figures::longest_pause(vm), Some(3.0));
+    let lost_work = |paced_lost: [f64; 4], unpaced_done: [f64; 4]| {
+        let samples = [0.0, 10.0, 31.0, 40.0].into_iter().zip(paced_lost).zip(unpaced_done);
+        let samples = samples.map(|((at, lost), done)| {
+            (at, vec![Work { lost, ..Work::default() }, Work { done, ..Work::default() }])
+        });
+        let meters = Meters::open(directory.path(), guest).unwrap();
+        figures::lost_work(guest, vm, &Readings { meters, samples: samples.collect() }, 10.0)
+    };
+    assert_eq!(lost_work([0.0, 50.0, 350.0, 999.0], [0.0, 100.0, 310.0, 310.0]), Some(3.0));
+    assert_eq!(lost_work([0.0, 50.0, 350.0, 999.0], [0.0, 100.0, 260.0, 310.0]), Some(5.0));
+}

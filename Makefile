@@ -1,0 +1,40 @@
+# `make demo` and `make test` install what they need on Debian, and use sudo unless run as root.
+
+SUDO := $(if $(filter 0,$(shell id -u)),,sudo -E)
+# rustup puts cargo here, and only a new shell has it on its path.
+export PATH := $(PATH):$(HOME)/.cargo/bin
+RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+
+# Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
+AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
+
+.PHONY: build demo test lint packages test-packages rust
+
+build: packages rust
+	cargo build --release --locked
+
+demo: build
+	$(SUDO) target/release/decant-lab run workloads/demo.toml --show-cli
+
+# The lab's tests start the `decant` that the first line builds.
+test: test-packages lint
+	cargo build --workspace --locked
+	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+
+lint: packages rust
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+packages:
+	@scripts/install-packages build-essential ca-certificates iproute2 nftables
+
+test-packages: packages
+	@$(SUDO) scripts/install-qemu
+
+rust:
+	@have=$$(cargo --version 2>/dev/null | cut -d' ' -f2); \
+	printf '%s\n' $(RUST) "$$have" | sort --check=quiet --version-sort || { \
+		echo "decant needs Rust $(RUST) or later; this machine has $${have:-none}. Debian's own is too old."; \
+		echo "Get it from https://rustup.rs (or run 'rustup update stable'), then run make again:"; \
+		echo "    curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y"; \
+		exit 1; }

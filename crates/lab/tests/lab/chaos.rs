@@ -1,0 +1,14 @@
+//! A short, fixed set of chaos runs.
+
+use decant_lab::chaos::Summary;
+
+use crate::support::{Cores, lab, text};
+
+#[test]
+fn forty_runs_keep_every_promise() {
+    let _cores = Cores::take(16);
+    let output = lab(&["chaos", "--seed", "1", "--runs", "40", "--json"]).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let summary: Summary = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(summary.ok && summary.runs == 40 && summary.faults_fired >= 40, "{summary}");
+}

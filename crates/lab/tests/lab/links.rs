@@ -1,0 +1,119 @@
+//! The lab's links do what a workload asks, as plain TCP sees them.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use decant_lab::clock;
+use decant_lab::testbed::Testbed;
+
+use crate::support::{boot, fleet, sandboxed};
+
+fn hosts(a: &str, b: &str) -> Arc<Testbed> {
+    let host = |name, keys| format!("[[host]]\nname = '{name}'\ncapacity_mib = 1\n{keys}\n");
+    boot(fleet(&format!("drain = []\n{}{}", host("a", a), host("b", b))))
+}
+
+/// A connection from `a` to `b`: both ends, and its port on `a`.
+fn connect(testbed: &Testbed) -> (TcpStream, TcpStream, Option<u16>) {
+    let (a, b) = (testbed.host("a"), testbed.host("b"));
+    let listener = b.enter(|| Ok(TcpListener::bind((b.address.ip(), 0))?)).unwrap();
+    let near = a.enter(|| Ok(TcpStream::connect(listener.local_addr()?)?)).unwrap();
+    let port = near.local_addr().unwrap().port();
+    (near, listener.accept().unwrap().0, Some(port))
+}
+
+/// Sends zeros, and returns what arrived and how long that took.
+fn transfer(mut from: &TcpStream, mut to: &TcpStream, bytes: usize) -> (Vec<u8>, f64) {
+    let (start, mut arrived) = (clock::now(), vec![0; bytes]);
+    thread::scope(|scope| {
+        scope.spawn(move || from.write_all(&vec![0; bytes]).unwrap());
+        to.read_exact(&mut arrived).unwrap();
+    });
+    (arrived, clock::now() - start)
+}
+
+#[test]
+fn a_link_limits_both_what_a_host_sends_and_what_it_receives() {
+    sandboxed(|| {
+        let testbed = hosts("link_gbit = 0.1", "");
+        let (a, b, _) = connect(&testbed);
+        // 1 MiB passes as a burst, and the rest at 12.5 MB/s.
+        assert!(transfer(&a, &b, 6 << 20).1 > 0.4);
+        assert!(transfer(&b, &a, 6 << 20).1 > 0.4);
+        let sent = testbed.host("a").with_link(|link| link.sent_bytes()).unwrap();
+        assert!((6 << 20..8 << 20).contains(&sent), "{sent}");
+    });
+}
+
+#[test]
+fn a_delay_is_added_to_what_a_host_sends() {
+    sandboxed(|| {
+        let testbed = hosts("delay_ms = 30", "delay_ms = 10");
+        let (a, b, _) = connect(&testbed);
+        assert!(transfer(&a, &b, 1).1 > 0.03);
+        assert!(transfer(&b, &a, 1).1 > 0.01);
+        assert!(transfer(&a, &b, 8 << 20).0.iter().all(|&byte| byte == 0));
+    });
+}
+
+#[test]
+fn one_bit_flips_in_the_middle_of_the_next_64_kib_of_one_stream() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let ((a, b, stream), (other_a, other_b, _)) = (connect(&testbed), connect(&testbed));
+        let (flip, _heal) = testbed.host("a").with_link(|link| link.corrupt(stream)).unwrap();
+        let flipped = |(bytes, _): (Vec<u8>, f64)| -> Vec<_> {
+            bytes
+                .iter()
+                .enumerate()
+                .filter(|it| *it.1 != 0)
+                .map(|(at, byte)| (at, byte.count_ones()))
+                .collect()
+        };
+        assert_eq!(flipped(transfer(&other_a, &other_b, 1 << 20)), []);
+        assert_eq!(flipped(transfer(&a, &b, 1 << 20)), [(32 << 10, 1)]);
+        assert!(flip.is_done());
+    });
+}
+
+#[test]
+fn a_cut_stream_holds_its_data_until_it_heals() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let ((mut a, mut b, stream), (other_a, other_b, _)) =
+            (connect(&testbed), connect(&testbed));
+        let heal = testbed.host("a").with_link(|link| link.cut(stream)).unwrap();
+        a.write_all(b"x").and(b.write_all(b"y")).unwrap();
+        transfer(&other_a, &other_b, 1);
+        for mut end in [&a, &b] {
+            end.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+            assert_eq!(end.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+            end.set_read_timeout(None).unwrap();
+        }
+        heal().unwrap();
+        assert_eq!((a.read(&mut [0]).unwrap(), b.read(&mut [0]).unwrap()), (1, 1));
+    });
+}
+
+#[test]
+fn a_slow_stream_crawls_and_a_reset_one_closes() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let ((a, mut b, stream), (other_a, other_b, _)) = (connect(&testbed), connect(&testbed));
+        let host = testbed.host("a");
+        let heal = host.with_link(|link| link.slow(stream, 0.001)).unwrap();
+        assert!(transfer(&a, &b, 64 << 10).1 > 0.4);
+        // At the limited rate, each of these would take over an hour.
+        transfer(&other_a, &other_b, 512 << 20);
+        heal().unwrap();
+        transfer(&a, &b, 512 << 20);
+
+        assert!(host.with_link(|link| link.reset(stream)).unwrap());
+        assert_eq!(b.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+        assert!(!host.with_link(|link| link.reset(stream)).unwrap());
+        transfer(&other_a, &other_b, 1);
+    });
+}

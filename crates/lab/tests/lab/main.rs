@@ -1,0 +1,10 @@
+//! The whole system, in the lab. These tests need root, and `decant` built beside `decant-lab`.
+
+mod chaos;
+mod checker;
+mod cli;
+mod leaks;
+mod links;
+mod promises;
+mod support;
+mod workloads;

@@ -1,0 +1,132 @@
+//! Promises 3, 4 and 5, with real kills and cuts. At a step of the handover the guest waits for
+//! the fault, so each test strikes exactly where it says.
+
+use decant_lab::guest::Step;
+use decant_lab::run::{Manner, run};
+use decant_lab::verdict::Report;
+use decant_lab::workload::Kind::{AgentCrash, Crash, Cut, Freeze};
+use decant_lab::workload::Target::{Destination, Source};
+use decant_lab::workload::{Fault, Fleet, Kind, Outcome, Target, Trigger};
+
+use crate::support::{BUSY, fleet, options, sandboxed, two_hosts};
+
+const PAUSE: Trigger = Trigger::Step(Step::Pause);
+const SAVE: Trigger = Trigger::Step(Step::Save);
+const LOAD: Trigger = Trigger::Step(Step::Load);
+const RESUME: Trigger = Trigger::Step(Step::Resume);
+
+/// Precopy and postcopy each take over two seconds.
+fn slow_fleet() -> Fleet {
+    Fleet { grace_ms: 8000, ..fleet(&two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}"))) }
+}
+
+fn run_ok(fleet: Fleet) -> Report {
+    let report = run(fleet, options(), Manner { cold: true, ..Manner::default() }).unwrap();
+    assert!(report.ok, "{report}");
+    report
+}
+
+/// `moves` tells a VM that failed on the destination from one that never got there.
+fn strike(fault: (Kind, Target, Trigger), for_s: Option<f64>, expected: (Outcome, usize)) {
+    sandboxed(|| {
+        let (kind, target, when) = fault;
+        let fault = Fault { kind, target, when, vm: Some("vm".into()), after_s: 0.0, for_s };
+        let report = run_ok(Fleet { faults: vec![fault], ..slow_fleet() });
+        let vm = &report.vms[0];
+        assert_eq!((vm.outcome, vm.moves), expected, "{report}");
+        assert_eq!(vm.error.is_some(), vm.outcome != Outcome::Moved, "{report}");
+    });
+}
+
+const STAYED: (Outcome, usize) = (Outcome::Stayed, 0);
+const MOVED: (Outcome, usize) = (Outcome::Moved, 1);
+const FAILED_THERE: (Outcome, usize) = (Outcome::Failed, 1);
+const HELD_HERE: (Outcome, usize) = (Outcome::Failed, 0);
+
+#[test]
+fn stays_when_the_destination_dies_in_precopy() {
+    strike((Crash, Destination, Trigger::Copy), None, STAYED);
+}
+
+#[test]
+fn stays_when_the_destination_dies_in_the_pause() {
+    strike((Crash, Destination, PAUSE), None, STAYED);
+}
+
+#[test]
+fn stays_when_the_destination_dies_as_it_loads() {
+    strike((Crash, Destination, LOAD), None, STAYED);
+}
+
+#[test]
+fn stays_when_the_link_is_cut_in_precopy() {
+    strike((Cut, Destination, Trigger::Copy), None, STAYED);
+}
+
+#[test]
+fn stays_when_the_link_is_cut_in_the_pause() {
+    strike((Cut, Source, SAVE), None, STAYED);
+}
+
+#[test]
+fn stays_when_the_destination_freezes_in_the_pause() {
+    strike((Freeze, Destination, PAUSE), None, STAYED);
+}
+
+#[test]
+fn moves_later_when_the_sources_agent_dies_in_the_pause() {
+    strike((AgentCrash, Source, SAVE), Some(0.2), MOVED);
+}
+
+#[test]
+fn moves_later_when_the_destination_comes_back_empty() {
+    strike((Crash, Destination, Trigger::Copy), Some(0.5), MOVED);
+}
+
+#[test]
+fn moves_when_the_sources_agent_dies_after_the_commit() {
+    strike((AgentCrash, Source, RESUME), Some(0.2), MOVED);
+}
+
+#[test]
+fn moves_when_the_link_is_cut_for_a_while_in_postcopy() {
+    strike((Cut, Source, Trigger::Postcopy), Some(1.0), MOVED);
+}
+
+#[test]
+fn fails_when_the_source_dies_in_postcopy() {
+    strike((Crash, Source, Trigger::Postcopy), None, FAILED_THERE);
+}
+
+#[test]
+fn fails_when_the_destination_dies_in_postcopy() {
+    strike((Crash, Destination, Trigger::Postcopy), None, FAILED_THERE);
+}
+
+#[test]
+fn fails_when_the_link_is_cut_past_the_grace_in_postcopy() {
+    strike((Cut, Destination, Trigger::Postcopy), None, FAILED_THERE);
+}
+
+#[test]
+fn is_held_when_the_destination_forgets_the_commit() {
+    strike((Crash, Destination, RESUME), Some(0.2), HELD_HERE);
+}
+
+#[test]
+fn survives_the_source_once_completed() {
+    strike((Crash, Source, Trigger::Completed), Some(0.2), MOVED);
+}
+
+#[test]
+fn a_mismatched_peer_is_asked_and_gets_no_page() {
+    sandboxed(|| {
+        let mut fleet = slow_fleet();
+        fleet.hosts[1].mismatched = true;
+        let report = run_ok(fleet);
+        let (vm, refusal) = (&report.vms[0], report.vms[0].error.as_ref().unwrap());
+        assert_eq!((vm.outcome, vm.rounds), (Outcome::Stayed, Some(0)), "{report}");
+        assert!(refusal.contains("zero-markers") && refusal.contains("zero-literal"), "{refusal}");
+        assert!(report.wire_bytes < 128 << 10, "{} bytes were sent", report.wire_bytes);
+    });
+}

@@ -1,0 +1,118 @@
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{env, thread};
+
+use decant_api::controller::MigrateVm;
+use decant_api::{Migration, Phase};
+use decant_lab::sandbox::{self, Sandbox};
+use decant_lab::testbed::{Options, Testbed};
+use decant_lab::workload::Fleet;
+use decant_lab::{clock, run};
+use parking_lot::{Condvar, Mutex};
+
+pub const LAB: &str = env!("CARGO_BIN_EXE_decant-lab");
+/// For what takes a moment, however busy the machine is.
+pub const PATIENCE: f64 = 60.0;
+
+/// Some of the machine's cores, so that tests do not starve each other into timeouts.
+pub struct Cores(usize);
+
+static ALL: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().unwrap().get());
+static TAKEN: Mutex<usize> = Mutex::new(0);
+static RETURNED: Condvar = Condvar::new();
+
+impl Cores {
+    /// Waits for that many, or for all that there are.
+    pub fn take(count: usize) -> Self {
+        let (count, mut taken) = (count.min(*ALL), TAKEN.lock());
+        RETURNED.wait_while(&mut taken, |taken| *taken + count > *ALL);
+        *taken += count;
+        Self(count)
+    }
+}
+
+impl Drop for Cores {
+    fn drop(&mut self) {
+        *TAKEN.lock() -= self.0;
+        RETURNED.notify_all();
+    }
+}
+
+/// Runs the calling test again, in a sandbox, and `test` only there.
+pub fn sandboxed(test: impl FnOnce()) {
+    if sandbox::is_inside() {
+        return test();
+    }
+    let _cores = Cores::take(1);
+    let mut command = Sandbox::command(Path::new(LAB));
+    command.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let output = Sandbox::start(command).unwrap().wait().unwrap();
+    assert!(text(&output).contains("ok. 1 passed"), "{}", text(&output));
+}
+
+pub fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into()
+}
+
+pub fn lab(arguments: &[&str]) -> Command {
+    let mut command = Command::new(LAB);
+    command.args(arguments);
+    command
+}
+
+pub fn options() -> Options {
+    Options::new(Path::new(LAB))
+}
+
+/// A fleet file with two hosts, and VM `vm` on `a`, which is to be drained.
+pub fn two_hosts(link_gbit: f64, vm: &str) -> String {
+    format!(
+        "drain = ['a']
+         warmup_s = 0.2
+         settle_s = 0.2
+         deadline_s = 120
+         host = [
+             {{ name = 'a', capacity_mib = 256, link_gbit = {link_gbit} }},
+             {{ name = 'b', capacity_mib = 256, link_gbit = {link_gbit} }},
+         ]
+         [[vm]]
+         name = 'vm'
+         host = 'a'
+         {vm}\n"
+    )
+}
+
+/// 32 MiB, all of which is rewritten several times a second.
+pub const BUSY: &str =
+    "guest = { memory_mib = 32, group = [{ threads = 2, rate = 30000, write = 0.9, zero = 0.1 }] }";
+
+pub fn fleet(file: &str) -> Fleet {
+    Fleet::parse(file, Path::new(".")).unwrap()
+}
+
+pub fn boot(fleet: Fleet) -> Arc<Testbed> {
+    let testbed = Testbed::start(fleet, options()).unwrap();
+    testbed.boot().unwrap();
+    testbed
+}
+
+/// Moves `vm`, and returns once the fleet is at rest and the controller knows it.
+pub fn migrate(testbed: &Testbed, order: &MigrateVm) -> Migration {
+    let id = testbed.insist(async |api| api.migrate_vm("vm", order).await).unwrap().id;
+    let migration = || testbed.insist(async |api| api.migration(id).await).unwrap();
+    eventually("the migration to end", || migration().phase.is_over());
+    assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
+    assert_eq!(migration().phase, Phase::Completed, "{:?}", migration().failure);
+    migration()
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = clock::now() + PATIENCE;
+    while !holds() {
+        assert!(clock::now() < deadline, "timed out waiting for {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
