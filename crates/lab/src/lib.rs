@@ -9,6 +9,7 @@ pub mod clock;
 mod draw;
 pub mod guest;
 pub mod history;
+pub mod qemu;
 pub mod run;
 pub mod sandbox;
 pub mod testbed;

@@ -14,7 +14,7 @@ use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{chaos, guest, up};
+use decant_lab::{chaos, guest, qemu, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
@@ -64,6 +64,23 @@ enum Command {
         json: bool,
         #[command(flatten)]
         subject: Subject,
+    },
+    /// Move a stock QEMU to and fro while its guest checks itself; see docs/qemu.md
+    Qemu {
+        /// How many moves
+        #[arg(long)]
+        moves: NonZeroU64,
+        /// What runs in the VM
+        #[arg(long, value_enum, default_value_t = qemu::Guest::Linux)]
+        guest: qemu::Guest,
+        /// The VM's RAM
+        #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u64).range(512..=65536))]
+        memory_mib: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
     },
     /// One run of `chaos`
     #[command(hide = true)]
@@ -145,6 +162,11 @@ fn execute(command: Command) -> Result<ExitCode> {
             let runs = first.into()..runs.get().saturating_add(first.into());
             let summary = chaos::chaos(seed, runs, jobs, &subject.options()?)?;
             print(&summary, summary.ok, json)
+        }
+        Command::Qemu { moves, guest, memory_mib, json, testbed } => {
+            let rig = qemu::Rig::start(&[("a", &[]), ("b", &[])], 25.0, testbed.options()?)?;
+            let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
+            print(&report, report.ok, json)
         }
         Command::ChaosRun { seed, run, testbed } => {
             let report = chaos::run_one(seed, run, testbed.options()?)?;

@@ -147,9 +147,7 @@ impl Fleet {
 
     fn learn(&mut self, now_ms: u64) {
         let ended: Vec<_> = (self.moves.open())
-            .filter(|it| {
-                it.awaited && it.outcome(self.answers(&it.attempt.destination)).0.is_over()
-            })
+            .filter(|it| it.awaited && it.outcome(|host| self.answers(host)).0.is_over())
             .map(|it| self.merged(it))
             .collect();
         for migration in ended {

@@ -26,8 +26,8 @@ pub(super) struct Move {
 
 impl Move {
     /// The best account of it. A host that is silent cannot overrule the other's word that it ended.
-    pub fn merged(&self, destination_answers: bool) -> Migration {
-        let (phase, failure) = self.outcome(destination_answers);
+    pub fn merged(&self, answers: impl Fn(&str) -> bool) -> Migration {
+        let (phase, failure) = self.outcome(answers);
         let views = || self.source.iter().chain(&self.destination);
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
@@ -46,7 +46,7 @@ impl Move {
         merged
     }
 
-    pub fn outcome(&self, destination_answers: bool) -> (Phase, Option<Failure>) {
+    pub fn outcome(&self, answers: impl Fn(&str) -> bool) -> (Phase, Option<Failure>) {
         let phase = |view: &Option<Migration>| view.as_ref().map(|view| view.phase);
         let phases = [phase(&self.source), phase(&self.destination)];
         if phases.contains(&Some(Phase::Completed)) {
@@ -54,9 +54,14 @@ impl Move {
         }
         let unfinished = phases.into_iter().flatten().filter(|phase| !phase.is_over());
         let going = unfinished.max_by_key(|&phase| phase as u8).unwrap_or(Phase::Setup);
-        let undecided = destination_answers && phases[1].is_some_and(|phase| !phase.is_over());
+        let undecided =
+            answers(&self.attempt.destination) && phases[1].is_some_and(|phase| !phase.is_over());
+        // A source that has not committed is about to settle any doubt.
+        let uncommitted = answers(&self.attempt.source)
+            && matches!(phases[0], Some(Phase::Setup | Phase::Active | Phase::Handover));
         match self.failure() {
             _ if self.ordering => (going, None),
+            Some(failure) if failure.fate == Fate::InDoubt && uncommitted => (going, None),
             Some(failure) if failure.fate == Fate::Stayed || !undecided => {
                 let cancelled = failure.kind == FailureKind::Cancelled;
                 (if cancelled { Phase::Cancelled } else { Phase::Failed }, Some(failure))

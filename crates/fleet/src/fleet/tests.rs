@@ -251,6 +251,15 @@ fn a_held_copy_whose_destination_forgot_is_left_to_an_operator() {
 }
 
 #[test]
+fn a_destination_that_reboots_in_precopy_raises_no_doubt() {
+    let (mut script, attempt) = Script::draining();
+    script.reboots("b");
+    assert_eq!(script.fleet.migration(attempt.id).unwrap().failure, None);
+    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
+    assert_eq!(script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate, Fate::Stayed);
+}
+
+#[test]
 fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
     let mut script = Script::new();
     script.reboots("a");

@@ -70,7 +70,7 @@ impl Fleet {
     }
 
     pub(super) fn merged(&self, record: &Move) -> Migration {
-        record.merged(self.answers(&record.attempt.destination))
+        record.merged(|host| self.answers(host))
     }
 
     pub(super) fn known(&self, name: &str) -> Result<&Host, Error> {
@@ -107,7 +107,10 @@ impl Fleet {
             let destination = &record.attempt.destination;
             record.attempt.source == name
                 && self.answers(destination)
-                && matches!(record.outcome(true).0, Phase::PostcopyActive | Phase::PostcopyPaused)
+                && matches!(
+                    record.outcome(|_| true).0,
+                    Phase::PostcopyActive | Phase::PostcopyPaused
+                )
         };
         cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
     }

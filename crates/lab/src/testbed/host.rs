@@ -83,6 +83,9 @@ impl Host {
             kind = "process"
             command = guest
         };
+        if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
+            vmms.insert("qemu".into(), qemu.clone().into());
+        }
         trust.configure(&mut config, &decant_trust::Principal::Host(name.clone()))?;
         let (config, log_file) = ((directory.join("agent.toml"), config), options.log_file(&name));
         let agent = Daemon::new(&options.decant, "agent", config, log_file)?;
@@ -100,6 +103,11 @@ impl Host {
     pub fn with_link<'a, T>(&'a self, act: impl FnOnce(&'a Link) -> T) -> T {
         let _busy = self.busy.lock();
         act(&self.link)
+    }
+
+    /// A name for its network namespace that `ip` understands.
+    pub fn namespace(&self) -> String {
+        self.link.netns.path()
     }
 
     /// Runs `work` in its network namespace.

@@ -29,6 +29,7 @@ use tokio::runtime::Runtime;
 pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
 pub use link::{Heal, Link};
+pub(crate) use netns::ip;
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
@@ -58,6 +59,8 @@ pub struct Options {
     pub unthrottled: bool,
     /// How often each guest's heartbeat reads a page.
     pub heartbeat_us: NonZeroU64,
+    /// The `[vmm.qemu]` table of each host that has one.
+    pub qemu: BTreeMap<String, toml::Table>,
 }
 
 impl Options {
@@ -70,6 +73,7 @@ impl Options {
             plaintext: false,
             unthrottled: false,
             heartbeat_us: guest::Settings::default().heartbeat_us,
+            qemu: BTreeMap::new(),
         }
     }
 

@@ -1,0 +1,143 @@
+//! The guest with no operating system, which the lab steers through a mailbox in its RAM.
+//!
+//! The offsets mirror `guests/metal/work.c`.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use super::{Rig, poll};
+use crate::clock;
+
+/// Where the mailbox is in the guest's RAM.
+pub const MAILBOX: u64 = 4 << 20;
+
+/// Enough to write 2 GB/s while every first write to a page is trapped.
+pub const VCPUS: u64 = 6;
+
+const PAGE_BYTES: u64 = 4096;
+const UNCHECKED_PAGES: u64 = 2048;
+const SLOT_BYTES: u64 = 128;
+
+// Words of the orders,
+const CPUS: u64 = 0;
+const SWEEPS_ORDERED: u64 = 6;
+// and of each vCPU's tally.
+const CLOCK: u64 = 0;
+const SWEEPS: u64 = 1;
+const WRITES: u64 = 2;
+const WRONG_PAGES: u64 = 3;
+
+/// What the guest does.
+#[derive(Clone, Copy, Debug)]
+pub struct Work {
+    /// Its RAM, all of which it fills.
+    pub memory_mib: u64,
+    /// How much of that it rewrites, at random.
+    pub hot_mib: u64,
+    /// How fast, in GB/s.
+    pub gb_s: f64,
+}
+
+impl Work {
+    /// The pages that the guest fills and checks.
+    pub fn pages(&self) -> u64 {
+        (self.memory_mib << 20) / PAGE_BYTES - UNCHECKED_PAGES
+    }
+}
+
+/// A window on the mailbox of one copy of the guest.
+pub struct Mailbox {
+    file: File,
+    offset: u64,
+}
+
+/// Boots the guest under an agent, and returns once it has filled its memory.
+pub fn boot(rig: &Rig, work: Work) -> Result<Mailbox> {
+    let settings =
+        json!({ "vcpus": VCPUS, "cpu": "host", "kernel": image(rig)?, "args": ["-no-reboot"] });
+    rig.boot(work.memory_mib, settings)?;
+    let mailbox = Mailbox::on(rig, &rig.testbed.hosts[0].name)?;
+    mailbox.set_to(work)?;
+    Ok(mailbox)
+}
+
+/// The guest's image, if this machine can run it.
+pub fn image(rig: &Rig) -> Result<PathBuf> {
+    ensure!(Path::new("/dev/kvm").exists(), "this machine has no KVM, which the metal guest needs");
+    Ok(rig.images.join("metal.elf"))
+}
+
+impl Mailbox {
+    /// The mailbox at `offset` in a file, which may be a process's memory.
+    pub fn at(path: &Path, offset: u64) -> Result<Self> {
+        Ok(Self { file: File::options().read(true).write(true).open(path)?, offset })
+    }
+
+    /// The mailbox of the copy that runs on `host`. Write tracking does not see the lab's writes.
+    pub fn on(rig: &Rig, host: &str) -> Result<Self> {
+        Self::at(&rig.ram(host)?, MAILBOX)
+    }
+
+    /// Gives a booting guest its orders, and returns once it has filled its memory.
+    pub fn set_to(&self, work: Work) -> Result<()> {
+        poll("the guest to boot", || {
+            Ok(self.tallies(CLOCK)?.iter().all(|&it| it > 0).then_some(()))
+        })?;
+        let ticks_a_second = self.measure_clock()?;
+        // A Q35 machine splits RAM only if it does not fit below the hole.
+        let low_mib = if work.memory_mib < 2816 { work.memory_mib } else { 2048 };
+        let [pages, low, hot] =
+            [work.memory_mib, low_mib, work.hot_mib].map(|it| (it << 20) / PAGE_BYTES);
+        let pace = ticks_a_second * (VCPUS * PAGE_BYTES) as f64 / (work.gb_s * 1e9);
+        let slack = ticks_a_second * 0.01;
+        for (word, value) in (CPUS + 1..).zip([pages, low, hot, pace as u64, slack as u64]) {
+            self.write(word, value)?;
+        }
+        self.write(CPUS, VCPUS)?;
+        ensure!(self.sweep()? == 0, "the guest found wrong pages before it had moved");
+        Ok(())
+    }
+
+    /// Has every page checked. Returns how many checks have failed since the guest booted.
+    pub fn sweep(&self) -> Result<u64> {
+        let number = self.read(SWEEPS_ORDERED * 8)? + 1;
+        self.write(SWEEPS_ORDERED, number)?;
+        poll("the guest to check its pages", || {
+            Ok(self.tallies(SWEEPS)?.iter().all(|&done| done == number).then_some(()))
+        })?;
+        Ok(self.tallies(WRONG_PAGES)?.iter().sum())
+    }
+
+    /// The gigabytes that it has rewritten since it booted.
+    pub fn written_gb(&self) -> Result<f64> {
+        Ok((self.tallies(WRITES)?.iter().sum::<u64>() * PAGE_BYTES) as f64 / 1e9)
+    }
+
+    /// A vCPU that is not running shows an old time, so the newest counts.
+    fn measure_clock(&self) -> Result<f64> {
+        let read =
+            || Ok((self.tallies(CLOCK)?.into_iter().max().context("no vCPU")?, clock::now()));
+        let before: Result<_> = read();
+        clock::sleep_until(clock::now() + 0.5);
+        let (before, after) = (before?, read()?);
+        Ok((after.0 - before.0) as f64 / (after.1 - before.1))
+    }
+
+    fn tallies(&self, word: u64) -> Result<Vec<u64>> {
+        (1..=VCPUS).map(|slot| self.read(slot * SLOT_BYTES + word * 8)).collect()
+    }
+
+    fn read(&self, offset: u64) -> Result<u64> {
+        let mut word = [0; 8];
+        self.file.read_exact_at(&mut word, self.offset + offset)?;
+        Ok(u64::from_le_bytes(word))
+    }
+
+    fn write(&self, word: u64, value: u64) -> Result<()> {
+        Ok(self.file.write_all_at(&value.to_le_bytes(), self.offset + word * 8)?)
+    }
+}
