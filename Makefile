@@ -20,6 +20,7 @@ demo: build
 test: test-packages lint
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
 
 lint: packages rust
 	cargo fmt --all --check

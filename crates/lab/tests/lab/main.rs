@@ -6,5 +6,6 @@ mod cli;
 mod leaks;
 mod links;
 mod promises;
+mod qemu;
 mod support;
 mod workloads;

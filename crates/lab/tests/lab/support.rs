@@ -42,10 +42,15 @@ impl Drop for Cores {
 
 /// Runs the calling test again, in a sandbox, and `test` only there.
 pub fn sandboxed(test: impl FnOnce()) {
+    sandboxed_on(1, test);
+}
+
+/// The same, for a test that keeps that many cores busy.
+pub fn sandboxed_on(cores: usize, test: impl FnOnce()) {
     if sandbox::is_inside() {
         return test();
     }
-    let _cores = Cores::take(1);
+    let _cores = Cores::take(cores);
     let mut command = Sandbox::command(Path::new(LAB));
     command.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
     command.stdout(Stdio::piped()).stderr(Stdio::piped());

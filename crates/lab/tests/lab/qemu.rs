@@ -1,0 +1,194 @@
+//! The promises, with a stock QEMU. `scripts/install-qemu` installs it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::Result;
+use decant_api::{Fate, Migration, MigrationId, Milestone, Phase, Postcopy, VmState};
+use decant_lab::history::Harm;
+use decant_lab::qemu::linux::Linux;
+use decant_lab::qemu::metal::{self, Work};
+use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
+use decant_lab::testbed::{Host, Options};
+
+use crate::support::{options, sandboxed_on};
+
+const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
+
+/// Slow enough for precopy and postcopy to last seconds each.
+const SLOW_GBIT: f64 = 1.0;
+
+fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
+    sandboxed_on(4, || test(options()).unwrap());
+}
+
+fn in_precopy(migration: &Migration) -> bool {
+    migration.phase == Phase::Active && migration.figures.sent_bytes > 0
+}
+
+fn in_the_pause(migration: &Migration) -> bool {
+    migration.phase == Phase::Handover
+}
+
+fn in_postcopy(migration: &Migration) -> bool {
+    migration.timeline.iter().any(|mark| mark.milestone == Milestone::Postcopy)
+}
+
+fn outcome(rig: &Rig, id: MigrationId) -> Result<(Phase, Option<Fate>)> {
+    let migration = rig.until(id, |migration| migration.phase.is_over())?;
+    Ok((migration.phase, migration.failure.map(|failure| failure.fate)))
+}
+
+fn assert_runs_on(rig: &Rig, linux: &mut Linux<'_>, host: &str) -> Result<()> {
+    assert_eq!(rig.settle()?, (VmState::Running, host.into()));
+    poll("the other copy to end", || {
+        let copies = rig.testbed.hosts.iter().map(qemus).sum::<Result<usize>>()?;
+        Ok((copies == 1).then_some(()))
+    })?;
+    linux.await_progress()
+}
+
+fn qemus(host: &Host) -> Result<usize> {
+    let name = |pid| fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+    Ok(host.processes()?.into_iter().filter(|&pid| name(pid).starts_with("qemu")).count())
+}
+
+fn assert_unharmed(rig: &Rig, linux: Linux<'_>) -> Result<()> {
+    assert_eq!(linux.finish()?.failures, [""; 0]);
+    assert_eq!(rig.testbed.log.read().mishaps, [""; 0]);
+    Ok(())
+}
+
+/// Where there is no KVM, `make test` says so, and only the refusal is tested.
+fn has_kvm(rig: &Rig) -> bool {
+    let has_kvm = Path::new("/dev/kvm").exists();
+    assert_eq!(metal::image(rig).is_ok(), has_kvm);
+    has_kvm
+}
+
+#[test]
+fn linux_moves_to_and_fro() {
+    in_sandbox(|options| {
+        let report = to_and_fro(&Rig::start(TWO_HOSTS, 10.0, options)?, Guest::Linux, 1024, 4);
+        assert!(report.ok && report.remote_faults > 0, "{report}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_kvm_guest_moves_to_and_fro() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options)?;
+        if has_kvm(&rig) {
+            // Enough for some of its RAM to lie above 4 GiB.
+            let report = to_and_fro(&rig, Guest::Metal, 2816, 2);
+            assert!(report.ok && report.remote_faults > 0, "{report}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn any_failure_before_the_commit_leaves_linux_running_on_the_source() {
+    in_sandbox(|options| {
+        // This host builds other hardware, so the device state will not load there.
+        let odd: &[&str] = &["-global virtio-blk-pci.vectors=9"];
+        let rig = Rig::start(&[("a", &[]), ("b", &[]), ("odd", odd)], SLOW_GBIT, options)?;
+        let mut linux = Linux::boot(&rig, 512)?;
+        let [source, destination] = ["a", "b"].map(|name| rig.testbed.host(name));
+        let faults: [&dyn Fn() -> _; 3] =
+            [&|| destination.power_off(Harm::Crashed, None), &|| destination.kill_agent(), &|| {
+                source.kill_agent()
+            }];
+        for moment in [in_precopy, in_the_pause] {
+            for fault in faults {
+                let id = rig.send("b", Postcopy::Never)?;
+                rig.until(id, moment)?;
+                (fault()?.heal)()?;
+                assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Stayed)));
+                assert_runs_on(&rig, &mut linux, "a")?;
+            }
+        }
+
+        let id = rig.send("odd", Postcopy::Force)?;
+        let failure = rig.until(id, |migration| migration.phase.is_over())?.failure.unwrap();
+        assert!(failure.message.contains("could not load the state"), "{failure:?}");
+        assert_runs_on(&rig, &mut linux, "a")?;
+
+        assert_eq!(outcome(&rig, rig.send("b", Postcopy::Force)?)?, (Phase::Completed, None));
+        assert_runs_on(&rig, &mut linux, "b")?;
+        assert_unharmed(&rig, linux)
+    });
+}
+
+#[test]
+fn postcopy_outlives_a_restart_of_either_agent() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
+        let mut linux = Linux::boot(&rig, 512)?;
+        // Host a is the source first, and then the destination.
+        for to in ["b", "a"] {
+            let id = rig.send(to, Postcopy::Force)?;
+            rig.until(id, in_postcopy)?;
+            let blow = rig.testbed.host("a").kill_agent()?;
+            rig.until(id, |migration| migration.phase == Phase::PostcopyPaused)?;
+            (blow.heal)()?;
+            assert_eq!(outcome(&rig, id)?, (Phase::Completed, None));
+            assert_runs_on(&rig, &mut linux, to)?;
+        }
+        assert_unharmed(&rig, linux)
+    });
+}
+
+#[test]
+fn losing_the_source_in_postcopy_ends_the_vm() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
+        let _linux = Linux::boot(&rig, 512)?;
+        let id = rig.send("b", Postcopy::Force)?;
+        rig.until(id, in_postcopy)?;
+        let _for_good = rig.testbed.host("a").power_off(Harm::Crashed, None)?;
+        assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Lost)));
+        assert_eq!(rig.settle()?, (VmState::Failed, "b".into()));
+        poll("QEMU to end", || Ok((qemus(rig.testbed.host("b"))? == 0).then_some(())))
+    });
+}
+
+#[test]
+fn linux_notices_wrong_pages() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
+        let linux = Linux::boot(&rig, 1024)?;
+        let ram = File::options().write(true).open(rig.ram("a")?)?;
+        // Several, since a page that is about to be overwritten is never checked.
+        for mib in (400..720).step_by(16) {
+            ram.write_all_at(&[0x5b; 4096], mib << 20)?;
+        }
+        let verdict = linux.finish();
+        assert!(!verdict.is_ok_and(|tally| tally.failures.is_empty()));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_kvm_guest_notices_one_stale_page() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
+        if !has_kvm(&rig) {
+            return Ok(());
+        }
+        let mailbox = metal::boot(&rig, Work { memory_mib: 512, hot_mib: 2, gb_s: 0.01 })?;
+        let ram = File::options().read(true).write(true).open(rig.ram("a")?)?;
+        let read = || {
+            let mut page = [0; 4096];
+            ram.read_exact_at(&mut page, 8 << 20).map(|()| page)
+        };
+        let old = read()?;
+        poll("the page to be rewritten", || Ok((read()?[..8] != old[..8]).then_some(())))?;
+        assert_eq!(mailbox.sweep()?, 0);
+        ram.write_all_at(&old, 8 << 20)?;
+        assert!(mailbox.sweep()? > 0);
+        Ok(())
+    });
+}
