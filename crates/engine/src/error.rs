@@ -71,7 +71,7 @@ pub enum Error {
     )]
     NotConverging {
         /// Rounds tried.
-        rounds: usize,
+        rounds: u8,
         /// The shortest pause that any of them offered.
         pause: Duration,
     },

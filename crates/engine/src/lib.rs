@@ -40,7 +40,7 @@ pub const MAX_STREAMS: u8 = 64;
 const HISTORY: usize = 64;
 
 /// Outcomes that are kept for a source that has not acknowledged them.
-const UNACKNOWLEDGED: usize = 1024;
+const UNACKNOWLEDGED: usize = 512;
 
 /// How an engine works.
 pub struct Settings {

@@ -198,6 +198,7 @@ impl Move {
 
     /// Ends the story, unless an earlier agent has. `None` is success.
     pub(crate) fn end(&self, failure: Option<(Fate, &Error)>, custody: Custody) {
+        self.0.files.seal();
         self.change(|state| {
             state.custody = custody;
             let migration = &mut state.record.migration;

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use decant_api::agent::Attempt;
 use decant_api::{Figures, Migration, Phase};
 use decant_protocol::handover::{destination, source};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Where this host stands in the handover.
@@ -72,15 +73,23 @@ impl Record {
 #[derive(Debug)]
 pub struct Files {
     json: PathBuf,
+    /// Open until the attempt ends, so that recording a step needs nothing that could run out.
+    step: Mutex<Option<File>>,
 }
 
 impl Files {
-    fn step(&self) -> PathBuf {
-        self.json.with_extension("step")
+    fn open(path: &Path) -> io::Result<Self> {
+        let step = private(&path.with_extension("step"), false)?;
+        Ok(Self { json: path.with_extension("json"), step: Some(step).into() })
     }
 
     pub fn write_step(&self, step: Step) -> io::Result<()> {
-        private(&self.step(), false)?.write_all_at(&[step.byte()], 0)
+        self.step.lock().as_ref().expect("no step follows the end").write_all_at(&[step.byte()], 0)
+    }
+
+    /// There will be no more steps.
+    pub fn seal(&self) {
+        self.step.lock().take();
     }
 
     pub fn write_story(&self, record: &Record) -> io::Result<()> {
@@ -97,13 +106,15 @@ impl Files {
 
     fn load(&self) -> io::Result<(Record, Step)> {
         let record = serde_json::from_slice(&fs::read(&self.json)?)?;
-        let step = fs::read(self.step())?.first().and_then(|&byte| Step::from_byte(byte));
+        let step = fs::read(self.json.with_extension("step"))?
+            .first()
+            .and_then(|&byte| Step::from_byte(byte));
         Ok((record, step.ok_or(io::ErrorKind::InvalidData)?))
     }
 }
 
 pub fn create(directory: &Path, record: &Record, step: Step) -> io::Result<Files> {
-    let files = Files { json: directory.join(format!("{}.json", record.attempt.id)) };
+    let files = Files::open(&directory.join(record.attempt.id.to_string()))?;
     let written = files.write_step(step).and_then(|()| files.write_story(record));
     written.inspect_err(|_| files.remove()).map(|()| files)
 }
@@ -114,7 +125,7 @@ pub fn load_all(directory: &Path) -> io::Result<Vec<(Record, Step, Files)>> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "step") {
-            let files = Files { json: path.with_extension("json") };
+            let files = Files::open(&path)?;
             match files.load() {
                 Ok((record, step)) => records.push((record, step, files)),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => files.remove(),

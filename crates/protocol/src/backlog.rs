@@ -13,8 +13,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, Run};
-use crate::{BatchId, PageSet, Round, Span, StreamId};
+use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, RUN_BYTES, Run};
+use crate::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
 
 /// The pages of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,7 +28,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// A batch of no pages, as a fence is.
+    /// A batch of no pages.
     pub fn empty(round: Round) -> Self {
         Self { round, runs: Vec::new(), pages: 0, data_pages: 0 }
     }
@@ -38,11 +38,16 @@ impl Batch {
         self.data_pages
     }
 
-    /// Adds as much of `run` as fits, and gives back the rest.
-    fn add(&mut self, run: Run) -> Span {
+    /// The size of its frame's body, if no page that is read turns out to be zero.
+    pub fn bytes(&self) -> usize {
+        self.data_pages as usize * PAGE_BYTES + self.runs.len() * RUN_BYTES
+    }
+
+    /// Adds as much of `run` as fits with `limit` pages to read, and gives back the rest.
+    fn add(&mut self, run: Run, limit: u32) -> Span {
         let mut len = run.span.len().min(MAX_PAGES - self.pages);
         if run.fill == Fill::Data {
-            len = len.min(MAX_DATA_PAGES - self.data_pages);
+            len = len.min(limit.saturating_sub(self.data_pages));
             self.data_pages += len;
         }
         self.pages += len;
@@ -66,6 +71,7 @@ pub struct Backlog {
     queued: VecDeque<Batch>,
     in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
     last_batch: BatchId,
+    batch_limit: u32,
 }
 
 impl Backlog {
@@ -80,6 +86,7 @@ impl Backlog {
             queued: VecDeque::new(),
             in_flight: BTreeMap::new(),
             last_batch: BatchId::default(),
+            batch_limit: MAX_DATA_PAGES,
         }
     }
 
@@ -116,16 +123,9 @@ impl Backlog {
         self.queued.front()
     }
 
-    /// The batch in flight that holds up the rest: the first of the earliest round.
-    pub fn oldest_in_flight(&self) -> Option<(BatchId, StreamId)> {
-        let oldest = self.in_flight.iter().min_by_key(|(_, (_, batch))| batch.round);
-        oldest.map(|(&id, &(stream, _))| (id, stream))
-    }
-
-    /// Whether `stream` still has pages of an earlier round in flight.
-    pub fn is_behind(&self, stream: StreamId) -> bool {
-        let earlier = |batch: &Batch| batch.round < self.round && !batch.runs.is_empty();
-        self.in_flight.values().any(|(other, batch)| *other == stream && earlier(batch))
+    /// Whether any batch waits for its acknowledgement.
+    pub fn has_in_flight(&self) -> bool {
+        !self.in_flight.is_empty()
     }
 
     /// Whether the last scan has covered every page.
@@ -147,8 +147,15 @@ impl Backlog {
         self.hollow.remove(span);
     }
 
-    /// Queues the pages of `span` that are owed. Each round may cut a page once.
-    pub fn cut(&mut self, span: Span) {
+    /// Sets how many pages are to be read for each batch cut from now on.
+    pub fn limit_batches(&mut self, pages: u32) {
+        assert!((1..=MAX_DATA_PAGES).contains(&pages));
+        self.batch_limit = pages;
+    }
+
+    /// Queues the pages of `span` that are owed, and says how many of them are to be read.
+    /// Each round may cut a page once.
+    pub fn cut(&mut self, span: Span) -> u32 {
         assert_eq!(self.unjudged, 0, "a verdict would take a page that was cut for a clean one");
         let mut runs = Vec::new();
         for owed in self.owed.runs(span) {
@@ -156,13 +163,31 @@ impl Backlog {
             runs.extend(self.hollow.runs(owed).map(|span| Run { span, fill: Fill::Zero }));
         }
         self.owed.remove(span);
+        let data = runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span.len()).sum();
         for mut run in runs {
             if let Some(last) = self.queued.back_mut().filter(|last| last.round == self.round) {
-                run.span = last.add(run);
+                run.span = last.add(run, self.batch_limit);
             }
             while !run.span.is_empty() {
-                run.span = self.queued.push_back_mut(Batch::empty(self.round)).add(run);
+                run.span =
+                    self.queued.push_back_mut(Batch::empty(self.round)).add(run, self.batch_limit);
             }
+        }
+        data
+    }
+
+    /// Cuts about one batch of the pages that are owed, from `cursor` on and round the end of memory.
+    pub fn cut_onward(&mut self, cursor: &mut Page) {
+        let all = self.owed.bounds();
+        let mut room = self.batch_limit;
+        while room > 0
+            && self.queued.len() < 2
+            && let Some(first) =
+                self.owed.first(Span::new(*cursor, all.end)).or_else(|| self.owed.first(all))
+        {
+            let piece = Span::new(first, first.saturating_add(room)).within(all);
+            room -= self.cut(piece);
+            *cursor = piece.end;
         }
     }
 
@@ -217,7 +242,7 @@ impl Backlog {
         written.iter().for_each(|&span| self.written(span));
         let mut verdict = Batch::empty(Round::FINAL);
         for span in self.owed.gaps(stretch) {
-            verdict.add(Run { span, fill: Fill::Keep });
+            verdict.add(Run { span, fill: Fill::Keep }, 0);
         }
         verdict
     }

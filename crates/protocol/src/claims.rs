@@ -2,6 +2,10 @@
 //!
 //! One rule: **a page's round only rises, and final is the highest.** So a late copy cannot replace
 //! a newer one, and nothing from the network can touch a page once the guest may see it.
+//!
+//! This is the fence between rounds. Streams overtake each other, so round 6's copy of a page can
+//! arrive while round 5's is still on its way. Rather than park round 6 until round 5 is over
+//! everywhere, the fence stands at each page, and it is the late copy that is turned away.
 
 use crate::frame::Malformed;
 use crate::pages::{Fill, Run};

@@ -55,21 +55,20 @@ pub enum Kind {
     Message = 2,
     /// [`pages`].
     Pages = 3,
-    /// Nothing: this stream has sent all that it will of the header's round and those before.
-    Fence = 4,
+    /// The same, [packed](crate::compression).
+    PackedPages = 4,
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::Fence];
+    pub const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::PackedPages];
 
     /// The longest body of this kind.
     pub const fn max_bytes(self) -> usize {
         match self {
             Kind::Handshake => 16 << 10,
             Kind::Message => 256 << 20,
-            Kind::Pages => pages::MAX_BODY_BYTES,
-            Kind::Fence => 0,
+            Kind::Pages | Kind::PackedPages => pages::MAX_BODY_BYTES,
         }
     }
 }
@@ -81,7 +80,7 @@ pub struct Header {
     pub kind: Kind,
     /// Whose it is.
     pub label: Label,
-    /// The round of pages or of a fence.
+    /// The round in which its pages were read.
     pub round: Round,
     /// What to acknowledge, on a bulk stream.
     pub batch: BatchId,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, Round, StreamId};
+use crate::{PAGE_BYTES, StreamId, compression};
 
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
@@ -51,7 +51,7 @@ impl Format {
             versions: VERSIONS.into(),
             page_bytes: PAGE_BYTES as u32,
             requires: ["crc32c", zero_pages].map(String::from).into(),
-            offers: BTreeSet::new(),
+            offers: [compression::FEATURE.into()].into(),
         }
     }
 
@@ -93,12 +93,7 @@ pub enum Lane {
     /// Pages that the guest waits for.
     Urgent,
     /// All other pages.
-    Bulk {
-        /// Its number.
-        stream: StreamId,
-        /// The earliest round that it may carry.
-        round: Round,
-    },
+    Bulk(StreamId),
 }
 
 /// The source's opening. Its frame's header names the attempt.

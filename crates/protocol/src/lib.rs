@@ -2,12 +2,12 @@
 //!
 //! - [`frame`], [`pages`] and [`message`] say what the bytes mean, and [`handshake`] agrees on it.
 //! - [`backlog`] is the source's account of what the destination lacks.
-//! - [`fence`] and [`claims`] keep an older copy of a page from landing on a newer one.
+//! - [`claims`] is the fence between rounds: it keeps an older copy of a page off a newer one.
 //! - [`handover`] decides which host may run the guest.
 
 pub mod backlog;
 pub mod claims;
-pub mod fence;
+pub mod compression;
 pub mod frame;
 pub mod handover;
 pub mod handshake;

@@ -16,13 +16,13 @@ pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDestination {
-    /// Asks for a `Pong`.
+    /// Asks for a `Pong`. It shows that the source lives, and measures the path's queue.
     Ping,
     /// The source's step, and why if it has given up. `Committed` is the commit.
     Step(source::Step, Option<Reason>),
     /// These pages hold data, so their memory is worth allocating ahead of the streams.
     Allocate(Vec<Span>),
-    /// This stream has been given up. Nothing more from it may be placed.
+    /// This stream has been given up, so its connection can be closed.
     Retire(StreamId),
     /// The guest is paused, and this is its device state.
     State(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -32,7 +32,10 @@ pub enum ToDestination {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToSource {
     /// Answers a `Ping`.
-    Pong,
+    Pong {
+        /// Whether any guest on the destination is waiting for pages, so that queues must be short.
+        has_arrivals: bool,
+    },
     /// The destination's step, and why if it has given up.
     Step(destination::Step, Option<Reason>),
     /// Every page of this batch has been placed, or was superseded.

@@ -19,10 +19,12 @@ pub const MAX_DATA_PAGES: u32 = 64;
 /// The most pages that one frame speaks of.
 pub const MAX_PAGES: u32 = 1 << 15;
 
+/// Bytes in a run.
+pub const RUN_BYTES: usize = size_of::<WireRun>();
+
 /// The longest body.
-pub const MAX_BODY_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES
-    + MAX_PAGES as usize * size_of::<WireRun>()
-    + size_of::<U32>();
+pub const MAX_BODY_BYTES: usize =
+    MAX_DATA_PAGES as usize * PAGE_BYTES + MAX_PAGES as usize * RUN_BYTES + size_of::<U32>();
 
 /// What a run of pages holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::frame::Header;
 use decant_protocol::message::Fetch;
 use decant_protocol::pages::Pages;
-use decant_protocol::{CHUNK_PAGES, Span};
+use decant_protocol::{CHUNK_PAGES, Page, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
 use super::memory::GuestMemory;
 use super::session::Session;
-use super::stage::{self, Memory, Stage};
+use super::stage::{self, Stage};
+use crate::link::Link;
 use crate::silence::{Ear, TICK};
 use crate::{Move, net};
 
@@ -24,18 +25,25 @@ const CHORE_THREADS: usize = 4;
 
 /// Work that nobody waits for.
 enum Chore {
-    Allocate(Span),
-    /// Pages that are final.
-    Publish(Vec<Span>),
+    /// The chunk of this page.
+    Allocate(Page),
+    /// The rest of the chunk of this page.
+    Publish(Page),
 }
+
+/// A queue of chores, with both its ends.
+type Queue = (Sender<Chore>, Receiver<Chore>);
 
 pub struct Arrival {
     pub this: Move,
     pub stage: Stage<GuestMemory>,
     pub ear: Ear,
     pub session: Mutex<Option<Arc<Session>>>,
+    pub link: Link,
     inbox: Inbox,
-    chores: Sender<Chore>,
+    /// Chores where the guest is likely to need them first.
+    soon: Queue,
+    later: Queue,
     closed: AtomicBool,
 }
 
@@ -44,30 +52,25 @@ impl Arrival {
     pub fn start(
         this: Move,
         stage: Stage<GuestMemory>,
+        link: Link,
         inbox: Inbox,
         ear: Ear,
     ) -> (Arc<Self>, Vec<JoinHandle<()>>) {
-        let (chores, queue) = crossbeam_channel::unbounded();
-        let arrival = Arc::new(Self {
-            this,
-            stage,
-            ear,
-            session: None.into(),
-            inbox,
-            chores,
-            closed: false.into(),
-        });
-        let work = |name, work: fn(&Self, &Receiver<Chore>) -> Result<(), decant_memory::Error>| {
-            let (arrival, queue) = (arrival.clone(), queue.clone());
+        let (soon, later) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+        let (session, closed) = (None.into(), false.into());
+        let arrival =
+            Arc::new(Self { this, stage, ear, session, link, inbox, soon, later, closed });
+        let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
+            let arrival = arrival.clone();
             crate::spawn(name, move || {
-                if let Err(error) = work(&arrival, &queue) {
+                if let Err(error) = work(&arrival) {
                     arrival.report(Input::Failed(error.into()));
                 }
             })
         };
         let mut threads: Vec<_> =
             (0..CHORE_THREADS).map(|_| work("chores", Self::do_chores)).collect();
-        threads.push(work("faults", |arrival, _| arrival.serve_faults()));
+        threads.push(work("faults", Self::serve_faults));
         (arrival, threads)
     }
 
@@ -94,8 +97,11 @@ impl Arrival {
         };
         if self.stage.is_whole() {
             self.report(Input::Whole);
-        } else if !placed.kept.is_empty() {
-            _ = self.chores.send(Chore::Publish(placed.kept));
+        }
+        for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
+            // A chunk that was kept only in part is one that the guest has been writing.
+            let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
+            _ = queue.0.send(Chore::Publish(spans[0].start));
         }
         if placed.stale > 0 {
             self.this.figures(|figures| figures.stale_pages += u64::from(placed.stale));
@@ -116,20 +122,34 @@ impl Arrival {
         let chunks = stretches.flat_map(|stretch| stretch.split(CHUNK_PAGES));
         // An honest source names each chunk about once. The streams allocate whatever is left out.
         let room = (self.stage.all().len().div_ceil(CHUNK_PAGES) as usize)
-            .saturating_sub(self.chores.len());
-        chunks.take(room).for_each(|chunk| _ = self.chores.send(Chore::Allocate(chunk)));
+            .saturating_sub(self.later.0.len());
+        chunks.take(room).for_each(|chunk| _ = self.later.0.send(Chore::Allocate(chunk.start)));
     }
 
-    fn do_chores(&self, queue: &Receiver<Chore>) -> Result<(), decant_memory::Error> {
-        let wanted = || !self.is_closed() && !self.stage.is_whole();
-        while wanted() {
-            match queue.recv_timeout(TICK) {
-                Ok(Chore::Allocate(chunk)) => self.stage.allocate(chunk.start)?,
-                Ok(Chore::Publish(spans)) => {
-                    let mut spans = spans.into_iter().take_while(|_| wanted());
-                    spans.try_for_each(|span| self.stage.memory().publish(span))?;
-                }
-                Err(_) => {}
+    /// Answers a fault if its page is final, and says whether it was. Its neighbours follow.
+    pub fn answer(&self, page: Page) -> Result<bool, decant_memory::Error> {
+        let answered = self.stage.answer(page)?;
+        if answered {
+            _ = self.soon.0.send(Chore::Publish(page));
+        }
+        Ok(answered)
+    }
+
+    /// Once every page is final the guest is let go, and there is nothing left to do ahead of it.
+    fn is_needed(&self) -> bool {
+        !self.is_closed() && !self.stage.is_whole()
+    }
+
+    fn do_chores(&self) -> Result<(), decant_memory::Error> {
+        while self.is_needed() {
+            let chore = crossbeam_channel::select_biased! {
+                recv(self.soon.1) -> chore => chore,
+                recv(self.later.1) -> chore => chore,
+                default(TICK) => continue,
+            };
+            match chore.expect("the arrival holds both ends") {
+                Chore::Allocate(page) => self.stage.allocate(page)?,
+                Chore::Publish(page) => self.stage.publish_rest(page)?,
             }
         }
         Ok(())
@@ -139,9 +159,17 @@ impl Arrival {
         let view = &self.stage.memory().view;
         // An earlier agent may have died with faults in hand.
         view.repeat_faults()?;
-        while !self.is_closed() {
-            for page in view.faults(Duration::from_millis(20))? {
-                if self.stage.answer(page)? {
+        let mut eager_until = Instant::now();
+        while self.is_needed() {
+            let faults =
+                view.faults(if Instant::now() < eager_until { Duration::ZERO } else { TICK })?;
+            if faults.is_empty() {
+                std::thread::yield_now();
+            } else {
+                eager_until = Instant::now() + net::EAGER;
+            }
+            for page in faults {
+                if self.answer(page)? {
                     continue;
                 }
                 // Without a connection the thread waits, and faults again when there is one.

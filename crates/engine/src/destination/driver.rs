@@ -12,6 +12,7 @@ use decant_protocol::message::Reason;
 use super::arrival::Arrival;
 use super::memory::{GuestMemory, finals_path};
 use super::stage::Stage;
+use crate::link::Hurry;
 use crate::silence::{self, Ear, Silence, TICK};
 use crate::{Custody, Error, Guest, Host, Move, record};
 
@@ -43,7 +44,8 @@ pub struct Driver {
     inbox: Inbox,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
-    loading: bool,
+    /// From the handover on, the guest's requests must not queue behind this host's own sending.
+    hurry: Option<Hurry>,
     released: bool,
     resumed_at: Option<Instant>,
     /// Why the attempt ended.
@@ -60,8 +62,9 @@ impl Driver {
     ) -> Self {
         let (inbox, inputs) = crossbeam_channel::unbounded();
         let ear = Ear::default();
-        let started =
-            stage.map(|stage| Arrival::start(this.clone(), stage, inbox.clone(), ear.clone()));
+        let started = stage.map(|stage| {
+            Arrival::start(this.clone(), stage, host.link.clone(), inbox.clone(), ear.clone())
+        });
         let (arrival, helpers) = started.unzip();
         if let Some(arrival) = &arrival {
             host.arrivals.lock().insert(this.id(), arrival.clone());
@@ -76,7 +79,7 @@ impl Driver {
             inbox,
             inputs,
             silence: Silence::new(ear),
-            loading: false,
+            hurry: (step == Step::Running).then(|| host.link.hurry()),
             released: false,
             resumed_at: None,
             cause: Error::Restarted,
@@ -130,8 +133,8 @@ impl Driver {
             // A guest that has all its pages no longer needs the source, whatever becomes of it.
             Input::Heard(..) if self.step == Step::Running && self.is_whole() => {}
             Input::Heard(peer, reason) => self.suffer(Event::Heard(peer), Error::from_peer(reason)),
-            Input::State(state) if self.step == Step::Receiving && !self.loading => {
-                self.loading = true;
+            Input::State(state) if self.step == Step::Receiving && self.hurry.is_none() => {
+                self.hurry = Some(self.host.link.hurry());
                 self.ask_vmm("load", Input::Loaded, move |guest| Ok(guest.vmm.load(&state)?));
             }
             Input::Loaded => self.apply(Event::Loaded),
@@ -166,7 +169,7 @@ impl Driver {
         self.this.set_phase(match (self.step, connected) {
             (Step::Running, true) => Phase::PostcopyActive,
             (Step::Running, false) => Phase::PostcopyPaused,
-            _ if self.loading => Phase::Handover,
+            _ if self.hurry.is_some() => Phase::Handover,
             (_, true) => Phase::Active,
             (_, false) => Phase::Setup,
         });
@@ -236,6 +239,7 @@ impl Driver {
     }
 
     fn finish(mut self) {
+        self.hurry = None;
         if let Some(arrival) = &self.arrival {
             arrival.close();
         }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use decant_protocol::fence::{Fence, Verdict};
+use decant_protocol::compression::Codec;
 use decant_protocol::frame::{Kind, Malformed};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{ToDestination, ToSource};
 use decant_protocol::{Round, StreamId};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::arrival::Arrival;
 use super::driver::Input;
@@ -23,7 +23,6 @@ pub struct Session {
     /// Held while telling a step, so that steps cannot overtake each other or a session's opening.
     telling: Mutex<bool>,
     lanes: Mutex<Lanes>,
-    fence_moved: Condvar,
 }
 
 #[derive(Default)]
@@ -31,7 +30,6 @@ struct Lanes {
     closed: bool,
     urgent: Option<Sender>,
     bulk: BTreeMap<StreamId, Sender>,
-    fence: Fence,
 }
 
 /// The message that tells a source where `this` stands.
@@ -52,7 +50,6 @@ impl Session {
                 control: sender.clone(),
                 telling: false.into(),
                 lanes: Mutex::default(),
-                fence_moved: Condvar::new(),
             });
             current.replace(session.clone()).inspect(|old| old.close());
             return Ok(session);
@@ -65,9 +62,8 @@ impl Session {
         match hello.lane {
             _ if lanes.closed => return Err(Refusal::Session),
             Lane::Urgent if lanes.urgent.is_none() => {}
-            Lane::Bulk { stream, round } if has_room && !lanes.bulk.contains_key(&stream) => {
+            Lane::Bulk(stream) if has_room && !lanes.bulk.contains_key(&stream) => {
                 lanes.bulk.insert(stream, sender.clone());
-                lanes.fence.join(stream, round);
             }
             _ => return Err(Refusal::Session),
         }
@@ -78,23 +74,21 @@ impl Session {
     /// Serves a connection that has joined, until it ends.
     pub fn serve(&self, arrival: &Arrival, lane: Lane, connection: Connection) {
         let patience = (lane == Lane::Control).then_some(silence::CONNECTION);
-        let Connection { sender, mut receiver } = connection.with_patience(patience);
+        let connection = connection.with_patience(patience);
+        let Connection { sender, mut receiver } =
+            if lane == Lane::Urgent { connection.eager() } else { connection };
         let Err(error) = match lane {
             Lane::Control => self.serve_control(arrival, &mut receiver),
             Lane::Urgent => self.serve_urgent(arrival, &sender, &mut receiver),
-            Lane::Bulk { stream, .. } => self.serve_bulk(arrival, stream, &mut receiver),
+            Lane::Bulk(_) => self.serve_bulk(arrival, &mut receiver),
         };
         sender.close();
         if !arrival.is_closed() && !self.is_closed() {
             tracing::info!(?lane, %error, "a connection ended");
         }
         match lane {
-            Lane::Bulk { stream, .. } => {
-                // Only now, when it can place nothing more, may the others pass it.
-                self.change(|lanes| {
-                    lanes.bulk.remove(&stream);
-                    lanes.fence.leave(stream);
-                });
+            Lane::Bulk(stream) => {
+                self.retire(stream);
                 self.control.tell(&ToSource::StreamLost(stream));
             }
             // Once the attempt is over, the control connection stays to hear the source's farewell.
@@ -121,16 +115,13 @@ impl Session {
 
     fn close(&self) {
         self.control.close();
-        self.change(|lanes| {
-            lanes.closed = true;
-            lanes.urgent.take().iter().chain(lanes.bulk.values()).for_each(Sender::close);
-            lanes.bulk.clear();
-        });
+        let lanes =
+            std::mem::replace(&mut *self.lanes.lock(), Lanes { closed: true, ..Lanes::default() });
+        lanes.urgent.iter().chain(lanes.bulk.values()).for_each(Sender::close);
     }
 
-    fn change(&self, change: impl FnOnce(&mut Lanes)) {
-        change(&mut self.lanes.lock());
-        self.fence_moved.notify_all();
+    fn retire(&self, stream: StreamId) {
+        self.lanes.lock().bulk.remove(&stream).inspect(Sender::close);
     }
 
     fn serve_control(
@@ -143,15 +134,12 @@ impl Session {
             let message = control.message()?;
             arrival.ear.hear();
             match message {
-                ToDestination::Ping => self.control.tell(&ToSource::Pong),
+                ToDestination::Ping => {
+                    self.control.tell(&ToSource::Pong { has_arrivals: arrival.link.has_arrivals() })
+                }
                 ToDestination::Allocate(stretches) => arrival.allocate_ahead(&stretches),
-                ToDestination::Retire(stream) => {
-                    self.change(|lanes| lanes.bulk.remove(&stream).iter().for_each(Sender::close));
-                }
-                ToDestination::State(state) => {
-                    arrival.report(Input::State(state));
-                    self.change(|lanes| lanes.fence.end_precopy());
-                }
+                ToDestination::Retire(stream) => self.retire(stream),
+                ToDestination::State(state) => arrival.report(Input::State(state)),
                 ToDestination::Step(peer, reason) => {
                     arrival.report(Input::Heard(peer, reason));
                     if peer.is_over() {
@@ -193,41 +181,20 @@ impl Session {
             let pages = arrival.place(header, body)?;
             // The page may have been final already, by a verdict, or be a hole. Its thread still waits.
             if let Some((run, _)) = pages.runs().next() {
-                arrival.stage.answer(run.span.start).map_err(|error| arrival.fail(error))?;
+                arrival.answer(run.span.start).map_err(|error| arrival.fail(error))?;
             }
         }
     }
 
-    fn serve_bulk(
-        &self,
-        arrival: &Arrival,
-        stream: StreamId,
-        bulk: &mut Receiver,
-    ) -> Result<Infallible, Error> {
+    fn serve_bulk(&self, arrival: &Arrival, bulk: &mut Receiver) -> Result<Infallible, Error> {
+        let mut codec = Codec::default();
         loop {
-            let (header, body) = bulk.frame(&[Kind::Pages, Kind::Fence])?;
-            if header.kind == Kind::Fence {
-                self.change(|lanes| lanes.fence.pass(stream, header.round));
-            } else if self.await_fence(stream, header.round)? {
-                arrival.place(header, body)?;
-            } else {
-                continue;
-            }
+            let (header, body) = bulk.frame(&[Kind::Pages, Kind::PackedPages])?;
+            arrival.place(
+                header,
+                if header.kind == Kind::Pages { body } else { codec.unpack(body)? },
+            )?;
             self.control.tell(&ToSource::Placed(header.batch));
-        }
-    }
-
-    /// Waits until a frame of `round` may be placed, or never will, and says which.
-    fn await_fence(&self, stream: StreamId, round: Round) -> Result<bool, Error> {
-        let mut lanes = self.lanes.lock();
-        loop {
-            if !lanes.bulk.contains_key(&stream) {
-                return Err(std::io::Error::other("it was retired").into());
-            }
-            match lanes.fence.admit(stream, round)? {
-                Verdict::Wait => self.fence_moved.wait(&mut lanes),
-                verdict => return Ok(verdict == Verdict::Place),
-            }
         }
     }
 }

@@ -13,9 +13,6 @@ use decant_protocol::pages::{Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
 use parking_lot::Mutex;
 
-/// A fault on a final page also publishes the final pages in this many around it.
-const NEIGHBOURS: u32 = 64;
-
 /// What the stage needs of a guest's memory.
 pub trait Memory {
     fn all(&self) -> Span;
@@ -43,7 +40,7 @@ pub enum Error {
 /// What came of a frame.
 #[derive(Debug, Default)]
 pub struct Placed {
-    /// Pages that it made final by a verdict. They are not published yet.
+    /// Pages that it made final by a verdict. They wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
     /// Pages that it had to leave, because a newer or final copy was there.
     pub stale: u32,
@@ -59,30 +56,30 @@ pub struct Stage<M> {
 struct Chunk {
     claims: Claims,
     allocated: bool,
+    /// Final pages that were not published when they became so.
+    unpublished: Vec<Span>,
 }
 
 impl<M: Memory> Stage<M> {
     /// The stage of a guest whose file is empty.
     pub fn fresh(memory: M) -> Self {
-        let chunks = memory.all().split(CHUNK_PAGES).map(|_| Claims::fresh()).collect();
-        Self::new(memory, chunks)
+        Self::new(memory, |_| Claims::fresh())
     }
 
     /// The stage of a guest that an earlier agent was filling.
     pub fn recovered(memory: M) -> Self {
-        let chunks = memory
-            .all()
-            .split(CHUNK_PAGES)
-            .map(|it| Claims::recovered(memory.finals(it)))
-            .collect();
-        Self::new(memory, chunks)
+        Self::new(memory, |finals| Claims::recovered(finals.iter().copied()))
     }
 
-    fn new(memory: M, claims: Vec<Claims>) -> Self {
-        let finals: u32 = memory.finals(memory.all()).iter().map(|span| span.len()).sum();
-        let chunks =
-            claims.into_iter().map(|claims| Mutex::new(Chunk { claims, allocated: false }));
-        Self { missing: (memory.all().len() - finals).into(), chunks: chunks.collect(), memory }
+    fn new(memory: M, claims: impl Fn(&[Span]) -> Claims) -> Self {
+        let mut missing = memory.all().len();
+        let chunk = |span| {
+            let finals = memory.finals(span);
+            missing -= finals.iter().map(|span| span.len()).sum::<u32>();
+            Mutex::new(Chunk { claims: claims(&finals), allocated: false, unpublished: finals })
+        };
+        let chunks = memory.all().split(CHUNK_PAGES).map(chunk).collect();
+        Self { memory, chunks, missing: missing.into() }
     }
 
     pub fn memory(&self) -> &M {
@@ -143,6 +140,9 @@ impl<M: Memory> Stage<M> {
             if round == Round::FINAL {
                 self.memory.set_final(span);
                 self.missing.fetch_sub(span.len(), Ordering::Release);
+                if run.fill == Fill::Keep || !chunk.allocated {
+                    chunk.unpublished.push(span);
+                }
             }
         }
         Ok((claims, chunk.allocated))
@@ -165,14 +165,18 @@ impl<M: Memory> Stage<M> {
     ///
     /// Never by fetching: the guest may have written the page, and the kernel unmapped it since.
     pub fn answer(&self, page: Page) -> Result<bool, MemoryError> {
-        let finals = self.memory.finals(Span::around(page, NEIGHBOURS).within(self.all()));
-        if !finals.iter().any(|span| span.pages().contains(&page)) {
-            return Ok(false);
+        let is_final = !self.memory.finals(Span::page(page)).is_empty();
+        if is_final {
+            self.allocate(page)?;
+            self.memory.publish(Span::page(page))?;
         }
-        self.allocate(page)?;
-        self.memory.publish(Span::page(page))?;
-        finals.into_iter().try_for_each(|span| self.memory.publish(span))?;
-        Ok(true)
+        Ok(is_final)
+    }
+
+    /// Publishes the final pages that are still hidden in the chunk of `page`, which has memory.
+    pub fn publish_rest(&self, page: Page) -> Result<(), MemoryError> {
+        let hidden = std::mem::take(&mut self.chunks[Span::page(page).chunk()].lock().unpublished);
+        hidden.into_iter().try_for_each(|span| self.memory.publish(span))
     }
 }
 

@@ -17,6 +17,9 @@ use serde::de::DeserializeOwned;
 use self::transport::{Reader, Transport, Wait};
 use crate::silence;
 
+/// How long a thread on the urgent path stays awake after its last work.
+pub const EAGER: Duration = Duration::from_millis(2);
+
 /// Why a connection is of no further use.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -107,6 +110,12 @@ impl Connection {
     pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
         self.sender.wait = Wait::Each(patience);
         self.receiver.wait = Wait::Each(patience);
+        self
+    }
+
+    /// From now on, waits for ever to receive, and without sleeping while frames come often.
+    pub fn eager(mut self) -> Self {
+        self.receiver.wait = Wait::Eagerly;
         self
     }
 

@@ -20,6 +20,8 @@ pub enum Wait {
     Until(Instant),
     /// This long for each bit of progress, or for ever.
     Each(Option<Duration>),
+    /// For ever, and at first without sleeping, since waking a core takes longer than a fault should.
+    Eagerly,
 }
 
 pub struct Transport {
@@ -91,8 +93,16 @@ impl Transport {
         wait: Wait,
         mut attempt: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
+        let mut began = None;
         loop {
             match attempt() {
+                Err(error)
+                    if error.kind() == ErrorKind::WouldBlock
+                        && matches!(wait, Wait::Eagerly)
+                        && began.get_or_insert_with(Instant::now).elapsed() < super::EAGER =>
+                {
+                    std::thread::yield_now()
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(ready, wait)?,
                 outcome => return outcome,
             }
@@ -105,6 +115,7 @@ impl Transport {
                 Some(deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?)
             }
             Wait::Each(patience) => patience,
+            Wait::Eagerly => None,
         };
         let timeout = patience.and_then(|patience| Timespec::try_from(patience).ok());
         match rustix::event::poll(&mut [PollFd::new(&self.socket, ready)], timeout.as_ref()) {

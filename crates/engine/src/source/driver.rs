@@ -99,6 +99,7 @@ impl Driver {
 
     pub fn run(mut self) {
         if let Some(outbox) = self.outbox.clone().filter(|_| !self.step.is_over()) {
+            self.dialer.flow.set_urgent(self.step == Step::Committed);
             let dialer = self.dialer.clone();
             crate::spawn("control", move || dialer.keep_connected(&outbox));
         }
@@ -207,12 +208,12 @@ impl Driver {
 
     fn start_precopy(&mut self) {
         if self.step == Step::Precopy && self.precopy.is_none() {
-            let (this, outbox, inbox) =
-                (self.this.clone(), self.outbox().clone(), self.dialer.inbox());
+            let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
             let control = self.control.clone().expect("just connected");
             self.this.set_phase(Phase::Active);
             self.precopy = Some(crate::spawn("precopy", move || {
-                _ = inbox.send(Input::Precopied(precopy::run(&this, &outbox, &control)));
+                let outcome = precopy::run(&dialer.this, &outbox, &dialer.flow, &control);
+                dialer.report(Input::Precopied(outcome));
             }));
         }
     }
@@ -284,6 +285,7 @@ impl Driver {
         if let Some(precopy) = self.precopy.take() {
             precopy.join().expect("precopy panicked");
         }
+        self.dialer.flow.set_urgent(false);
         let farewell = ToDestination::Step(self.step, self.this.standing().1);
         let (dialer, control) = (self.dialer.clone(), self.control.take());
         crate::spawn("farewell", move || dialer.part(control, &farewell));

@@ -12,8 +12,10 @@ mod driver;
 mod outbox;
 mod policy;
 mod precopy;
+mod reader;
 mod session;
 mod streams;
+mod watchdog;
 
 use std::sync::Arc;
 
@@ -23,11 +25,12 @@ use decant_protocol::handover::source::Step;
 
 use self::driver::Driver;
 use self::outbox::Outbox;
+use self::reader::Reader;
 use crate::record::{self, Record};
 use crate::{Error, Guest, Host, Move};
 
 pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
-    let outbox = Outbox::new(&guest, host.settings.zero_pages)?;
+    let outbox = Outbox::new(Reader::new(&guest, host.settings.zero_pages)?);
     let record =
         Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
     let this =
@@ -44,7 +47,7 @@ pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
     }
     let serving = guest.as_ref().filter(|_| step == Step::Committed);
     let outbox = serving.and_then(|guest| {
-        let outbox = Outbox::paused(guest, host.settings.zero_pages);
+        let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
         outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
     });
     let driver = Driver::new(host, this.clone(), step, guest, outbox);

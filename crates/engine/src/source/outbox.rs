@@ -1,50 +1,41 @@
-//! The guest's pages on their way out: the backlog, the tracker and the RAM, under one lock.
+//! The guest's pages on their way out: the backlog, and where its next batch comes from.
 //!
-//! Re-protecting pages and cutting them into batches happen together under that lock, which is what
-//! [`Backlog`] needs to stay right. Reading and sending happen outside it, on every stream at once.
+//! Re-protecting pages and cutting them into batches happen together under one lock, which is what
+//! [`Backlog`] needs to stay right. A chunk is re-protected just before it is sent, not when its
+//! round begins, so that only later writes make it stale.
 
-use std::sync::Arc;
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use decant_memory::{Ram, Tracker};
 use decant_protocol::backlog::{Backlog, Batch};
-use decant_protocol::frame::Kind;
-use decant_protocol::handshake::ZeroPages;
-use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Run};
+use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
 use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
-use decant_vmm::Vmm;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::streams::Stream;
-use crate::{Error, Guest};
+use super::reader::Reader;
+use crate::Error;
+use crate::silence::TICK;
 
-/// Pages to cut at a time: enough to keep the streams busy, few enough to be freshly scanned.
+/// Pages to cut at a time in precopy. Each time may mean a wait for the guest's devices.
 const REFILL_PAGES: u32 = 8 * CHUNK_PAGES;
 
-/// One frame to send.
-pub struct Job {
-    pub kind: Kind,
-    pub id: BatchId,
-    pub batch: Batch,
-}
-
 pub struct Outbox {
-    ram: Ram,
-    tracker: Tracker,
-    vmm: Arc<dyn Vmm>,
-    elide_zeros: bool,
+    pub reader: Reader,
     state: Mutex<State>,
-    /// For streams: there may be a job.
+    /// For the dispatcher: there may be work.
     work: Condvar,
-    /// For everyone else: a round has been cut, the last batch placed, or the guest paused.
+    /// For everyone else.
     progress: Condvar,
 }
 
 struct State {
     backlog: Backlog,
     stage: Stage,
-    /// Pages that the destination has placed, not counting markers.
+    /// Pages that were read and sent, and those of them that were acknowledged.
+    sent: u64,
     delivered: u64,
+    /// The value of `sent` that precopy waits for.
+    due: u64,
     /// Why precopy cannot go on.
     failure: Option<Error>,
 }
@@ -53,6 +44,8 @@ struct State {
 enum Stage {
     /// These chunks, last first.
     Precopy(Vec<Span>),
+    /// Nowhere: the guest is about to be paused.
+    Held,
     /// The last scan of these stretches; then, once there is a cursor, what is owed from there on.
     Paused {
         unscanned: Vec<Span>,
@@ -61,41 +54,57 @@ enum Stage {
     Closed,
 }
 
+/// What the streams can do next.
+pub enum Work {
+    /// Give [verdicts](Outbox::verdict).
+    Scan,
+    /// Send a batch of about this many bytes.
+    Send(usize),
+}
+
+pub struct Progress {
+    pub sent: u64,
+    pub round_over: bool,
+}
+
+/// How things stood a moment ago. It is only advice: nothing is called clean on its word.
+pub struct Survey {
+    /// Pages written since they were last protected.
+    pub written: PageSet,
+    /// Those, and the pages that are owed.
+    pub stale: PageSet,
+    /// How many pages would have to be read and sent after a pause.
+    pub missing: u64,
+    pub sent: u64,
+    pub delivered: u64,
+}
+
 impl Outbox {
-    pub fn new(guest: &Guest, zero_pages: ZeroPages) -> Result<Self, Error> {
-        let (ram, view) = guest.memory()?;
-        let backlog = Backlog::new(PageSet::empty(ram.all().end));
-        let state =
-            State { backlog, stage: Stage::Precopy(Vec::new()), delivered: 0, failure: None };
-        Ok(Self {
-            tracker: Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?,
-            ram,
-            vmm: guest.vmm.clone(),
-            elide_zeros: zero_pages == ZeroPages::Markers,
-            state: state.into(),
-            work: Condvar::new(),
-            progress: Condvar::new(),
-        })
+    pub fn new(reader: Reader) -> Self {
+        let backlog = Backlog::new(PageSet::empty(reader.all().end));
+        let stage = Stage::Precopy(Vec::new());
+        let state = State { backlog, stage, sent: 0, delivered: 0, due: 0, failure: None };
+        Self { reader, state: state.into(), work: Condvar::new(), progress: Condvar::new() }
     }
 
     /// The outbox of a guest that an earlier agent paused and committed.
-    pub fn paused(guest: &Guest, zero_pages: ZeroPages) -> Result<Self, Error> {
-        let this = Self::new(guest, zero_pages)?;
+    pub fn paused(reader: Reader) -> Self {
+        let this = Self::new(reader);
         this.pause();
         this.push_missing();
-        Ok(this)
+        this
     }
 
     pub fn all(&self) -> Span {
-        self.ram.all()
+        self.reader.all()
     }
 
     pub fn round(&self) -> Round {
         self.state.lock().backlog.round()
     }
 
-    pub fn delivered_pages(&self) -> u64 {
-        self.state.lock().delivered
+    pub fn sent_pages(&self) -> u64 {
+        self.state.lock().sent
     }
 
     pub fn owed_bytes(&self) -> u64 {
@@ -110,191 +119,137 @@ impl Outbox {
         matches!(self.state.lock().stage, Stage::Closed)
     }
 
-    pub fn oldest_in_flight(&self) -> Option<(BatchId, StreamId)> {
-        self.state.lock().backlog.oldest_in_flight()
+    /// Changes the state, and wakes whoever waits on it.
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.work.notify_all();
+        self.progress.notify_all();
     }
+}
 
+/// For precopy.
+impl Outbox {
     /// Starts tracking writes, and gives the stretches that hold data.
     pub fn arm(&self) -> Result<Vec<Span>, Error> {
-        self.tracker.arm(self.all())?;
-        self.vmm.await_device_writes()?;
-        // After arming, so that a hole that is filled from now on shows as written.
-        let hollow = self.holes()?;
+        let hollow = self.reader.arm()?;
         let data = hollow.gaps(self.all()).collect();
         self.state.lock().backlog = Backlog::new(hollow);
         Ok(data)
     }
 
-    fn holes(&self) -> Result<PageSet, Error> {
-        let data = if self.elide_zeros { self.ram.data()? } else { vec![self.all()] };
-        Ok(PageSet::of(self.all().end, self.all().without(data)))
-    }
-
-    /// The pages that would be missing if the guest paused now. It protects nothing, so it is only
-    /// advice, and needs no lock.
-    pub fn survey(&self) -> Result<PageSet, Error> {
-        let mut missing = self.state.lock().backlog.owed().clone();
-        self.tracker.written(self.all())?.into_iter().for_each(|span| missing.insert(span));
-        Ok(missing)
-    }
-
-    /// Sends what is owed or written in `chunks`, in that order, as the first round or the next.
-    pub fn start_round(&self, first: bool, mut chunks: Vec<Span>) {
+    /// Starts `round`, which sends what is owed or written in `chunks`, in that order.
+    pub fn plan(&self, round: Round, mut chunks: Vec<Span>) {
         chunks.reverse();
-        let mut state = self.state.lock();
-        if matches!(state.stage, Stage::Precopy(_)) {
-            if !first {
-                state.backlog.next_round();
+        self.change(|state| {
+            if let Stage::Precopy(plan) = &mut state.stage {
+                *plan = chunks;
+                if round > state.backlog.round() {
+                    state.backlog.next_round();
+                }
             }
-            state.stage = Stage::Precopy(chunks);
-            self.work.notify_all();
+        });
+    }
+
+    /// Puts the rest of the round in order of `heat`, and gives the chunk that is now next.
+    pub fn reorder(&self, heat: impl Fn(Span) -> u32) -> Option<Span> {
+        let Stage::Precopy(plan) = &mut self.state.lock().stage else { return None };
+        plan.sort_by_cached_key(|&chunk| Reverse((heat(chunk), chunk.start)));
+        plan.last().copied()
+    }
+
+    pub fn survey(&self) -> Result<Survey, Error> {
+        let state = self.state.lock();
+        let (mut stale, sent, delivered) =
+            (state.backlog.owed().clone(), state.sent, state.delivered);
+        let holes: u32 =
+            state.backlog.hollow().runs(self.all()).map(|hole| stale.count(hole)).sum();
+        let queued = state.backlog.queued_pages();
+        drop(state);
+
+        let spans = self.reader.written()?;
+        spans.iter().for_each(|&span| stale.insert(span));
+        let missing = u64::from(stale.len() - holes) + u64::from(queued);
+        Ok(Survey { written: PageSet::of(self.all().end, spans), stale, missing, sent, delivered })
+    }
+
+    /// Waits up to `patience` for `due` pages to have been sent in all, or for the round to end.
+    pub fn await_progress(&self, due: u64, patience: Duration) -> Result<Progress, Error> {
+        let mut state = self.state.lock();
+        state.due = due;
+        let waiting = |state: &mut State| state.sent < due && state.has_plan();
+        self.progress.wait_while_for(&mut state, waiting, patience);
+        match state.stage {
+            Stage::Closed => Err(state.failure.take().unwrap_or(Error::Cancelled)),
+            _ => Ok(Progress { sent: state.sent, round_over: !state.has_plan() }),
         }
     }
 
-    /// Waits up to `patience` for the streams to take the round's last batch, and says if they have.
-    pub fn await_round(&self, patience: Duration) -> Result<bool, Error> {
-        self.wait_until(patience, |state| {
-            state.backlog.peek().is_none()
-                && matches!(&state.stage, Stage::Precopy(plan) if plan.is_empty())
-        })
+    /// Waits for what is in flight to be acknowledged, but not for stragglers.
+    pub fn await_placed(&self) {
+        let mut state = self.state.lock();
+        let (at_first, mut quiet) = (state.delivered, Duration::ZERO);
+        while state.backlog.has_in_flight() && !matches!(state.stage, Stage::Closed) {
+            let before = state.delivered;
+            self.progress.wait_for(&mut state, TICK);
+            quiet = if state.delivered == before { quiet + TICK } else { Duration::ZERO };
+            // Before the first acknowledgement, quiet may only mean a long path.
+            if quiet >= if state.delivered == at_first { 10 * TICK } else { TICK } {
+                break;
+            }
+        }
     }
 
-    /// Waits up to `patience` for every batch to be acknowledged, and says if it is.
-    pub fn await_placed(&self, patience: Duration) -> Result<bool, Error> {
-        self.wait_until(patience, |state| state.backlog.oldest_in_flight().is_none())
+    /// Sends no more of precopy.
+    pub fn hold(&self) {
+        self.change(|state| {
+            if matches!(state.stage, Stage::Precopy(_)) {
+                state.stage = Stage::Held;
+            }
+        });
+    }
+}
+
+/// For the handover.
+impl Outbox {
+    /// The guest is paused: the streams start on the last scan.
+    pub fn pause(&self) {
+        self.change(|state| {
+            if matches!(state.stage, Stage::Precopy(_) | Stage::Held) {
+                state.stage = Stage::Paused { unscanned: state.backlog.pause(), cursor: None };
+            }
+        });
     }
 
     /// Waits up to `patience` for the guest to be paused, and says if it is.
     pub fn await_pause(&self, patience: Duration) -> bool {
         let mut state = self.state.lock();
-        self.progress.wait_while_for(
-            &mut state,
-            |state| matches!(state.stage, Stage::Precopy(_)),
-            patience,
-        );
+        let running = |state: &mut State| matches!(state.stage, Stage::Precopy(_) | Stage::Held);
+        self.progress.wait_while_for(&mut state, running, patience);
         matches!(state.stage, Stage::Paused { .. })
-    }
-
-    fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<bool, Error> {
-        let mut state = self.state.lock();
-        let waiting = |state: &mut State| !done(state) && !matches!(state.stage, Stage::Closed);
-        self.progress.wait_while_for(&mut state, waiting, patience);
-        match state.stage {
-            Stage::Closed => Err(state.failure.take().unwrap_or(Error::Cancelled)),
-            _ => Ok(done(&state)),
-        }
-    }
-
-    /// The guest is paused: the streams start on the last scan.
-    pub fn pause(&self) {
-        let mut state = self.state.lock();
-        if matches!(state.stage, Stage::Precopy(_)) {
-            state.stage = Stage::Paused { unscanned: state.backlog.pause(), cursor: None };
-            self.work.notify_all();
-            self.progress.notify_all();
-        }
     }
 
     /// Lets the streams send the pages that the last scan leaves missing.
     pub fn push_missing(&self) {
-        if let Stage::Paused { cursor, .. } = &mut self.state.lock().stage {
-            cursor.get_or_insert(0);
-            self.work.notify_all();
-        }
+        self.change(|state| {
+            if let Stage::Paused { cursor, .. } = &mut state.stage {
+                cursor.get_or_insert(0);
+            }
+        });
     }
 
     /// Starts afresh from what the destination has made final. No stream may be running.
     pub fn resume_from(&self, finals: &PageSet) -> Result<(), Error> {
-        let backlog = Backlog::missing(finals, self.holes()?);
-        let state = &mut *self.state.lock();
-        if let Stage::Paused { unscanned, .. } = &mut state.stage {
-            unscanned.clear();
-            state.backlog = backlog;
-        }
-        Ok(())
-    }
-
-    /// Ends everything. No page is protected after this returns.
-    pub fn close(&self) {
-        self.state.lock().stage = Stage::Closed;
-        self.work.notify_all();
-        self.progress.notify_all();
-    }
-
-    /// Waits for `stream`'s next frame. `None` means that it is to stop.
-    pub fn next(&self, stream: &Stream, fenced: &mut Round) -> Option<Job> {
-        let mut state = self.state.lock();
-        let (kind, batch) = loop {
-            let round = state.backlog.round();
-            if stream.is_retired() || matches!(state.stage, Stage::Closed) {
-                return None;
-            } else if round.is_precopy() && *fenced < round {
-                *fenced = round;
-                break (Kind::Fence, Batch::empty(Round(round.0 - 1)));
-            } else if !state.backlog.is_behind(stream.id)
-                && let Some(batch) = self.verdict(&mut state).or_else(|| self.batch(&mut state))
-            {
-                break (Kind::Pages, batch);
+        let backlog = Backlog::missing(finals, self.reader.holes()?);
+        self.change(|state| {
+            if let Stage::Paused { unscanned, .. } = &mut state.stage {
+                unscanned.clear();
+                state.backlog = backlog;
             }
-            self.progress.notify_all();
-            self.work.wait(&mut state);
-        };
-        Some(Job { kind, id: state.backlog.launch(stream.id, batch.clone()), batch })
-    }
-
-    /// Scans a stretch of the paused guest, if any is left.
-    fn verdict(&self, state: &mut MutexGuard<State>) -> Option<Batch> {
-        let Stage::Paused { unscanned, .. } = &mut state.stage else { return None };
-        let stretch = unscanned.pop()?;
-        let written = MutexGuard::unlocked(state, || self.tracker.written(stretch));
-        let written = written.unwrap_or_else(|error| {
-            tracing::warn!(%error, "the last scan failed, so no page of this stretch is clean");
-            vec![stretch]
         });
-        let verdict = state.backlog.judge(stretch, &written);
-        if state.backlog.is_judged() {
-            self.work.notify_all();
-        }
-        Some(verdict)
-    }
-
-    fn batch(&self, state: &mut State) -> Option<Batch> {
-        let backlog = &mut state.backlog;
-        match &mut state.stage {
-            _ if backlog.peek().is_some() => {}
-            Stage::Precopy(plan) => {
-                if let Err(error) = self.cut_planned(backlog, plan) {
-                    (state.failure, state.stage) = (Some(error), Stage::Closed);
-                    return None;
-                }
-            }
-            Stage::Paused { cursor: Some(cursor), .. } if backlog.is_judged() => {
-                cut_onward(backlog, cursor)
-            }
-            _ => {}
-        }
-        backlog.take()
-    }
-
-    fn cut_planned(&self, backlog: &mut Backlog, plan: &mut Vec<Span>) -> Result<(), Error> {
-        let mut protected = false;
-        while backlog.queued_pages() < REFILL_PAGES
-            && let Some(chunk) = plan.pop()
-        {
-            for span in self.tracker.take_written(chunk)? {
-                backlog.written(span);
-                protected = true;
-            }
-            backlog.cut(chunk);
-        }
-        // A device that was writing to a page when it was protected will not mark it again.
-        if protected {
-            self.vmm.await_device_writes()?;
-        }
         Ok(())
     }
 
-    /// The batch that answers a fault on `page` of the paused guest.
+    /// The batch that answers a fault on `page` of the paused guest. Bulk traffic goes on from there.
     pub fn fetch(&self, page: Page) -> Batch {
         let span = Span::page(page);
         let hollow = {
@@ -306,24 +261,110 @@ impl Outbox {
             state.backlog.hollow().count(span) > 0
         };
         // The last scan may not have come this far, so only the kernel can say that it is still a hole.
-        let hole = hollow && self.ram.is_hole(span).unwrap_or(false);
+        let fill = if hollow && self.reader.is_hole(span) { Fill::Zero } else { Fill::Data };
         let mut batch = Batch::empty(Round::FINAL);
-        batch.runs.push(Run { span, fill: if hole { Fill::Zero } else { Fill::Data } });
+        batch.runs.push(Run { span, fill });
         batch
     }
 
-    /// Reads a batch into a frame's body.
-    pub fn read(&self, batch: &Batch, body: &mut Builder) {
-        body.clear();
-        for &run in &batch.runs {
-            if run.fill == Fill::Data {
-                for page in run.span.split(1) {
-                    body.page(page, self.elide_zeros, |into| self.ram.read(page, into));
+    /// Ends everything. No page is protected after this returns.
+    pub fn close(&self) {
+        self.change(|state| state.stage = Stage::Closed);
+    }
+}
+
+/// For the streams.
+impl Outbox {
+    /// What there is to do, in frames of up to `frame_bytes`, after waiting up to `patience` for it.
+    pub fn work(&self, frame_bytes: usize, patience: Duration) -> Option<Work> {
+        let mut state = self.state.lock();
+        state
+            .backlog
+            .limit_batches((frame_bytes / PAGE_BYTES).clamp(8, MAX_DATA_PAGES as usize) as u32);
+        self.find_work(&mut state).or_else(|| {
+            self.progress.notify_all();
+            self.work.wait_for(&mut state, patience);
+            self.find_work(&mut state)
+        })
+    }
+
+    fn find_work(&self, state: &mut State) -> Option<Work> {
+        let backlog = &mut state.backlog;
+        match &mut state.stage {
+            Stage::Held | Stage::Closed => return None,
+            Stage::Paused { unscanned, .. } if !unscanned.is_empty() => return Some(Work::Scan),
+            _ if backlog.peek().is_some() => {}
+            Stage::Paused { cursor: Some(cursor), .. } if backlog.is_judged() => {
+                backlog.cut_onward(cursor)
+            }
+            Stage::Paused { .. } => {}
+            Stage::Precopy(plan) => {
+                if let Err(error) = self.cut_planned(backlog, plan) {
+                    (state.failure, state.stage) = (Some(error), Stage::Closed);
+                    return None;
                 }
-            } else {
-                body.mark(run);
             }
         }
+        backlog.peek().map(|batch| Work::Send(batch.bytes()))
+    }
+
+    fn cut_planned(&self, backlog: &mut Backlog, plan: &mut Vec<Span>) -> Result<(), Error> {
+        let (mut protected, mut queued) = (false, 0);
+        while queued < REFILL_PAGES
+            && let Some(chunk) = plan.pop()
+        {
+            for span in self.reader.tracker.take_written(chunk)? {
+                backlog.written(span);
+                protected = true;
+            }
+            // A chunk of holes costs a scan, if no bytes.
+            queued += backlog.cut(chunk).max(1);
+        }
+        // A device that was writing to a page when it was protected will not mark it again.
+        if protected {
+            self.reader.vmm.await_device_writes()?;
+        }
+        match backlog.peek() {
+            None if !plan.is_empty() => self.cut_planned(backlog, plan),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the next batch, for `stream` to read and send.
+    pub fn launch(&self, stream: StreamId) -> Option<(BatchId, Batch)> {
+        let mut state = self.state.lock();
+        let batch = state.backlog.take()?;
+        state.sent += u64::from(batch.data_pages());
+        if state.sent >= state.due {
+            self.progress.notify_all();
+        }
+        Some((state.backlog.launch(stream, batch.clone()), batch))
+    }
+
+    /// Scans a stretch of the paused guest, if any is left, for `stream` to send the verdict.
+    pub fn verdict(&self, stream: StreamId) -> Option<(BatchId, Batch)> {
+        let mut state = self.state.lock();
+        let Stage::Paused { unscanned, .. } = &mut state.stage else { return None };
+        let stretch = unscanned.pop()?;
+        let written = MutexGuard::unlocked(&mut state, || self.reader.tracker.written(stretch));
+        let written = written.unwrap_or_else(|error| {
+            tracing::warn!(%error, "the last scan failed, so no page of this stretch is clean");
+            vec![stretch]
+        });
+        let verdict = state.backlog.judge(stretch, &written);
+        if state.backlog.is_judged() {
+            self.work.notify_all();
+        }
+        Some((state.backlog.launch(stream, verdict.clone()), verdict))
+    }
+
+    /// Waits up to `patience` for the last scan to finish.
+    pub fn await_scan(&self, patience: Duration) {
+        self.work.wait_while_for(
+            &mut self.state.lock(),
+            |state| !state.backlog.is_judged(),
+            patience,
+        );
     }
 
     /// The destination has placed a batch. Says whether that was the last of all.
@@ -331,40 +372,21 @@ impl Outbox {
         let mut state = self.state.lock();
         let Some(batch) = state.backlog.placed(id) else { return false };
         state.delivered += u64::from(batch.data_pages());
-        if batch.round < state.backlog.round() {
-            self.work.notify_all();
-        }
-        if state.backlog.oldest_in_flight().is_none() {
+        if !state.backlog.has_in_flight() {
             self.progress.notify_all();
         }
         state.backlog.is_settled()
     }
 
-    /// Wakes the streams, so that one that has been retired notices.
-    pub fn nudge(&self) {
-        let _state = self.state.lock();
-        self.work.notify_all();
-    }
-
     /// `stream` has stopped, and what it had in flight is owed again.
     pub fn write_off(&self, stream: StreamId) {
-        self.state.lock().backlog.write_off(|other| other == stream);
-        self.work.notify_all();
-        self.progress.notify_all();
+        self.change(|state| state.backlog.write_off(|other| other == stream));
     }
 }
 
-/// Cuts about a frame of owed pages, from `cursor` on and round the end of memory.
-fn cut_onward(backlog: &mut Backlog, cursor: &mut Page) {
-    let all = backlog.owed().bounds();
-    while backlog.queued_pages() < MAX_DATA_PAGES / 2 {
-        let owed = backlog.owed();
-        let Some(first) = owed.first(Span::new(*cursor, all.end)).or_else(|| owed.first(all))
-        else {
-            break;
-        };
-        let piece = Span::around(first, MAX_DATA_PAGES).within(all);
-        backlog.cut(piece);
-        *cursor = piece.end;
+impl State {
+    /// Whether a round of precopy has more to send.
+    fn has_plan(&self) -> bool {
+        matches!(&self.stage, Stage::Precopy(plan) if !plan.is_empty() || self.backlog.peek().is_some())
     }
 }

@@ -1,4 +1,8 @@
 //! When to stop precopy, from measured rates.
+//!
+//! Precopy pays while most of what it sends stays sent. Once the guest makes pages stale at half
+//! the rate at which they are sent, each second saved from postcopy costs more than a second of the
+//! link, and it only gets worse. That can be in the middle of a round.
 
 use std::time::Duration;
 
@@ -6,20 +10,34 @@ use decant_api::{Goals, Postcopy};
 use decant_protocol::Round;
 
 /// A postcopy this short is not worth another round.
-const BRIEF: Duration = Duration::from_millis(5);
+const BRIEF: Duration = Duration::from_millis(3);
+
+/// The shortest time over which a rate is believed.
+const SAMPLE: Duration = Duration::from_millis(20);
+
+/// Rounds after which postcopy starts whatever the rates say, if it may.
+const PATIENT_ROUNDS: u8 = 30;
 
 /// Rounds without a gain after which a guest is taken not to converge.
 const FRUITLESS_ROUNDS: u32 = 8;
 
-/// How things stand at the end of a round.
-#[derive(Clone, Copy, Debug)]
+/// How things stand. Pages that are holes count for nothing.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook {
-    /// Pages that the round delivered.
+    /// Since precopy began.
+    pub elapsed: Duration,
+    /// Pages sent since then.
     pub sent: u64,
-    /// How long that took.
-    pub duration: Duration,
+    /// Those of them that were acknowledged.
+    pub delivered: u64,
     /// Pages that would be missing after a pause now.
     pub missing: u64,
+    /// The round has sent all that it will.
+    pub round_over: bool,
+    /// Pages are left that were never sent and are seldom written.
+    pub cold_left: bool,
+    /// It has had to make way on the link since the last outlook.
+    pub yielded: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -29,44 +47,139 @@ pub enum Decision {
     GiveUp { pause: Duration },
 }
 
+/// Pages a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rates {
+    pub transfer: f64,
+    /// Counting only pages that had been sent.
+    pub dirty: f64,
+    /// Whether they show what the migration can do with the link to itself.
+    fair: bool,
+}
+
 pub struct Policy {
     goals: Goals,
+    pub rates: Rates,
+    /// Where the next sample of the rates starts.
+    base: Outlook,
     rounds: u8,
     shortest: Duration,
     fruitless: u32,
 }
 
 impl Policy {
-    pub fn new(goals: Goals) -> Self {
-        Self { goals, rounds: 0, shortest: Duration::MAX, fruitless: 0 }
+    pub fn new(goals: Goals, missing: u64) -> Self {
+        let base = Outlook { missing, ..Outlook::default() };
+        Self {
+            goals,
+            rates: Rates::default(),
+            base,
+            rounds: 0,
+            shortest: Duration::MAX,
+            fruitless: 0,
+        }
     }
 
     pub fn decide(&mut self, outlook: Outlook) -> Decision {
-        self.rounds += 1;
-        let rest = outlook.duration.mul_f64(outlook.missing as f64 / outlook.sent.max(1) as f64);
-        let last = self.rounds == Round::LAST.0;
+        self.measure(outlook);
+        self.rounds += u8::from(outlook.round_over);
+        let rest = match outlook.missing {
+            0 => Duration::ZERO,
+            missing => Duration::from_secs_f64(missing as f64 / self.rates.transfer.max(1.0)),
+        };
+        let wasteful =
+            self.rates.fair && !outlook.cold_left && 2.0 * self.rates.dirty > self.rates.transfer;
+        let switch =
+            |why: &str| Decision::SwitchOver(format!("{why}, with {rest:.1?} of sending left"));
         match self.goals.postcopy {
-            Postcopy::Force => Decision::SwitchOver("postcopy was forced".into()),
-            Postcopy::Auto if rest <= BRIEF => {
-                Decision::SwitchOver(format!("the rest takes {rest:.1?}"))
-            }
-            Postcopy::Auto if last || 2 * outlook.missing > outlook.sent => Decision::SwitchOver(
-                format!("another round would not pay; the rest takes {rest:.1?}"),
-            ),
-            Postcopy::Auto => Decision::Continue,
-            Postcopy::Never => {
-                let pause = rest;
-                self.fruitless =
-                    if pause.mul_f64(1.05) < self.shortest { 0 } else { self.fruitless + 1 };
-                self.shortest = self.shortest.min(pause);
-                if pause <= Duration::from_millis(self.goals.max_pause_ms) {
-                    Decision::SwitchOver(format!("the rest fits in a pause of {pause:.1?}"))
-                } else if last || self.fruitless >= FRUITLESS_ROUNDS {
-                    Decision::GiveUp { pause: self.shortest }
+            Postcopy::Force if outlook.round_over || wasteful => switch("postcopy was forced"),
+            Postcopy::Auto if outlook.round_over && rest <= BRIEF => switch("it converged"),
+            Postcopy::Auto if wasteful => switch("the guest rewrote most of what was sent"),
+            Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
+            Postcopy::Never if outlook.round_over => {
+                if rest <= Duration::from_millis(self.goals.max_pause_ms) {
+                    switch("the rest fitted in the pause")
                 } else {
-                    Decision::Continue
+                    self.persevere(rest, outlook.yielded)
                 }
             }
+            _ => Decision::Continue,
         }
+    }
+
+    fn persevere(&mut self, pause: Duration, yielded: bool) -> Decision {
+        let gained = pause.mul_f64(1.05) < self.shortest;
+        self.fruitless = if gained { 0 } else { self.fruitless + u32::from(!yielded) };
+        self.shortest = self.shortest.min(pause);
+        if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
+            return Decision::GiveUp { pause: self.shortest };
+        }
+        Decision::Continue
+    }
+
+    fn measure(&mut self, now: Outlook) {
+        let base = &mut self.base;
+        base.yielded |= now.yielded;
+        let time = now.elapsed - base.elapsed;
+        let believable = time >= SAMPLE;
+        // A small guest may be done before then, so a rough rate is better than none.
+        if believable || base.elapsed.is_zero() {
+            let stale = (now.sent - base.sent + now.missing).saturating_sub(base.missing);
+            self.rates = Rates {
+                transfer: (now.delivered - base.delivered) as f64 / time.as_secs_f64(),
+                dirty: stale as f64 / time.as_secs_f64(),
+                fair: believable && !base.yielded,
+            };
+        }
+        if believable {
+            *base = Outlook { yielded: false, ..now };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Looks at a migration that sends 1,000 pages a second, once a second.
+    fn decisions(postcopy: Postcopy, template: Outlook, missing: &[u64]) -> Vec<Decision> {
+        let mut policy = Policy::new(Goals { postcopy, ..Goals::default() }, 10_000);
+        let look = |(&missing, second): (&u64, u64)| {
+            let (elapsed, sent) = (Duration::from_secs(second), 1000 * second);
+            policy.decide(Outlook { elapsed, sent, delivered: sent, missing, ..template })
+        };
+        missing.iter().zip(1..).map(look).collect()
+    }
+
+    fn first_stop(postcopy: Postcopy, template: Outlook, missing: &[u64]) -> Option<usize> {
+        decisions(postcopy, template, missing).iter().position(|it| *it != Decision::Continue)
+    }
+
+    #[test]
+    fn stops_in_mid_round_when_most_of_what_it_sends_goes_stale() {
+        let slowing = [9000, 8200, 7600, 7200];
+        assert_eq!(first_stop(Postcopy::Auto, Outlook::default(), &slowing), Some(3));
+        assert_eq!(first_stop(Postcopy::Never, Outlook::default(), &slowing), None);
+    }
+
+    #[test]
+    fn does_not_blame_the_guest_for_waiting_its_turn_or_leave_cold_memory_to_postcopy() {
+        let stuck = [10_000; 4];
+        assert_eq!(
+            first_stop(Postcopy::Auto, Outlook { yielded: true, ..Outlook::default() }, &stuck),
+            None
+        );
+        assert_eq!(
+            first_stop(Postcopy::Auto, Outlook { cold_left: true, ..Outlook::default() }, &stuck),
+            None
+        );
+    }
+
+    #[test]
+    fn without_postcopy_it_waits_for_the_pause_to_fit_or_gives_up() {
+        let rounds = Outlook { round_over: true, ..Outlook::default() };
+        assert_eq!(first_stop(Postcopy::Never, rounds, &[900, 400, 51, 50]), Some(3));
+        let last = decisions(Postcopy::Never, rounds, &[2000; 9]).pop();
+        assert_eq!(last, Some(Decision::GiveUp { pause: Duration::from_secs(2) }));
     }
 }

@@ -1,66 +1,126 @@
 //! Runs the rounds of precopy, until the policy ends them.
+//!
+//! Now and then it surveys what the guest has written. A survey protects nothing, so it costs the
+//! guest nothing; it tells the policy how things stand, and puts the hottest chunks last.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use decant_api::Milestone;
+use decant_api::{Milestone, Postcopy};
 use decant_protocol::message::ToDestination;
-use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Survey};
 use super::policy::{Decision, Outlook, Policy};
+use crate::link::Flow;
 use crate::net::Sender;
 use crate::silence::TICK;
 use crate::{Error, Move};
 
+/// Pages sent before the first survey. The gaps then double, as the guest's history grows.
+const FIRST_GAP: u64 = 4096;
+
+/// About how many surveys a pass over all memory has, which keeps their cost in proportion.
+const SURVEYS_A_PASS: u64 = 32;
+
+pub struct Precopy<'a> {
+    this: &'a Move,
+    outbox: &'a Outbox,
+    flow: &'a Flow,
+    policy: Policy,
+    began: Instant,
+    /// When the round began, and how many pages had been sent.
+    round_began: (Instant, u64),
+}
+
 /// Copies memory while the guest runs, and says why it is time to switch over.
-pub fn run(this: &Move, outbox: &Outbox, control: &Sender) -> Result<String, Error> {
-    control.tell(&ToDestination::Allocate(outbox.arm()?));
+pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Result<String, Error> {
+    let data = outbox.arm()?;
+    let policy =
+        Policy::new(this.attempt().goals, data.iter().map(|span| u64::from(span.len())).sum());
+    control.tell(&ToDestination::Allocate(data));
     this.mark(Milestone::Copying);
-    let mut policy = Policy::new(this.attempt().goals);
-    let mut missing = PageSet::of(outbox.all().end, [outbox.all()]);
-    for round in 1.. {
-        let (began, delivered) = (Instant::now(), outbox.delivered_pages());
-        outbox.start_round(round == 1, chunks_of(&missing));
-        let mut seen = delivered;
-        while !(outbox.await_round(TICK)? && outbox.await_placed(TICK)?) {
-            // Acknowledgements came and then stopped: only stragglers are left, for the fence to handle.
-            let now = outbox.delivered_pages();
-            if now > delivered
-                && now == std::mem::replace(&mut seen, now)
-                && outbox.await_round(Duration::ZERO)?
-            {
-                break;
-            }
-            if this.is_postcopy_requested() {
+
+    let began = Instant::now();
+    let mut precopy = Precopy { this, outbox, flow, policy, began, round_began: (began, 0) };
+    let reason = precopy.rounds();
+    precopy.end_round();
+    if reason.is_ok() {
+        outbox.hold();
+        flow.set_urgent(true);
+        // What is not acknowledged by the pause has to be sent again.
+        outbox.await_placed();
+    }
+    reason
+}
+
+impl Precopy<'_> {
+    fn rounds(&mut self) -> Result<String, Error> {
+        let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / SURVEYS_A_PASS);
+        self.outbox.plan(Round::FIRST, self.outbox.all().split(CHUNK_PAGES).collect());
+        let mut due = FIRST_GAP;
+        loop {
+            let progress = self.outbox.await_progress(due, TICK)?;
+            if self.this.is_postcopy_requested() {
                 return Ok("an operator asked for postcopy".into());
             }
-            let remaining = outbox.owed_bytes();
-            this.figures(|figures| figures.remaining_bytes = remaining);
-        }
-        let (duration, pages) = (began.elapsed(), outbox.delivered_pages() - delivered);
-        missing = outbox.survey()?;
-
-        let per_second =
-            |pages: u64| (pages as f64 * PAGE_BYTES as f64 / duration.as_secs_f64()) as u64;
-        this.figures(|figures| {
-            figures
-                .rounds
-                .push(decant_api::Round { pages, duration_us: duration.as_micros() as u64 });
-            figures.fences = round - 1;
-            figures.transfer_rate = per_second(pages);
-            figures.dirty_rate = per_second(missing.len().into());
-        });
-        match policy.decide(Outlook { sent: pages, duration, missing: missing.len().into() }) {
-            Decision::Continue => {}
-            Decision::SwitchOver(reason) => return Ok(reason),
-            Decision::GiveUp { pause } => {
-                return Err(Error::NotConverging { rounds: round as usize, pause });
+            if progress.round_over || progress.sent >= due {
+                due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap);
+                if let Some(reason) = self.review(progress.round_over)? {
+                    return Ok(reason);
+                }
             }
         }
     }
-    unreachable!("the policy bounds the rounds")
+
+    /// Surveys the guest, and either plans what to send next or gives the reason to stop.
+    fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
+        if round_over && self.this.attempt().goals.postcopy == Postcopy::Never {
+            // The pause is promised, so it is worth an idle link to know it exactly.
+            self.outbox.await_placed();
+        }
+        let (elapsed, round) = (self.began.elapsed(), self.outbox.round());
+        let Survey { written, stale, missing, sent, delivered } = self.outbox.survey()?;
+        let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
+        let cold_left =
+            round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
+        let yielded = self.flow.has_yielded();
+        let outlook = Outlook { elapsed, sent, delivered, missing, round_over, cold_left, yielded };
+        let decision = self.policy.decide(outlook);
+        self.this.figures(|figures| {
+            figures.remaining_bytes = missing * PAGE_BYTES as u64;
+            figures.transfer_rate = self.policy.rates.transfer as u64 * PAGE_BYTES as u64;
+            figures.dirty_rate = self.policy.rates.dirty as u64 * PAGE_BYTES as u64;
+        });
+        match decision {
+            Decision::SwitchOver(reason) => return Ok(Some(reason)),
+            Decision::GiveUp { pause } => {
+                return Err(Error::NotConverging { rounds: round.0, pause });
+            }
+            Decision::Continue if round_over => {
+                let chunks = stale.bounds().split(CHUNK_PAGES);
+                let mut chunks: Vec<_> = chunks.filter(|&chunk| stale.count(chunk) > 0).collect();
+                chunks.sort_by_cached_key(|&chunk| heat(&written, chunk));
+                self.end_round();
+                self.this.figures(|figures| figures.fences += 1);
+                self.outbox.plan(round.next(), chunks);
+            }
+            Decision::Continue => {}
+        }
+        Ok(None)
+    }
+
+    fn end_round(&mut self) {
+        let sent = self.outbox.sent_pages();
+        let (began, before) = std::mem::replace(&mut self.round_began, (Instant::now(), sent));
+        let round = decant_api::Round {
+            pages: sent - before,
+            duration_us: began.elapsed().as_micros() as u64,
+        };
+        self.this.figures(|figures| figures.rounds.push(round));
+    }
 }
 
-fn chunks_of(pages: &PageSet) -> Vec<Span> {
-    pages.bounds().split(CHUNK_PAGES).filter(|&chunk| pages.count(chunk) > 0).collect()
+/// Coarse, so that chunks that are about as hot stay in address order.
+fn heat(written: &PageSet, chunk: Span) -> u32 {
+    (written.count(chunk) + 1).ilog2()
 }

@@ -4,36 +4,43 @@
 //! by itself. Losing either of the others ends the session, and the next begins only when all its
 //! threads have stopped, so nothing that it heard can be mistaken for news.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::RecvTimeoutError;
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{Fetch, ToDestination, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{PageSet, Round, StreamId};
+use decant_protocol::{PageSet, Round, StreamId, compression};
 
 use super::driver::{Inbox, Input};
 use super::outbox::Outbox;
 use super::streams::Streams;
+use crate::link::Flow;
 use crate::net::{self, Connection, Receiver, Sender};
 use crate::silence::{self, Ear, TICK};
 use crate::{Error, Host, Move};
 
-/// How often the destination is pinged and the streams are looked at.
-pub const HEARTBEAT: Duration = Duration::from_millis(50);
-
 /// The wait between two tries to connect.
 pub const REDIAL: Duration = Duration::from_millis(100);
 
+struct Pong {
+    heard: Instant,
+    has_arrivals: bool,
+}
+
 /// Opens one attempt's connections.
 pub struct Dialer {
-    pub host: Arc<Host>,
     pub this: Move,
+    pub flow: Flow,
+    host: Arc<Host>,
+    address: SocketAddr,
     inbox: Inbox,
     ear: Ear,
     session: AtomicU64,
@@ -44,11 +51,9 @@ impl Dialer {
     pub fn new(host: Arc<Host>, this: Move, inbox: Inbox, ear: Ear) -> Self {
         // It need only differ from the sessions of this attempt's earlier agents.
         let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { host, this, inbox, ear, session: first.into(), streams: 0.into() }
-    }
-
-    pub fn inbox(&self) -> Inbox {
-        self.inbox.clone()
+        let address = this.address().expect("a source has its destination's address");
+        let flow = host.link.flow(address.ip());
+        Self { this, flow, host, address, inbox, ear, session: first.into(), streams: 0.into() }
     }
 
     /// Runs sessions until the outbox is closed.
@@ -75,19 +80,22 @@ impl Dialer {
         }
     }
 
-    pub fn dial_stream(&self, round: Round) -> Result<(StreamId, Sender), Error> {
+    /// Also says whether its frames may be compressed.
+    pub fn dial_stream(&self) -> Result<(StreamId, Sender, bool), Error> {
         let stream = StreamId(self.streams.fetch_add(1, Ordering::Relaxed));
-        let sender = self.dial(Lane::Bulk { stream, round })?.with_patience(None).sender;
+        let (connection, features) = self.dial(Lane::Bulk(stream))?;
+        let sender = connection.with_patience(None).sender;
         self.this.add_stream(sender.local_address().map_err(net::Error::from)?);
-        Ok((stream, sender))
+        Ok((stream, sender, features.contains(compression::FEATURE)))
     }
 
     fn dial_control(&self) -> Result<Connection, Error> {
         self.session.fetch_add(1, Ordering::Relaxed);
-        Ok(self.dial(Lane::Control)?.with_patience(Some(silence::CONNECTION)))
+        Ok(self.dial(Lane::Control)?.0.with_patience(Some(silence::CONNECTION)))
     }
 
-    fn dial(&self, lane: Lane) -> Result<Connection, Error> {
+    /// Also gives the features agreed.
+    fn dial(&self, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
         let (attempt, format) = (self.this.attempt(), &self.host.format);
         let session = self.session.load(Ordering::Relaxed);
         let hello = Hello {
@@ -97,12 +105,15 @@ impl Dialer {
             session,
             lane,
         };
-        let address = self.this.address().expect("a source has its destination's address");
         let identity = self.host.settings.identity.as_ref();
-        let (connection, reply) =
-            Connection::dial(address, &attempt.destination, identity, self.this.label(), &hello)?;
-        format.agree(&reply?)?;
-        Ok(connection)
+        let (connection, reply) = Connection::dial(
+            self.address,
+            &attempt.destination,
+            identity,
+            self.this.label(),
+            &hello,
+        )?;
+        Ok((connection, format.agree(&reply?)?))
     }
 
     /// Fails if the session could not begin. The end of one that did is reported at once instead.
@@ -111,41 +122,51 @@ impl Dialer {
         if !self.catch_up(&mut receiver, outbox)? {
             return Ok(());
         }
-        let urgent = self.dial(Lane::Urgent)?.with_patience(None);
+        let urgent = self.dial(Lane::Urgent)?.0.with_patience(None).eager();
         let streams = Streams::new(self, outbox, control.clone());
         let connections = streams.dial_all()?;
         self.ear.hear();
         self.report(Input::Connected(control.clone()));
 
         thread::scope(|scope| {
-            let (running, ended) = crossbeam_channel::bounded::<()>(0);
+            let (pong, pongs) = crossbeam_channel::bounded(1);
             let (urgent_sender, streams, control) = (urgent.sender.clone(), &streams, &control);
+            crate::spawn_scoped(scope, "ping", move || self.keep_pinging(control, &pongs, streams));
             for connection in connections {
                 crate::spawn_scoped(scope, "stream", move || streams.run(connection));
             }
+            crate::spawn_scoped(scope, "dispatch", || streams.dispatch());
             crate::spawn_scoped(scope, "urgent", move || {
                 if let Err(error) = self.serve_fetches(urgent, outbox, streams) {
                     tracing::debug!(%error, "the urgent connection ended");
                     control.close();
                 }
             });
-            crate::spawn_scoped(scope, "heartbeat", move || {
-                while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout)
-                    && !outbox.is_closed()
-                {
-                    control.tell(&ToDestination::Ping);
-                    streams.retire_stalled();
-                }
-            });
 
-            let Err(error) = self.listen(&mut receiver, outbox, streams);
+            let Err(error) = self.listen(&mut receiver, outbox, streams, pong);
             self.report(Input::Disconnected(error.into()));
             control.close();
             urgent_sender.close();
             streams.close();
-            drop(running);
         });
         Ok(())
+    }
+
+    /// Measures the path's queue, one ping at a time, and looks for stalled streams.
+    fn keep_pinging(
+        &self,
+        control: &Sender,
+        pongs: &crossbeam_channel::Receiver<Pong>,
+        streams: &Streams,
+    ) {
+        while !streams.is_over() {
+            let sent = Instant::now();
+            control.tell(&ToDestination::Ping);
+            let Ok(Pong { heard, has_arrivals }) = pongs.recv() else { break };
+            self.flow.pinged(heard.saturating_duration_since(sent), has_arrivals);
+            streams.retire_stalled();
+            thread::sleep(self.flow.ping_interval().saturating_sub(sent.elapsed()));
+        }
     }
 
     /// Hears where the destination stands, and says whether there is anything left to send it.
@@ -174,14 +195,18 @@ impl Dialer {
         control: &mut Receiver,
         outbox: &Outbox,
         streams: &Streams,
-    ) -> Result<std::convert::Infallible, net::Error> {
+        pong: crossbeam_channel::Sender<Pong>,
+    ) -> Result<Infallible, net::Error> {
         loop {
             let message = control.message()?;
             self.ear.hear();
             match message {
-                ToSource::Pong => {}
+                ToSource::Pong { has_arrivals } => {
+                    _ = pong.try_send(Pong { heard: Instant::now(), has_arrivals })
+                }
                 ToSource::Step(peer, reason) => self.report(Input::Heard(peer, reason)),
                 ToSource::Placed(batch) => {
+                    streams.placed(batch);
                     if outbox.placed(batch) {
                         self.report(Input::Settled);
                     }
@@ -212,7 +237,7 @@ impl Dialer {
                     return Ok(());
                 }
             }
-            outbox.read(&outbox.fetch(page), &mut body);
+            outbox.reader.read(&outbox.fetch(page), &mut body);
             let header =
                 Header { round: Round::FINAL, ..Header::plain(Kind::Pages, self.this.label()) };
             let sent = urgent.sender.frame(header, body.finish())?;
@@ -220,7 +245,7 @@ impl Dialer {
         }
     }
 
-    fn report(&self, input: Input) {
+    pub fn report(&self, input: Input) {
         // The driver may have finished.
         _ = self.inbox.send(input);
     }

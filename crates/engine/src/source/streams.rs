@@ -1,67 +1,89 @@
-//! One session's bulk streams: sending on them, and replacing those that break or stall.
+//! One session's bulk streams: sharing the work among them, and replacing those that fail.
+//!
+//! One dispatcher waits for room on the link, and gives each batch to the stream with the fewest in
+//! flight, so a slow stream gets few. Each stream's own thread reads, compresses and encrypts.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crossbeam_channel::Receiver;
+use decant_protocol::backlog::Batch;
+use decant_protocol::compression::Codec;
 use decant_protocol::frame::{Header, Kind};
 use decant_protocol::message::ToDestination;
 use decant_protocol::pages::Builder;
-use decant_protocol::{BatchId, Round, StreamId};
+use decant_protocol::{BatchId, StreamId};
 use parking_lot::Mutex;
 
-use super::outbox::{Job, Outbox};
-use super::session::{Dialer, HEARTBEAT, REDIAL};
+use super::outbox::{Outbox, Work};
+use super::session::{Dialer, REDIAL};
+use super::watchdog::Watchdog;
 use crate::Error;
+use crate::link::Permit;
 use crate::net::{self, Sender};
+use crate::silence::TICK;
 
 /// Failures to replace a stream after which the whole session is given up.
 const REDIALS: u32 = 3;
 
-/// One bulk connection.
+/// One bulk connection, as its own thread has it.
 pub struct Stream {
-    pub id: StreamId,
+    id: StreamId,
     sender: Sender,
-    /// The round that it told the destination it starts in.
-    first_round: Round,
-    retired: AtomicBool,
+    jobs: Receiver<Job>,
+    may_compress: bool,
+    builder: Builder,
+    codec: Codec,
 }
 
-impl Stream {
-    pub fn is_retired(&self) -> bool {
-        self.retired.load(Ordering::Relaxed)
-    }
-
-    fn retire(&self) {
-        self.retired.store(true, Ordering::Relaxed);
-        self.sender.close();
-    }
+enum Job {
+    Send(BatchId, Batch),
+    /// Give verdicts until there are none left to give.
+    Scan,
 }
 
 pub struct Streams<'a> {
     dialer: &'a Dialer,
     outbox: &'a Outbox,
     control: Sender,
-    /// `None` once the session is over.
-    live: Mutex<Option<BTreeMap<StreamId, Arc<Stream>>>>,
-    watchdog: Mutex<Watchdog>,
+    state: Mutex<State>,
+}
+
+struct State {
+    closed: bool,
+    live: BTreeMap<StreamId, Live>,
+    in_flight: BTreeMap<BatchId, (StreamId, Permit)>,
+    watchdog: Watchdog,
+}
+
+/// One bulk connection, as the others have it. Dropping this stops its thread.
+struct Live {
+    sender: Sender,
+    jobs: crossbeam_channel::Sender<Job>,
+    in_flight: usize,
+    last_batch: BatchId,
+}
+
+impl Drop for Live {
+    fn drop(&mut self) {
+        self.sender.close();
+    }
 }
 
 impl<'a> Streams<'a> {
     pub fn new(dialer: &'a Dialer, outbox: &'a Outbox, control: Sender) -> Self {
-        Self {
-            dialer,
-            outbox,
-            control,
-            live: Some(BTreeMap::new()).into(),
-            watchdog: Mutex::default(),
-        }
+        let state = State {
+            closed: false,
+            live: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            watchdog: Watchdog::new(),
+        };
+        Self { dialer, outbox, control, state: state.into() }
     }
 
     /// Opens as many streams as were asked for, side by side.
-    pub fn dial_all(&self) -> Result<Vec<Arc<Stream>>, Error> {
+    pub fn dial_all(&self) -> Result<Vec<Stream>, Error> {
         let count = self.dialer.this.attempt().goals.streams;
         thread::scope(|scope| {
             let dials: Vec<_> = (0..count).map(|_| scope.spawn(|| self.dial())).collect();
@@ -69,39 +91,129 @@ impl<'a> Streams<'a> {
         })
     }
 
-    fn dial(&self) -> Result<Arc<Stream>, Error> {
-        let first_round = self.outbox.round();
-        let (id, sender) = self.dialer.dial_stream(first_round)?;
-        let stream = Arc::new(Stream { id, sender, first_round, retired: false.into() });
-        match &mut *self.live.lock() {
-            Some(live) => drop(live.insert(id, stream.clone())),
-            None => stream.retire(),
+    fn dial(&self) -> Result<Stream, Error> {
+        let (id, sender, may_compress) = self.dialer.dial_stream()?;
+        let (give, jobs) = crossbeam_channel::unbounded();
+        let live = Live {
+            sender: sender.clone(),
+            jobs: give,
+            in_flight: 0,
+            last_batch: BatchId::default(),
+        };
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.live.insert(id, live);
         }
-        Ok(stream)
+        Ok(Stream {
+            id,
+            sender,
+            jobs,
+            may_compress,
+            builder: Builder::default(),
+            codec: Codec::default(),
+        })
     }
 
-    /// Sends on `stream`, and on its replacements, for as long as the session lasts.
-    pub fn run(&self, stream: Arc<Stream>) {
+    /// Hands out work for as long as the session lasts.
+    pub fn dispatch(&self) {
+        let flow = &self.dialer.flow;
+        while !self.is_over() {
+            let work = self.outbox.work(flow.frame_bytes(), Duration::ZERO).or_else(|| {
+                flow.rest();
+                self.outbox.work(flow.frame_bytes(), TICK)
+            });
+            match work {
+                Some(Work::Send(bytes)) => {
+                    flow.admit(bytes, TICK).into_iter().for_each(|it| self.launch(it))
+                }
+                Some(Work::Scan) => self.start_scan(),
+                None => {}
+            }
+        }
+        flow.rest();
+    }
+
+    fn launch(&self, permit: Permit) {
+        let mut state = self.state.lock();
+        let idlest = state.live.iter().min_by_key(|(_, live)| (live.in_flight, live.last_batch));
+        let Some((&stream, live)) = idlest else {
+            drop((state, permit));
+            return thread::sleep(TICK);
+        };
+        if let Some((id, batch)) = self.outbox.launch(stream) {
+            _ = live.jobs.send(Job::Send(id, batch));
+            state.depart(stream, id, permit);
+        }
+    }
+
+    fn start_scan(&self) {
+        let state = self.state.lock();
+        let least = state.live.values().map(|live| live.in_flight).min();
+        for live in state.live.values().filter(|live| Some(live.in_flight) == least) {
+            _ = live.jobs.send(Job::Scan);
+        }
+        drop(state);
+        self.outbox.await_scan(TICK);
+    }
+
+    /// Works for `stream`, and for its replacements, for as long as the session lasts.
+    pub fn run(&self, stream: Stream) {
         let mut next = Some(stream);
-        while let Some(stream) = next {
-            let outcome = self.send(&stream);
+        while let Some(mut stream) = next {
+            let error = self.work(&mut stream).err().map(|error| error.to_string());
             self.retire(stream.id);
+            self.state.lock().in_flight.retain(|_, (on, _)| *on != stream.id);
             self.outbox.write_off(stream.id);
             if self.is_over() {
                 break;
             }
-            tracing::info!(
-                stream = stream.id.0,
-                error = outcome.err().map(|it| it.to_string()),
-                "replacing a stream"
-            );
+            tracing::info!(stream = stream.id.0, error, "replacing a stream");
             self.control.tell(&ToDestination::Retire(stream.id));
             self.dialer.this.figures(|figures| figures.streams_replaced += 1);
             next = self.redial();
         }
     }
 
-    fn redial(&self) -> Option<Arc<Stream>> {
+    fn work(&self, stream: &mut Stream) -> Result<(), net::Error> {
+        while let Ok(job) = stream.jobs.recv() {
+            match job {
+                Job::Send(id, batch) => self.send(stream, id, &batch)?,
+                Job::Scan => {
+                    while let Some((id, verdict)) = self.outbox.verdict(stream.id) {
+                        let permit = self.dialer.flow.charge(verdict.bytes());
+                        self.state.lock().depart(stream.id, id, permit);
+                        self.send(stream, id, &verdict)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&self, stream: &mut Stream, id: BatchId, batch: &Batch) -> Result<(), net::Error> {
+        self.outbox.reader.read(batch, &mut stream.builder);
+        let zero_pages = stream.builder.zero_pages();
+        let plain = stream.builder.finish();
+        let may_pay = stream.may_compress && self.dialer.flow.is_link_bound();
+        let (kind, body) = match may_pay.then(|| stream.codec.pack(plain)).flatten() {
+            Some(packed) => (Kind::PackedPages, packed),
+            None => (Kind::Pages, plain),
+        };
+        if body.len() < batch.bytes()
+            && let Some((_, permit)) = self.state.lock().in_flight.get_mut(&id)
+        {
+            permit.shrink_to(body.len());
+        }
+        let header = Header { kind, label: stream.sender.label(), round: batch.round, batch: id };
+        let sent = stream.sender.frame(header, body)?;
+        self.dialer.this.figures(|figures| {
+            figures.sent_bytes += sent as u64;
+            figures.zero_pages += u64::from(zero_pages);
+        });
+        Ok(())
+    }
+
+    fn redial(&self) -> Option<Stream> {
         for _ in 0..REDIALS {
             match self.dial() {
                 Ok(stream) => return Some(stream),
@@ -113,83 +225,47 @@ impl<'a> Streams<'a> {
         None
     }
 
-    pub fn is_over(&self) -> bool {
-        self.live.lock().is_none() || self.outbox.is_closed()
-    }
-
-    fn send(&self, stream: &Stream) -> Result<(), net::Error> {
-        let (mut builder, mut fenced) = (Builder::default(), stream.first_round);
-        while let Some(Job { kind, id, batch }) = self.outbox.next(stream, &mut fenced) {
-            self.outbox.read(&batch, &mut builder);
-            let zero_pages = builder.zero_pages();
-            let body = if kind == Kind::Fence { &[] } else { builder.finish() };
-            self.dialer.host.link.admit(body.len());
-            let header =
-                Header { kind, label: stream.sender.label(), round: batch.round, batch: id };
-            let sent = stream.sender.frame(header, body)?;
-            self.dialer.this.figures(|figures| {
-                figures.sent_bytes += sent as u64;
-                figures.zero_pages += u64::from(zero_pages);
-            });
-        }
-        Ok(())
+    /// The destination has acknowledged a batch.
+    pub fn placed(&self, id: BatchId) {
+        let mut state = self.state.lock();
+        let Some((stream, permit)) = state.in_flight.remove(&id) else { return };
+        state.live.entry(stream).and_modify(|live| live.in_flight -= 1);
+        drop(state);
+        permit.delivered();
     }
 
     /// Makes a stream stop. Its thread then replaces it.
     pub fn retire(&self, id: StreamId) {
-        if let Some(stream) = self.live.lock().as_mut().and_then(|live| live.remove(&id)) {
-            stream.retire();
-        }
-        self.outbox.nudge();
+        self.state.lock().live.remove(&id);
     }
 
-    /// Call at every heartbeat.
     pub fn retire_stalled(&self) {
-        let oldest = self.outbox.oldest_in_flight();
-        let stalled = self.watchdog.lock().is_stalled(oldest.map(|(batch, _)| batch));
+        let mut state = self.state.lock();
+        let oldest =
+            state.in_flight.first_key_value().map(|(&batch, &(stream, _))| (batch, stream));
+        let stalled = state.watchdog.is_stalled(oldest.map(|(batch, _)| batch), Instant::now());
         if let Some((_, stream)) = oldest.filter(|_| stalled) {
-            self.retire(stream);
+            state.live.remove(&stream);
         }
     }
 
     /// Makes every stream stop for good.
     pub fn close(&self) {
-        self.live.lock().take().into_iter().flatten().for_each(|(_, stream)| stream.retire());
-        self.outbox.nudge();
+        let mut state = self.state.lock();
+        state.closed = true;
+        state.live.clear();
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.state.lock().closed || self.outbox.is_closed()
     }
 }
 
-/// Notices a batch that stays the oldest in flight for too long.
-struct Watchdog {
-    oldest: Option<BatchId>,
-    waited: Duration,
-    patience: Duration,
-}
-
-impl Watchdog {
-    /// Above TCP's shortest retransmission timeout, so that one lost packet retires nothing.
-    const LEAST_PATIENCE: Duration = Duration::from_millis(300);
-    const MOST_PATIENCE: Duration = Duration::from_secs(20);
-
-    fn is_stalled(&mut self, oldest: Option<BatchId>) -> bool {
-        if oldest.is_none() || oldest != self.oldest {
-            (self.oldest, self.waited) = (oldest, Duration::ZERO);
-            self.patience = self.patience.mul_f64(0.95).max(Self::LEAST_PATIENCE);
-            return false;
-        }
-        self.waited += HEARTBEAT;
-        if self.waited < self.patience {
-            return false;
-        }
-        // If the whole link is slow, retiring streams at this pace would let nothing through.
-        (self.waited, self.patience) =
-            (Duration::ZERO, (2 * self.patience).min(Self::MOST_PATIENCE));
-        true
-    }
-}
-
-impl Default for Watchdog {
-    fn default() -> Self {
-        Self { oldest: None, waited: Duration::ZERO, patience: Self::LEAST_PATIENCE }
+impl State {
+    fn depart(&mut self, stream: StreamId, id: BatchId, permit: Permit) {
+        self.in_flight.insert(id, (stream, permit));
+        self.live
+            .entry(stream)
+            .and_modify(|live| (live.in_flight, live.last_batch) = (live.in_flight + 1, id));
     }
 }

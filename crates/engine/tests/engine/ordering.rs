@@ -69,11 +69,11 @@ fn a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch() {
         move |frame: &mut Frame| {
             match (frame.lane, frame.copy_of(PAGE), frame.copy_of(0)) {
                 (Lane::Urgent, Some(1), _) => drop(fetched.raise()),
-                (Lane::Bulk { .. }, Some(1), _) => {
+                (Lane::Bulk(_), Some(1), _) => {
                     in_flight.raise();
                     written.wait("the guest has written the page");
                 }
-                (Lane::Bulk { .. }, _, Some(1)) => landed.wait("the late copy has landed"),
+                (Lane::Bulk(_), _, Some(1)) => landed.wait("the late copy has landed"),
                 _ => {}
             }
             Fate::Pass

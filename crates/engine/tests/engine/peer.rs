@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::guest::PAGES;
 use crate::pair::loopback;
 
-pub const BULK: Lane = Lane::Bulk { stream: StreamId(99), round: Round::FIRST };
+pub const BULK: Lane = Lane::Bulk(StreamId(99));
 
 /// What a forged page is full of.
 pub const POISON: u8 = 0x66;

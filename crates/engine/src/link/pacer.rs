@@ -1,0 +1,77 @@
+//! Spaces frames out, so that the link stays nearly full and its queue stays empty.
+
+use std::time::{Duration, Instant};
+
+/// A sender that woke late may catch up on this much.
+const CREDIT: Duration = Duration::from_micros(250);
+
+/// How far under the link's capacity the rate drops when a queue has formed.
+const RETREAT: f64 = 0.06;
+
+/// How long it then takes to come back, if round trips are short.
+const RETURN: Duration = Duration::from_millis(120);
+
+/// When the next frame may go.
+#[derive(Debug)]
+pub struct Clock {
+    next: Instant,
+    /// The rate that the last frame was charged at.
+    rate: f64,
+}
+
+impl Clock {
+    pub fn new(now: Instant) -> Self {
+        Self { next: now, rate: f64::INFINITY }
+    }
+
+    pub fn next(&self) -> Instant {
+        self.next
+    }
+
+    pub fn charge(&mut self, bytes: usize, rate: f64, now: Instant) {
+        self.rate = rate;
+        self.next = self.next.max(now.checked_sub(CREDIT).unwrap_or(now)) + self.time_for(bytes);
+    }
+
+    pub fn refund(&mut self, bytes: usize) {
+        self.next = self.next.checked_sub(self.time_for(bytes)).unwrap_or(self.next);
+    }
+
+    /// Sends nothing for as long as a queue takes to drain.
+    pub fn drain(&mut self, queue: Duration, now: Instant) {
+        self.next = self.next.max(now + queue);
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.rate)
+    }
+}
+
+/// The rate to send at. Like CUBIC's window, it returns quickly to just under the rate at which a
+/// queue last formed, lingers there, and then looks for more, ever faster.
+#[derive(Debug)]
+pub struct Pace {
+    capacity: f64,
+    since: Instant,
+    period: Duration,
+    /// Delay that slowing down does not cure is not ours, and must not stop the migration.
+    floor: f64,
+}
+
+impl Pace {
+    pub fn new(capacity: f64, round_trip: Duration, now: Instant) -> Self {
+        Self { capacity, since: now, period: RETURN.max(30 * round_trip), floor: capacity / 4.0 }
+    }
+
+    /// Bytes a second.
+    pub fn rate(&self, now: Instant) -> f64 {
+        let progress = (now - self.since).div_duration_f64(self.period) - 1.0;
+        self.capacity * (1.0 + RETREAT * progress.powi(3))
+    }
+
+    /// A queue has formed. The link lately `delivered` this many bytes a second, if that is known.
+    pub fn retreat(&mut self, delivered: Option<f64>, now: Instant) {
+        let rate = self.rate(now).min(delivered.unwrap_or(f64::INFINITY));
+        (self.capacity, self.since) = (rate.max(self.floor), now);
+    }
+}

@@ -1,0 +1,235 @@
+//! Who may put a frame on the link, and when. Time is an argument.
+//!
+//! - **Each destination has a window**, found from its measured rate, which keeps the link full and
+//!   its queue at a few milliseconds.
+//! - **Flows go in order**: urgent ones, then the oldest. Sharing the link evenly would give every
+//!   guest longer to dirty what was sent, and two hot ones might both never converge. A flow passes
+//!   those ahead only if they are stuck on other paths and its own shows no queue.
+//! - **While any guest waits on the link, frames are paced** to just under its rate, so that a fault
+//!   finds no queue. That guest may be leaving, arriving here, or arriving at a destination of ours.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use super::meter::Meter;
+use super::pacer::{Clock, Pace};
+use super::path::Path;
+
+/// A queue above this shows that the network is the bottleneck.
+const SATURATED: Duration = Duration::from_micros(500);
+
+/// The queue at which pacing retreats, if round trips are short.
+const TOLERATED: Duration = Duration::from_micros(150);
+
+/// While frames are paced, each takes the link for about this long, which a fault may have to wait.
+const FRAME_TIME: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlowId(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    Now,
+    At(Instant),
+    /// Until something is acknowledged, or another flow rests.
+    Blocked,
+}
+
+#[derive(Debug)]
+struct Flow {
+    to: IpAddr,
+    busy: bool,
+    urgent: bool,
+    /// A guest is arriving at its destination.
+    asked_to_hurry: bool,
+    yielded: bool,
+}
+
+#[derive(Debug)]
+pub struct Scheduler {
+    /// Guests in postcopy on this host, whose requests leave by this link.
+    pub arrivals: usize,
+    flows: BTreeMap<FlowId, Flow>,
+    last_flow: FlowId,
+    paths: BTreeMap<IpAddr, Path>,
+    cap: f64,
+    /// What the link delivers when it has a queue.
+    capacity: Meter,
+    /// What it has lately delivered.
+    throughput: Meter,
+    pace: Option<Pace>,
+    clock: Clock,
+}
+
+impl Scheduler {
+    pub fn new(cap: Option<u64>, now: Instant) -> Self {
+        Self {
+            arrivals: 0,
+            flows: BTreeMap::new(),
+            last_flow: FlowId(0),
+            paths: BTreeMap::new(),
+            cap: cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64),
+            capacity: Meter::new(now),
+            throughput: Meter::new(now),
+            pace: None,
+            clock: Clock::new(now),
+        }
+    }
+
+    pub fn open(&mut self, to: IpAddr, now: Instant) -> FlowId {
+        if self.flows.is_empty() && self.paths.values().all(Path::is_idle) {
+            // What was learnt in an earlier drain may no longer hold.
+            self.paths.clear();
+            (self.capacity, self.throughput) = (Meter::new(now), Meter::new(now));
+        }
+        self.paths.entry(to).or_insert_with(|| Path::new(now));
+        self.last_flow.0 += 1;
+        let flow = Flow { to, busy: false, urgent: false, asked_to_hurry: false, yielded: false };
+        self.flows.insert(self.last_flow, flow);
+        self.last_flow
+    }
+
+    pub fn close(&mut self, id: FlowId) {
+        self.flows.remove(&id);
+    }
+
+    pub fn rest(&mut self, id: FlowId) {
+        self.flow(id).busy = false;
+    }
+
+    pub fn set_urgent(&mut self, id: FlowId, urgent: bool) {
+        self.flow(id).urgent = urgent;
+    }
+
+    pub fn take_yielded(&mut self, id: FlowId) -> bool {
+        std::mem::take(&mut self.flow(id).yielded)
+    }
+
+    /// `id` has a frame to send.
+    pub fn ask(&mut self, id: FlowId, now: Instant) -> Turn {
+        let is_behind = self.ahead_of(id).next().is_some();
+        let flow = self.flow(id);
+        flow.busy = true;
+        flow.yielded |= is_behind;
+        self.turn(id, now)
+    }
+
+    pub fn turn(&self, id: FlowId, now: Instant) -> Turn {
+        let path = self.path_of(id);
+        let may_pass =
+            |ahead: &Flow| self.paths[&ahead.to].is_full() && path.latest_queue() < SATURATED;
+        if path.is_full() || !self.ahead_of(id).all(may_pass) {
+            Turn::Blocked
+        } else if self.clock.next() > now {
+            Turn::At(self.clock.next())
+        } else {
+            Turn::Now
+        }
+    }
+
+    /// Gives the destination.
+    pub fn sent(&mut self, id: FlowId, bytes: usize, now: Instant) -> IpAddr {
+        let rate = self.pace.as_ref().map_or(self.cap, |pace| pace.rate(now).min(self.cap));
+        self.clock.charge(bytes, rate, now);
+        if self.is_idle() {
+            self.capacity.spoil();
+            self.throughput.spoil();
+        }
+        let to = self.flows[&id].to;
+        self.path(to).sent(bytes);
+        to
+    }
+
+    /// Bytes that were charged will not be sent.
+    pub fn refund(&mut self, to: IpAddr, bytes: usize) {
+        self.clock.refund(bytes);
+        self.path(to).release(bytes);
+    }
+
+    /// A frame is no longer in flight. If it was delivered, `sent_at` is when it left.
+    pub fn landed(&mut self, to: IpAddr, bytes: usize, sent_at: Option<Instant>, now: Instant) {
+        let Some(path) = self.paths.get_mut(&to) else { return };
+        path.release(bytes);
+        if let Some(sent_at) = sent_at {
+            path.delivered(bytes, now - sent_at, now);
+            let (interval, saturated) = (4 * path.interval(), path.latest_queue() >= SATURATED);
+            if !saturated {
+                self.capacity.spoil();
+            }
+            self.capacity.count(bytes, interval, now);
+            self.throughput.count(bytes, interval, now);
+        }
+    }
+
+    pub fn pinged(&mut self, id: FlowId, round_trip: Duration, asked_to_hurry: bool, now: Instant) {
+        self.flow(id).asked_to_hurry = asked_to_hurry;
+        let (to, steers) = (self.flows[&id].to, self.is_hurried(&self.flows[&id]));
+        let unloaded = self.is_idle() || self.pace.is_some();
+        let path = self.paths.get_mut(&to).expect("a flow has its path");
+        path.pinged(round_trip, unloaded);
+        if let Some(pace) = self.pace.as_mut().filter(|_| steers)
+            && path.queue() > TOLERATED.max(path.idle_trip() / 2)
+        {
+            pace.retreat(self.throughput.best(), now);
+            self.clock.drain(path.queue(), now);
+            path.forget_queue();
+        }
+    }
+
+    /// Starts or stops pacing. Call it after every change.
+    pub fn review(&mut self, now: Instant) {
+        let hurried = self.flows.values().find(|flow| self.is_hurried(flow));
+        let Some(to) = hurried.map(|flow| flow.to) else { return self.pace = None };
+        // A link that has never had a queue needs no pacing.
+        if let Some(capacity) = self.capacity.median().filter(|_| self.pace.is_none()) {
+            let path = &self.paths[&to];
+            self.pace = Some(Pace::new(capacity, path.idle_trip(), now));
+            if !self.is_idle() {
+                self.clock.drain(path.queue(), now);
+            }
+            self.paths.values_mut().for_each(Path::forget_queue);
+        }
+    }
+
+    pub fn ping_interval(&self, id: FlowId) -> Duration {
+        Duration::from_micros(if self.is_hurried(&self.flows[&id]) { 400 } else { 4000 })
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        let capacity = self.pace.as_ref().and(self.capacity.median());
+        capacity.map_or(usize::MAX, |capacity| (capacity * FRAME_TIME.as_secs_f64()) as usize)
+    }
+
+    pub fn is_link_bound(&self, id: FlowId) -> bool {
+        self.pace.is_some() || self.cap.is_finite() || self.path_of(id).latest_queue() >= SATURATED
+    }
+
+    fn is_hurried(&self, flow: &Flow) -> bool {
+        flow.urgent || flow.asked_to_hurry || self.arrivals > 0
+    }
+
+    fn is_idle(&self) -> bool {
+        self.paths.values().all(Path::is_idle)
+    }
+
+    /// The flows that have something to send, and the better claim to send it.
+    fn ahead_of(&self, id: FlowId) -> impl Iterator<Item = &Flow> {
+        let rank = |id: FlowId, flow: &Flow| (!flow.urgent, id);
+        let own = rank(id, &self.flows[&id]);
+        let ahead = self.flows.iter().filter(move |&(&id, flow)| flow.busy && rank(id, flow) < own);
+        ahead.map(|(_, flow)| flow)
+    }
+
+    fn flow(&mut self, id: FlowId) -> &mut Flow {
+        self.flows.get_mut(&id).expect("the flow is open")
+    }
+
+    fn path(&mut self, to: IpAddr) -> &mut Path {
+        self.paths.get_mut(&to).expect("a path stays while anything is on it")
+    }
+
+    fn path_of(&self, id: FlowId) -> &Path {
+        &self.paths[&self.flows[&id].to]
+    }
+}
