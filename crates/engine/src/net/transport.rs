@@ -44,6 +44,8 @@ impl Transport {
         _ = sockopt::set_tcp_congestion(&socket, "cubic");
         let this = Self { socket, tls: tls.map(Mutex::new), writing: ().into() };
         if let Some(tls) = &this.tls {
+            // A frame that goes to the kernel in one piece wakes its receiver less often.
+            tls.lock().set_buffer_limit(Some(1 << 20));
             while tls.lock().is_handshaking() {
                 let ready = if tls.lock().wants_write() { PollFlags::OUT } else { PollFlags::IN };
                 match tls.lock().complete_io(&mut &this.socket) {

@@ -161,16 +161,16 @@ impl<'a> Streams<'a> {
         let mut next = Some(stream);
         while let Some(mut stream) = next {
             let error = self.work(&mut stream).err().map(|error| error.to_string());
+            let wanted = !self.is_over();
+            if wanted {
+                tracing::info!(stream = stream.id.0, error, "replacing a stream");
+                self.control.tell(&ToDestination::Retire(stream.id));
+                self.dialer.this.figures(|figures| figures.streams_replaced += 1);
+            }
             self.retire(stream.id);
             self.state.lock().in_flight.retain(|_, (on, _)| *on != stream.id);
             self.outbox.write_off(stream.id);
-            if self.is_over() {
-                break;
-            }
-            tracing::info!(stream = stream.id.0, error, "replacing a stream");
-            self.control.tell(&ToDestination::Retire(stream.id));
-            self.dialer.this.figures(|figures| figures.streams_replaced += 1);
-            next = self.redial();
+            next = if wanted { self.redial() } else { None };
         }
     }
 

@@ -155,7 +155,8 @@ fn a_stream_that_is_reset_is_replaced() {
 #[test]
 fn a_stream_that_flips_a_bit_is_replaced() {
     survives(|frame| {
-        frame.body[2000] ^= 1;
+        let middle = frame.body.len() / 2;
+        frame.body[middle] ^= 1;
         Fate::Pass
     });
 }

@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
+use decant_protocol::compression::Codec;
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::handshake::{self, Hello, Lane};
 use decant_protocol::message::{self, ToDestination};
@@ -31,10 +32,13 @@ pub enum Fate {
 impl Frame {
     /// The byte that this frame says `page` is full of, if it carries a copy.
     pub fn copy_of(&self, page: Page) -> Option<u8> {
-        if self.header.kind != Kind::Pages {
-            return None;
-        }
-        let pages = Pages::parse(&self.body, self.header.round, PAGES).unwrap();
+        let mut codec = Codec::default();
+        let body = match self.header.kind {
+            Kind::Pages => &self.body,
+            Kind::PackedPages => codec.unpack(&self.body).unwrap(),
+            Kind::Handshake | Kind::Message => return None,
+        };
+        let pages = Pages::parse(body, self.header.round, PAGES).unwrap();
         let (run, data) = pages.runs().find(|(run, _)| run.span.pages().contains(&page))?;
         match run.fill {
             Fill::Data => Some(data[(page - run.span.start) as usize * PAGE_BYTES]),
