@@ -184,8 +184,8 @@ impl Outbox {
         }
     }
 
-    /// Waits for what is in flight to be acknowledged, but not for stragglers.
-    pub fn await_placed(&self) {
+    /// Waits for what is in flight to be acknowledged, but not for stragglers. Says if none is left.
+    pub fn await_placed(&self) -> bool {
         let mut state = self.state.lock();
         let (at_first, mut quiet) = (state.delivered, Duration::ZERO);
         while state.backlog.has_in_flight() && !matches!(state.stage, Stage::Closed) {
@@ -194,9 +194,10 @@ impl Outbox {
             quiet = if state.delivered == before { quiet + TICK } else { Duration::ZERO };
             // Before the first acknowledgement, quiet may only mean a long path.
             if quiet >= if state.delivered == at_first { 10 * TICK } else { TICK } {
-                break;
+                return false;
             }
         }
+        true
     }
 
     /// Sends no more of precopy.

@@ -38,6 +38,8 @@ pub struct Outlook {
     pub cold_left: bool,
     /// It has had to make way on the link since the last outlook.
     pub yielded: bool,
+    /// A stream has stopped with pages in flight, so the length of a pause cannot be told.
+    pub straggling: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -97,19 +99,19 @@ impl Policy {
             Postcopy::Auto if wasteful => switch("the guest rewrote most of what was sent"),
             Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
             Postcopy::Never if outlook.round_over => {
-                if rest <= Duration::from_millis(self.goals.max_pause_ms) {
+                if rest <= Duration::from_millis(self.goals.max_pause_ms) && !outlook.straggling {
                     switch("the rest fitted in the pause")
                 } else {
-                    self.persevere(rest, outlook.yielded)
+                    self.persevere(rest, outlook.yielded || outlook.straggling)
                 }
             }
             _ => Decision::Continue,
         }
     }
 
-    fn persevere(&mut self, pause: Duration, yielded: bool) -> Decision {
+    fn persevere(&mut self, pause: Duration, excused: bool) -> Decision {
         let gained = pause.mul_f64(1.05) < self.shortest;
-        self.fruitless = if gained { 0 } else { self.fruitless + u32::from(!yielded) };
+        self.fruitless = if gained { 0 } else { self.fruitless + u32::from(!excused) };
         self.shortest = self.shortest.min(pause);
         if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
             return Decision::GiveUp { pause: self.shortest };

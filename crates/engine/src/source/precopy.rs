@@ -47,8 +47,8 @@ pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Resul
     if reason.is_ok() {
         outbox.hold();
         flow.set_urgent(true);
-        // What is not acknowledged by the pause has to be sent again.
-        outbox.await_placed();
+        // A stream that has stalled is about to be retired, and had better not be there in the pause.
+        while !outbox.await_placed() {}
     }
     reason
 }
@@ -74,17 +74,25 @@ impl Precopy<'_> {
 
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
     fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
-        if round_over && self.this.attempt().goals.postcopy == Postcopy::Never {
-            // The pause is promised, so it is worth an idle link to know it exactly.
-            self.outbox.await_placed();
-        }
+        // If the pause is promised, it is worth an idle link to know it exactly.
+        let is_promised = self.this.attempt().goals.postcopy == Postcopy::Never;
+        let straggling = round_over && is_promised && !self.outbox.await_placed();
         let (elapsed, round) = (self.began.elapsed(), self.outbox.round());
         let Survey { written, stale, missing, sent, delivered } = self.outbox.survey()?;
         let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
         let yielded = self.flow.has_yielded();
-        let outlook = Outlook { elapsed, sent, delivered, missing, round_over, cold_left, yielded };
+        let outlook = Outlook {
+            elapsed,
+            sent,
+            delivered,
+            missing,
+            round_over,
+            cold_left,
+            yielded,
+            straggling,
+        };
         let decision = self.policy.decide(outlook);
         self.this.figures(|figures| {
             figures.remaining_bytes = missing * PAGE_BYTES as u64;
