@@ -1,0 +1,91 @@
+//! Every state of some small worlds.
+
+use std::collections::BTreeSet;
+
+use decant_protocol::handshake::ZeroPages;
+use stateright::Checker;
+
+use crate::promises::*;
+use crate::scenario::{Bug, Scenario};
+use crate::search::search;
+
+/// Copies of one page overtake each other.
+fn rounds() -> Scenario {
+    Scenario { rounds: 3, accesses: 3, ..Scenario::smallest() }
+}
+
+/// Streams and sessions are written off, and what they carried lands late or never.
+fn stragglers() -> Scenario {
+    Scenario { rounds: 2, accesses: 2, faults: 1, ..Scenario::smallest() }
+}
+
+/// A page of data and a hole share a verdict and the bitmap of final pages.
+fn two_pages() -> Scenario {
+    Scenario { ram: vec![1, 0], hot: vec![0, 1], faults: 1, ..Scenario::smallest() }
+}
+
+/// Any two things fail, at any steps.
+fn handover() -> Scenario {
+    Scenario { faults: 2, hosts_fail: true, ..Scenario::smallest() }
+}
+
+fn three_faults() -> Scenario {
+    Scenario { faults: 3, accesses: 0, ..handover() }
+}
+
+fn no_postcopy() -> Scenario {
+    Scenario { postcopy: false, ..handover() }
+}
+
+fn mismatch() -> Scenario {
+    Scenario { zero_pages: ZeroPages::Literal, ..handover() }
+}
+
+#[test]
+fn the_promises_hold_in_every_state_and_every_rare_branch_is_taken() {
+    let mut unreached: BTreeSet<_> = RARE.iter().map(|&(name, _)| name).collect();
+    for scenario in [mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults] {
+        let promises = PROMISES.map(|(name, _)| name);
+        let checker = search(scenario(), promises.into());
+        let (states, depth) = (checker.unique_state_count(), checker.max_depth());
+        println!("{states} states, {depth} deep: {:?}", checker.model());
+        let discoveries = checker.discoveries();
+        for promise in promises {
+            if let Some(path) = discoveries.get(promise) {
+                panic!("broken: {promise}, by {:#?}", path.clone().into_actions());
+            }
+        }
+        unreached.retain(|name| !discoveries.contains_key(name));
+    }
+    assert_eq!(unreached, BTreeSet::new());
+}
+
+#[test]
+fn each_promise_is_broken_by_some_deliberate_bug() {
+    let cases = [
+        (Bug::LastCopyToArriveWins, rounds(), EVERY_PAGE_RIGHT),
+        (Bug::ZeroMarkersDropped, rounds(), EVERY_PAGE_RIGHT),
+        (Bug::LastScanSkipped, rounds(), NO_STALE_PAGE),
+        (Bug::BulkOverwritesFinalPages, rounds(), NO_STALE_PAGE),
+        (Bug::FinalBitsForgotten, handover(), NO_STALE_PAGE),
+        (Bug::RestartDoesNotResume, handover(), SOURCE_RUNS_ON),
+        (Bug::LostGuestSpared, handover(), FAILURE_STOPS),
+        (Bug::HandshakeSkipped, mismatch(), MISMATCH_REFUSED),
+        (Bug::TimeoutResumes, handover(), ONE_COPY),
+        (Bug::CommitNotRecorded, handover(), ONE_COPY),
+        (Bug::SourceRecordRolledBackUnderItsGuest, handover(), ONE_COPY),
+        (Bug::CompletedBeforeWhole, rounds(), SOURCE_MAY_GO),
+        (Bug::RestartRenounces, handover(), NEVER_RAN),
+        (Bug::CommitBeforeSettled, no_postcopy(), NO_POSTCOPY),
+        (Bug::LostBatchesForgotten, stragglers(), NO_HANG),
+        (Bug::CommitNotRecorded, handover(), RECOVERS),
+    ];
+    for (promise, _) in PROMISES {
+        assert!(cases.iter().any(|case| case.2 == promise), "no bug is aimed at {promise}");
+    }
+    for (bug, scenario, promise) in cases {
+        let checker = search(Scenario { bug: Some(bug), ..scenario }, [promise].into());
+        let path = checker.discovery(promise).unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        println!("{bug:?} breaks \"{promise}\" in {} actions", path.into_actions().len());
+    }
+}

@@ -1,0 +1,153 @@
+//! The engine's `outbox` and `streams`, around the real backlog.
+
+use decant_protocol::backlog::{Backlog, Batch};
+use decant_protocol::handover::source::Step;
+use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
+use decant_protocol::{BatchId, Page, PageSet, Round, Span, StreamId};
+
+use crate::promises::Rare;
+use crate::scenario::{Bug, Scenario};
+use crate::wire::{Frame, Packet, Session};
+use crate::world::World;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outbox {
+    pub backlog: Backlog,
+    /// What this round, or the last scan, has yet to cover, last first.
+    unscanned: Vec<Span>,
+    /// Where the push of missing pages goes on.
+    cursor: Page,
+}
+
+/// What the streams or precopy do next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Work {
+    Scan,
+    NextRound,
+    Judge,
+    Push,
+    Send,
+}
+
+impl Outbox {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self { backlog: Backlog::new(holes(&scenario.ram)), unscanned: plan(scenario), cursor: 0 }
+    }
+
+    /// As a session starts it after the pause.
+    pub fn resumed(finals: &PageSet, ram: &[u8]) -> Self {
+        Self { backlog: Backlog::missing(finals, holes(ram)), unscanned: Vec::new(), cursor: 0 }
+    }
+
+    pub fn pause(&mut self) {
+        self.unscanned = self.backlog.pause();
+    }
+}
+
+impl World {
+    pub fn outbox_work(&self, scenario: &Scenario) -> Option<Work> {
+        let agent = self.source.agent.as_ref().filter(|_| self.wire.session == Session::Up)?;
+        let Outbox { backlog, unscanned, .. } = agent.outbox.as_ref()?;
+        let precopy = backlog.round().is_precopy();
+        if backlog.peek().is_some() {
+            Some(Work::Send)
+        } else if !unscanned.is_empty() {
+            Some(if precopy { Work::Scan } else { Work::Judge })
+        } else if precopy {
+            (backlog.round().0 < scenario.rounds).then_some(Work::NextRound)
+        } else {
+            let may_push = agent.step == Step::Committed || !scenario.postcopy;
+            (may_push && !backlog.owed().is_empty()).then_some(Work::Push)
+        }
+    }
+
+    pub fn outbox_does(&mut self, scenario: &Scenario, work: Work) {
+        let (source, alive) = (self.source.agent.as_mut(), self.source.host.is_alive());
+        let outbox = source.and_then(|agent| agent.outbox.as_mut()).expect("it has work");
+        let (Outbox { backlog, unscanned, cursor }, kernel) = (outbox, &mut self.source.written);
+        match work {
+            Work::Scan => {
+                let span = unscanned.pop().unwrap();
+                kernel.runs(span).for_each(|span| backlog.written(span));
+                kernel.remove(span);
+                backlog.cut(span);
+            }
+            Work::NextRound => {
+                backlog.next_round();
+                *unscanned = plan(scenario);
+            }
+            Work::Judge => {
+                let stretch = unscanned.pop().unwrap();
+                let written = match alive {
+                    _ if scenario.has(Bug::LastScanSkipped) => Vec::new(),
+                    true => kernel.runs(stretch).collect(),
+                    false => vec![stretch],
+                };
+                let verdict = backlog.judge(stretch, &written);
+                self.launch(scenario, verdict);
+            }
+            Work::Push => {
+                backlog.limit_batches(scenario.stride.min(MAX_DATA_PAGES));
+                backlog.cut_onward(cursor);
+            }
+            Work::Send => {
+                let batch = backlog.take().unwrap();
+                self.launch(scenario, batch);
+            }
+        }
+    }
+
+    pub fn placed(&mut self, batch: BatchId) {
+        if self.source.outbox().backlog.placed(batch).is_none() {
+            self.rare = Some(Rare::AcknowledgedTooLate);
+        }
+    }
+
+    pub fn fetch(&mut self, page: Page) {
+        let (span, outbox) = (Span::page(page), self.source.outbox());
+        self.rare = (!outbox.backlog.is_judged()).then_some(Rare::FetchedBeforeVerdict);
+        outbox.backlog.fetched(span);
+        outbox.cursor = page;
+        let mut batch = Batch::empty(Round::FINAL);
+        batch.runs.push(Run { span, fill: Fill::Data });
+        let runs = read(&self.source.host.ram, &batch);
+        self.wire.send(Packet::Pages(Frame { round: Round::FINAL, runs, batch: None }));
+    }
+
+    /// Reads the pages at once, since that gives the oldest copy that a stream could send.
+    fn launch(&mut self, scenario: &Scenario, batch: Batch) {
+        let first = batch.runs.first().map_or(0, |run| run.span.start / scenario.stride);
+        let stream = StreamId((first + u32::from(batch.round.0)) % scenario.streams);
+        let (round, runs) = (batch.round, read(&self.source.host.ram, &batch));
+        let id = self.source.outbox().backlog.launch(stream, batch);
+        self.wire.send(Packet::Pages(Frame { round, runs, batch: Some((stream, id)) }));
+    }
+}
+
+/// Holes are not read, and pages that read as zeros become markers.
+fn read(ram: &[u8], batch: &Batch) -> Vec<(Run, Vec<u8>)> {
+    let (data, marks) = batch.runs.iter().partition::<Vec<_>, _>(|run| run.fill == Fill::Data);
+    let mut runs: Vec<_> = marks.into_iter().map(|&run: &Run| (run, Vec::new())).collect();
+    for &Run { span, .. } in data {
+        let mut next = span.start;
+        let contents = &ram[span.start as usize..span.end as usize];
+        for alike in contents.chunk_by(|&a, &b| (a == 0) == (b == 0)) {
+            let span = Span::new(next, next + alike.len() as u32);
+            next = span.end;
+            runs.push(match alike[0] {
+                0 => (Run { span, fill: Fill::Zero }, Vec::new()),
+                _ => (Run { span, fill: Fill::Data }, alike.to_vec()),
+            });
+        }
+    }
+    runs
+}
+
+fn holes(ram: &[u8]) -> PageSet {
+    let pages = ram.len() as u32;
+    PageSet::of(pages, (0..pages).filter(|&page| ram[page as usize] == 0).map(Span::page))
+}
+
+fn plan(scenario: &Scenario) -> Vec<Span> {
+    Span::new(0, scenario.pages()).split(scenario.stride).collect()
+}

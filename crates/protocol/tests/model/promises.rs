@@ -1,0 +1,113 @@
+//! What must hold in every state, and what must happen in some.
+
+use decant_protocol::handover::{destination, source};
+use decant_protocol::handshake::ZeroPages;
+
+use crate::host::Process;
+use crate::scenario::Scenario;
+use crate::wire::Packet;
+use crate::world::World;
+
+pub const EVERY_PAGE_RIGHT: &str = "1: a completed move has every page right";
+pub const NO_STALE_PAGE: &str = "2: the guest can see no stale page";
+pub const SOURCE_RUNS_ON: &str = "3: without a commit the guest runs on at the source";
+pub const FAILURE_STOPS: &str = "4: a failed postcopy stops the guest, and is reported";
+pub const MISMATCH_REFUSED: &str = "5: no page moves between mismatched hosts";
+pub const ONE_COPY: &str = "6: the source never runs once the destination has";
+pub const SOURCE_MAY_GO: &str = "7: a completed move needs nothing of the source";
+pub const NEVER_RAN: &str = "a guest that is said to have stayed never ran at the destination";
+pub const NO_POSTCOPY: &str = "with postcopy forbidden, no page is missing at the commit";
+pub const NO_HANG: &str = "a run that has not ended can go on";
+pub const RECOVERS: &str = "a move completes in spite of lost streams, cuts and late restarts";
+
+type Check = fn(&Scenario, &World) -> bool;
+
+pub const PROMISES: [(&str, Check); 11] = [
+    (EVERY_PAGE_RIGHT, |_, world| {
+        world.destination.host.record() != Some(destination::Step::Completed)
+            || world.destination.host.ram == world.truth
+    }),
+    (NO_STALE_PAGE, |_, world| {
+        let there = &world.destination;
+        let mut finals = there.finals.runs(there.finals.bounds());
+        // Once the source has resumed, the pages that are final there will never be used.
+        let abandoned = !there.has_run && world.resumed;
+        abandoned
+            || finals.all(|span| {
+                let pages = span.start as usize..span.end as usize;
+                there.host.ram[pages.clone()] == world.truth[pages]
+            })
+    }),
+    (SOURCE_RUNS_ON, |_, world| {
+        let here = &world.source;
+        world.committed
+            || !here.is_done()
+            || (matches!(here.host.guest, Process::Running | Process::Struck)
+                && here.host.ram == world.truth)
+    }),
+    (FAILURE_STOPS, |_, world| {
+        let there = &world.destination;
+        let said_stayed_or_moved = matches!(
+            world.source.host.record(),
+            Some(source::Step::Stayed | source::Step::Completed)
+        );
+        !(world.has_ended() && there.has_run && !there.is_whole())
+            || (!there.host.is_alive() && !said_stayed_or_moved)
+    }),
+    (MISMATCH_REFUSED, |scenario, world| {
+        scenario.zero_pages == ZeroPages::Markers
+            || !world.wire.packets().any(|packet| matches!(packet, Packet::Pages(_)))
+    }),
+    (ONE_COPY, |_, world| {
+        !(world.destination.has_run && world.source.host.guest == Process::Running)
+    }),
+    (SOURCE_MAY_GO, |_, world| {
+        world.source.host.record() != Some(source::Step::Completed)
+            || (world.destination.has_run && world.destination.is_whole())
+    }),
+    (NEVER_RAN, |_, world| {
+        let said = world.source.host.record() == Some(source::Step::Stayed)
+            || world.destination.host.record() == Some(destination::Step::Renounced);
+        !(said && world.destination.has_run)
+    }),
+    (NO_POSTCOPY, |scenario, world| {
+        scenario.postcopy || !world.committed || world.destination.is_whole()
+    }),
+    (NO_HANG, |scenario, world| world.has_ended() || !world.progress(scenario).is_empty()),
+    (RECOVERS, |_, world| {
+        let moved = world.source.host.record() == Some(source::Step::Completed)
+            && world.source.host.guest == Process::Killed
+            && world.destination.host.guest == Process::Running;
+        !world.has_ended() || world.excused || moved
+    }),
+];
+
+/// Declares the branches, and a `sometimes` property for each.
+macro_rules! rare {
+    ($($branch:ident),* $(,)?) => {
+        /// A branch that the promises mean little without.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        pub enum Rare { $($branch),* }
+
+        pub const RARE: &[(&str, Check)] =
+            &[$((stringify!($branch), |_, world| world.rare == Some(Rare::$branch))),*];
+    };
+}
+
+rare![
+    RoundOvertaken,
+    PrecopyAfterFinal,
+    FinalCopyTwice,
+    MarkerOverwrote,
+    AcknowledgedTooLate,
+    FetchedBeforeVerdict,
+    Refused,
+    SourceRestartedInPause,
+    SourceRestartedCommitted,
+    DestinationRestartedBeforeResuming,
+    DestinationRestartedInPostcopy,
+    OldRecordDeniesRun,
+    ResumedOnRenunciation,
+    HeldCopyReleased,
+    OutlivedItsSource,
+];

@@ -1,0 +1,185 @@
+//! Two hosts, a wire and a guest, and everything that can happen next.
+
+use decant_protocol::handover::destination::Step as DestinationStep;
+use decant_protocol::handover::source::Step as SourceStep;
+use decant_protocol::{Page, Span};
+
+use crate::destination::{self, Destination};
+use crate::faults::Fault;
+use crate::host::Process;
+use crate::outbox;
+use crate::promises::Rare;
+use crate::scenario::Scenario;
+use crate::source::{self, Source};
+use crate::wire::{Packet, Session, Wire};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub source: Source,
+    pub destination: Destination,
+    pub wire: Wire,
+    accesses_left: u32,
+    pub faults_left: u32,
+
+    // The rest is known only to the checks.
+    /// What the guest last wrote to each page, on whichever host.
+    pub truth: Vec<u8>,
+    /// Whether the source ever committed.
+    pub committed: bool,
+    /// Whether the source was ever resumed.
+    pub resumed: bool,
+    /// Whether anything has happened that may make the move fail.
+    pub excused: bool,
+    /// The rare branch that the last action took.
+    pub rare: Option<Rare>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Source(source::Work),
+    Outbox(outbox::Work),
+    Destination(destination::Work),
+    Deliver(Packet),
+    Guest(Access),
+    /// The controller resumes a held copy, because the destination says that it never ran there.
+    Release,
+    Fault(Fault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Access {
+    Write(Page, u8),
+    Fault(Page),
+}
+
+impl World {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            source: Source::new(scenario),
+            destination: Destination::new(scenario),
+            wire: Wire::default(),
+            accesses_left: scenario.accesses,
+            faults_left: scenario.faults,
+            truth: scenario.ram.clone(),
+            committed: false,
+            resumed: false,
+            excused: false,
+            rare: None,
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.source.is_done() && self.destination.is_done()
+    }
+
+    /// What the agents and the network do by themselves.
+    pub fn progress(&self, scenario: &Scenario) -> Vec<Action> {
+        let deliverable = self.wire.packets().filter(|packet| self.can_deliver(packet));
+        (self.source_work(scenario).into_iter().map(Action::Source))
+            .chain(self.outbox_work(scenario).map(Action::Outbox))
+            .chain(self.destination_work(scenario).into_iter().map(Action::Destination))
+            .chain(deliverable.cloned().map(Action::Deliver))
+            .collect()
+    }
+
+    /// Everything that can happen next.
+    pub fn actions(&self, scenario: &Scenario) -> Vec<Action> {
+        let mut actions = self.progress(scenario);
+        if self.accesses_left > 0 {
+            let accesses = scenario.hot.iter().flat_map(|&page| self.accesses(page));
+            actions.extend(accesses.map(Action::Guest));
+        }
+        if self.source.idle_at() == Some(SourceStep::InDoubt)
+            && self.source.host.guest == Process::Paused
+            && self.destination.answer() == Some(DestinationStep::Renounced)
+        {
+            actions.push(Action::Release);
+        }
+        if self.faults_left > 0 {
+            actions.extend(self.network_faults().into_iter().map(Action::Fault));
+        }
+        if self.faults_left > 0 && scenario.hosts_fail {
+            actions.extend(self.host_faults(scenario).into_iter().map(Action::Fault));
+        }
+        actions
+    }
+
+    pub fn perform(&mut self, scenario: &Scenario, action: Action) {
+        self.rare = None;
+        match action {
+            Action::Source(work) => self.source_does(scenario, work),
+            Action::Outbox(work) => self.outbox_does(scenario, work),
+            Action::Destination(work) => self.destination_does(scenario, work),
+            Action::Deliver(packet) => {
+                self.wire.remove(&packet);
+                self.deliver(scenario, packet);
+            }
+            Action::Guest(access) => {
+                self.accesses_left -= 1;
+                self.access(access);
+            }
+            Action::Release => {
+                self.resume_source();
+                self.rare = Some(Rare::HeldCopyReleased);
+            }
+            Action::Fault(fault) => {
+                self.faults_left -= 1;
+                self.suffer(scenario, fault);
+            }
+        }
+    }
+
+    /// Pages and acknowledgements are handled by their own threads; the rest waits for a driver.
+    pub fn can_deliver(&self, packet: &Packet) -> bool {
+        match packet {
+            Packet::Placed(..) | Packet::Fetch(_) => true,
+            Packet::Pages(_) => self.destination.agent.is_some(),
+            Packet::State | Packet::SourceStep(_) => self.destination.idle_at().is_some(),
+            Packet::DestinationStep(_) => {
+                self.wire.session != Session::Down && self.source.idle_at().is_some()
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, scenario: &Scenario, packet: Packet) {
+        if packet.is_for_source() {
+            self.source_receives(scenario, packet);
+        } else {
+            self.destination_receives(scenario, packet);
+        }
+    }
+
+    fn accesses(&self, page: Page) -> Vec<Access> {
+        let there = &self.destination;
+        let runs_there = there.host.guest == Process::Running && there.waiting.is_none();
+        let loads = there.is_loading() && there.waiting.is_none();
+        let newer = Access::Write(page, self.truth[page as usize].wrapping_add(1));
+        match self.source.host.guest {
+            // Nothing is copied any more, so a write would tell nothing.
+            Process::Running if self.source.is_done() => Vec::new(),
+            Process::Running if self.truth[page as usize] == 0 => vec![newer],
+            Process::Running => vec![newer, Access::Write(page, 0)],
+            _ if runs_there && there.is_final(page) => vec![newer],
+            _ if (runs_there || loads) && !there.is_final(page) => vec![Access::Fault(page)],
+            _ => Vec::new(),
+        }
+    }
+
+    fn access(&mut self, access: Access) {
+        match access {
+            Access::Write(page, byte) => {
+                self.truth[page as usize] = byte;
+                if self.source.host.guest == Process::Running {
+                    self.source.host.ram[page as usize] = byte;
+                    self.source.written.insert(Span::page(page));
+                } else {
+                    self.destination.host.ram[page as usize] = byte;
+                }
+            }
+            Access::Fault(page) => {
+                self.destination.waiting = Some(page);
+                self.repeat_faults();
+            }
+        }
+    }
+}
