@@ -1,0 +1,82 @@
+//! Write tracking.
+
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use decant_memory::{Error, Tracker};
+use decant_protocol::Span;
+
+use crate::guest::{ALL, CHUNKS, Guest, chunk};
+
+/// Unless its mapping is split first, one written page shows as 512. There are also more stretches
+/// here than one scan has room for.
+#[test]
+fn tracking_of_huge_pages_is_exact() {
+    let guest = Guest::new();
+    ALL.pages().for_each(|page| guest.write(page, 1));
+    assert_eq!(guest.huge_chunks(), CHUNKS);
+    let tracker = guest.tracked();
+    assert_eq!(tracker.written(ALL).unwrap(), []);
+
+    let written: Vec<_> = ALL.pages().step_by(3).map(Span::page).collect();
+    written.iter().for_each(|span| guest.write(span.start, 2));
+    assert_eq!(tracker.written(ALL).unwrap(), written);
+    assert_eq!(tracker.take_written(ALL).unwrap(), written);
+    guest.write(3, 3);
+    assert_eq!(tracker.written(ALL).unwrap(), [Span::page(3)]);
+}
+
+/// Reading a hole would allocate its chunk, so holes are sent unread, and must be tracked too.
+#[test]
+fn holes_are_found_without_filling_them_and_a_write_to_one_is_seen() {
+    let guest = Guest::new();
+    guest.write(chunk(1).start, 1);
+    let tracker = guest.tracked();
+    assert_eq!(guest.ram.data().unwrap(), [chunk(1)]);
+    assert!(guest.ram.is_hole(chunk(3)).unwrap());
+    assert_eq!(guest.allocated_chunks(), 1);
+
+    let page = chunk(3).start + 7;
+    guest.write(page, 1);
+    assert_eq!(tracker.written(ALL).unwrap(), [Span::page(page)]);
+    assert!(!guest.ram.is_hole(Span::page(page)).unwrap());
+}
+
+/// By default, a scan of a range that is not tracked succeeds.
+#[test]
+fn a_scan_fails_once_tracking_has_stopped() {
+    let guest = Guest::new();
+    let tracker = guest.tracked();
+    guest.view().release().unwrap();
+    guest.write(7, 1);
+    assert!(matches!(tracker.written(ALL), Err(Error::System { .. })));
+    assert!(matches!(tracker.take_written(ALL), Err(Error::System { .. })));
+}
+
+/// A scan of addresses where nothing is mapped succeeds, and finds nothing written. That is how a
+/// guest looks as it exits, and any other process can stand in for one.
+#[test]
+fn a_scan_fails_once_the_guests_memory_is_gone() {
+    let mut process = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let guest = Guest::new();
+    let tracker = Tracker::new(Arc::new(guest.view()), process.id() as i32).unwrap();
+    assert!(tracker.written(ALL).is_err());
+    process.wait().unwrap();
+    assert!(tracker.written(ALL).is_err());
+}
+
+/// A descriptor's features can be asked for only once, and one registration replaces another.
+#[test]
+fn one_descriptor_serves_an_arrival_and_then_two_attempts_to_leave() {
+    let guest = Guest::new();
+    let view = guest.hidden();
+    guest.stage(ALL, 1);
+    for attempt in 0..2 {
+        view.release().unwrap();
+        view.collapse(&guest.ram).unwrap();
+        assert_eq!(guest.huge_chunks(), CHUNKS);
+        let tracker = guest.tracked();
+        guest.write(attempt, 2);
+        assert_eq!(tracker.written(ALL).unwrap(), [Span::page(attempt)]);
+    }
+}

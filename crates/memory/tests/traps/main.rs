@@ -1,0 +1,6 @@
+//! Ways in which the kernel would corrupt a guest in silence, each tried on the real kernel.
+
+mod arriving;
+mod guest;
+mod leaving;
+mod room;
