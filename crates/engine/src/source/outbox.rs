@@ -81,9 +81,7 @@ pub struct Survey {
 
 impl Outbox {
     pub fn new(reader: Reader) -> Self {
-        let backlog = Backlog::new(PageSet::empty(reader.all().end));
-        let stage = Stage::Precopy(Vec::new());
-        let state = State { backlog, stage, sent: 0, delivered: 0, due: 0, failure: None };
+        let state = State::new(reader.all().end);
         Self { reader, state: state.into(), work: Condvar::new(), progress: Condvar::new() }
     }
 
@@ -178,10 +176,8 @@ impl Outbox {
         state.due = due;
         let waiting = |state: &mut State| state.sent < due && state.has_plan();
         self.progress.wait_while_for(&mut state, waiting, patience);
-        match state.stage {
-            Stage::Closed => Err(state.failure.take().unwrap_or(Error::Cancelled)),
-            _ => Ok(Progress { sent: state.sent, round_over: !state.has_plan() }),
-        }
+        state.check_open()?;
+        Ok(Progress { sent: state.sent, round_over: !state.has_plan() })
     }
 
     /// Waits for what is in flight to be acknowledged, but not for stragglers. Says if none is left.
@@ -200,13 +196,9 @@ impl Outbox {
         true
     }
 
-    /// Sends no more of precopy.
-    pub fn hold(&self) {
-        self.change(|state| {
-            if matches!(state.stage, Stage::Precopy(_)) {
-                state.stage = Stage::Held;
-            }
-        });
+    /// Sends no more of precopy. If this succeeds, nothing but [`close`](Self::close) can close it.
+    pub fn hold(&self) -> Result<(), Error> {
+        self.state.lock().hold()
     }
 }
 
@@ -386,8 +378,40 @@ impl Outbox {
 }
 
 impl State {
+    fn new(pages: u32) -> Self {
+        let (backlog, stage) = (Backlog::new(PageSet::empty(pages)), Stage::Precopy(Vec::new()));
+        Self { backlog, stage, sent: 0, delivered: 0, due: 0, failure: None }
+    }
+
+    fn check_open(&mut self) -> Result<(), Error> {
+        match self.stage {
+            Stage::Closed => Err(self.failure.take().unwrap_or(Error::Cancelled)),
+            _ => Ok(()),
+        }
+    }
+
+    fn hold(&mut self) -> Result<(), Error> {
+        // A scan may have failed since precopy last looked. A commit would then lose the guest.
+        self.check_open()?;
+        self.stage = Stage::Held;
+        Ok(())
+    }
+
     /// Whether a round of precopy has more to send.
     fn has_plan(&self) -> bool {
         matches!(&self.stage, Stage::Precopy(plan) if !plan.is_empty() || self.backlog.peek().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scan_that_fails_as_precopy_ends_prevents_the_switchover() {
+        assert!(State::new(1).hold().is_ok());
+        let failure = Some(decant_vmm::Error::Exited.into());
+        let mut state = State { failure, stage: Stage::Closed, ..State::new(1) };
+        assert!(matches!(state.hold(), Err(Error::Vmm(_))));
     }
 }

@@ -45,7 +45,7 @@ pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Resul
     let reason = precopy.rounds();
     precopy.end_round();
     if reason.is_ok() {
-        outbox.hold();
+        outbox.hold()?;
         flow.set_urgent(true);
         // A stream that has stalled is about to be retired, and had better not be there in the pause.
         while !outbox.await_placed() {}
