@@ -4,6 +4,7 @@
 //! each VM, and writes what it sees in a [`history`]. A [`run`] drains it while faults fire, and
 //! the [`verdict`] holds the history against the promises. [`chaos`] does that for random workloads.
 
+pub mod bench;
 pub mod chaos;
 pub mod clock;
 mod draw;

@@ -14,7 +14,7 @@ use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{chaos, guest, qemu, up};
+use decant_lab::{bench, chaos, guest, qemu, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
@@ -81,6 +81,34 @@ enum Command {
         json: bool,
         #[command(flatten)]
         testbed: Testbed,
+    },
+    /// Compare decant with QEMU's own migration; see docs/bench.md
+    Bench {
+        /// Runs of each row
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+        repeats: u32,
+        /// The guest's RAM; a run needs a little over three times as much
+        #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u64).range(512..=65536))]
+        memory_mib: u64,
+        /// Only the cases whose names begin so, such as `hot` or `hot, 25`
+        #[arg(long, value_name = "CASE")]
+        only: Option<String>,
+        /// Also draw the results in this SVG file
+        #[arg(long, value_name = "FILE")]
+        plot: Option<PathBuf>,
+        /// Print every run, as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test [default: the `decant` beside this one]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+    },
+    /// One run of `bench`
+    #[command(hide = true)]
+    BenchRun {
+        trial: String,
+        #[command(flatten)]
+        subject: Subject,
     },
     /// One run of `chaos`
     #[command(hide = true)]
@@ -167,6 +195,18 @@ fn execute(command: Command) -> Result<ExitCode> {
             let rig = qemu::Rig::start(&[("a", &[]), ("b", &[])], 25.0, testbed.options()?)?;
             let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
             print(&report, report.ok, json)
+        }
+        Command::Bench { repeats, memory_mib, only, plot, json, decant } => {
+            let options = Subject { plaintext: false, decant }.options()?;
+            let results = bench::bench(memory_mib, repeats, &only.unwrap_or_default(), &options)?;
+            let code = print(&results, results.ok, json)?;
+            plot.map(|path| std::fs::write(path, bench::plot(&results))).transpose()?;
+            Ok(code)
+        }
+        Command::BenchRun { trial, subject } => {
+            let sample = bench::run_one(&serde_json::from_str(&trial)?, subject.options()?)?;
+            println!("{}", serde_json::to_string(&sample)?);
+            Ok(ExitCode::SUCCESS)
         }
         Command::ChaosRun { seed, run, testbed } => {
             let report = chaos::run_one(seed, run, testbed.options()?)?;

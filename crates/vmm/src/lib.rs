@@ -11,7 +11,7 @@ use std::os::fd::BorrowedFd;
 
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
-pub use qemu::Installation;
+pub use qemu::{Installation, Monitor};
 
 /// Why a VMM did not do as asked.
 #[derive(Debug, thiserror::Error)]

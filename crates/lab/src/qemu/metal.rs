@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{Rig, poll};
@@ -32,7 +33,7 @@ const WRITES: u64 = 2;
 const WRONG_PAGES: u64 = 3;
 
 /// What the guest does.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Work {
     /// Its RAM, all of which it fills.
     pub memory_mib: u64,

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::controller::{MigrateVm, StartVm};
 use decant_api::{Goals, Migration, MigrationId, Postcopy, VmSpec, VmState};
 
-pub use moves::{Guest, Report, to_and_fro};
+pub use moves::{Guest, Report, reached, to_and_fro};
 
 use crate::clock::{self, Seconds};
 use crate::sandbox::DIRECTORY;

@@ -13,6 +13,7 @@ use anyhow::Result;
 use rustix::process::{Pid, Signal, kill_process};
 
 pub use faults::Faults;
+pub(crate) use reserve::Reserve;
 
 use crate::clock::{self, Seconds};
 use crate::guest::wire::Hello;
@@ -23,7 +24,6 @@ use crate::testbed::{Options, Testbed};
 use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
 use crate::workload::Fleet;
 use drain::Drainer;
-use reserve::Reserve;
 use sampler::Sampler;
 
 /// How long the API may lag behind the truth once nothing moves.

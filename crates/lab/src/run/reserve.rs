@@ -25,13 +25,17 @@ pub struct Reserve(Vec<MmapMut>);
 impl Reserve {
     /// Touches what the drain will need, as far as there is room, if this machine calls for it.
     pub fn warm(fleet: &Fleet) -> Result<Option<Self>> {
+        let moving = fleet.vms.iter().filter(|vm| fleet.drains(&vm.host));
+        Self::of(moving.map(footprint).sum(), fleet.vms.iter().map(footprint).sum())
+    }
+
+    /// The same for so many bytes, leaving room for `guests` bytes that have yet to be allocated.
+    pub fn of(bytes: u64, guests: u64) -> Result<Option<Self>> {
         if !hands_memory_back() {
             return Ok(None);
         }
-        let moving = fleet.vms.iter().filter(|vm| fleet.drains(&vm.host));
-        let needed = moving.map(footprint).sum::<u64>() + LEAD_BYTES;
+        let needed = bytes + LEAD_BYTES;
         let available = kib(&fs::read_to_string("/proc/meminfo")?, "MemAvailable");
-        let guests: u64 = fleet.vms.iter().map(footprint).sum();
         let room =
             (available.context("no MemAvailable")? << 10).saturating_sub(guests + HEADROOM_BYTES);
         let chunks =
@@ -48,10 +52,16 @@ impl Reserve {
     }
 
     /// Frees it in step with the hosts' tmpfs, from now on.
-    pub fn release(mut self, testbed: Arc<Testbed>) {
+    pub fn release(self, testbed: Arc<Testbed>) {
+        self.release_as(move || {
+            testbed.hosts.iter().map(|it| it.used_bytes().unwrap_or(0)).collect()
+        });
+    }
+
+    /// Frees as many bytes as any of the amounts that `used` returns grows by.
+    pub fn release_as(mut self, used: impl Fn() -> Vec<u64> + Send + 'static) {
         thread::spawn(move || {
-            let used = || testbed.hosts.iter().map(|host| host.used_bytes().unwrap_or(0));
-            let (mut before, mut owed): (Vec<u64>, _) = (used().collect(), LEAD_BYTES);
+            let (mut before, mut owed) = (used(), LEAD_BYTES);
             while !self.0.is_empty() {
                 for (before, now) in before.iter_mut().zip(used()) {
                     owed += now.saturating_sub(std::mem::replace(before, now));

@@ -95,7 +95,8 @@ impl Daemon {
     }
 }
 
-fn cpu(pid: u32) -> Option<Seconds> {
+/// The user and system time of a process, or of a thread named as `PID/task/TID`.
+pub(crate) fn cpu(pid: impl std::fmt::Display) -> Option<Seconds> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: u64 = user_and_system.filter_map(|field| field.parse::<u64>().ok()).sum();

@@ -26,6 +26,7 @@ use decant_http::{AgentClient, ControllerClient};
 use decant_trust::Principal;
 use tokio::runtime::Runtime;
 
+pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
 pub use link::{Heal, Link};

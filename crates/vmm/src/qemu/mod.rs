@@ -22,7 +22,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
 pub use self::description::Installation;
-use self::qmp::Monitor;
+pub use self::qmp::Monitor;
 use crate::console::{self, Output};
 use crate::process::Memory;
 use crate::{Attachment, Error, Plan, Process, Vmm};
@@ -195,9 +195,7 @@ impl Vmm for Qemu {
 }
 
 fn configure(monitor: &mut Monitor) -> io::Result<()> {
-    let capabilities = ["events", "x-ignore-shared", "late-block-activate"]
-        .map(|name| json!({ "capability": name, "state": true }));
-    monitor.call("migrate-set-capabilities", json!({ "capabilities": capabilities }))?;
+    monitor.enable(&["events", "x-ignore-shared", "late-block-activate"])?;
     monitor.call("migrate-set-parameters", json!({ "max-bandwidth": 1_u64 << 40 })).map(drop)
 }
 

@@ -11,7 +11,7 @@ use crate::socket::Socket;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
-/// A connection to the monitor. After any error it must be dropped.
+/// A connection to a QEMU's monitor. After any error it must be dropped.
 #[derive(Debug)]
 pub struct Monitor {
     socket: BufReader<Socket>,
@@ -34,10 +34,12 @@ impl Monitor {
         Ok(monitor)
     }
 
+    /// Everything from now on must be over within `time`.
     pub fn allow(&mut self, time: Duration) {
         self.socket.get_mut().allow(time);
     }
 
+    /// Carries out a command, and returns its result.
     pub fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
         // QEMU may send us its late reply to an earlier connection, even an earlier agent's.
         let id = RandomState::new().hash_one(()) >> 1;
@@ -50,8 +52,20 @@ impl Monitor {
         }
     }
 
+    /// Turns on capabilities of QEMU's own migration.
+    pub fn enable(&mut self, capabilities: &[&str]) -> io::Result<()> {
+        let list = capabilities.iter().map(|name| json!({ "capability": name, "state": true }));
+        let arguments = json!({ "capabilities": list.collect::<Vec<_>>() });
+        self.call("migrate-set-capabilities", arguments).map(drop)
+    }
+
+    /// The next event that is wanted. Those that came during a call are lost.
+    pub fn await_event(&mut self, is_wanted: impl Fn(&Value) -> bool) -> io::Result<Value> {
+        self.receive_until(|message| message.get("event").is_some() && is_wanted(message))
+    }
+
     /// Calls a command that starts QEMU's own migration, and waits for that to complete.
-    pub fn migrate(&mut self, command: &str, arguments: Value) -> io::Result<()> {
+    pub(super) fn migrate(&mut self, command: &str, arguments: Value) -> io::Result<()> {
         self.migration = None;
         self.call(command, arguments)?;
         while !self.migration.as_deref().is_some_and(is_over) {
@@ -65,7 +79,7 @@ impl Monitor {
     }
 
     /// Ends any migration of QEMU's own, which would stop a guest that was resumed under it.
-    pub fn abandon_migration(&mut self) -> io::Result<()> {
+    pub(super) fn abandon_migration(&mut self) -> io::Result<()> {
         self.call("migrate_cancel", json!({}))?;
         while !self.call("query-migrate", json!({}))?["status"].as_str().is_none_or(is_over)
             || self.call("query-status", json!({}))?["status"] == "finish-migrate"

@@ -1,0 +1,154 @@
+//! `decant-lab bench`: decant against QEMU's own migration, in alternating runs.
+//!
+//! Both move the same KVM guest in the same QEMU over the same links, and are measured alike, from
+//! outside. `docs/bench.md` says what each figure means, and what favours each side gets.
+
+mod native;
+mod plot;
+mod table;
+mod trial;
+
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use plot::plot;
+pub use trial::run_one;
+
+use crate::qemu::metal::Work;
+use crate::run::progress;
+use crate::sandbox::Sandbox;
+use crate::testbed::Options;
+
+/// Who moves the guest, and how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mover {
+    /// decant with its defaults.
+    Decant,
+    /// The same without TLS, as QEMU is run.
+    DecantPlaintext,
+    /// QEMU's precopy over 16 channels, with that limit on its pause in milliseconds.
+    Multifd(u64),
+    /// One pass of QEMU's precopy, then its postcopy with the urgent socket.
+    Postcopy,
+}
+
+/// One row of the table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    /// The name of the workload and link.
+    pub case: String,
+    /// What the guest does.
+    pub work: Work,
+    /// The links' rate, if they have one.
+    pub gbit: Option<f64>,
+    /// Who moves it.
+    pub mover: Mover,
+}
+
+/// What one run measured.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// From the request until the source may be switched off.
+    pub total_s: f64,
+    /// From the source QEMU's `STOP` event to the destination's `RESUME`.
+    pub pause_ms: f64,
+    /// The guest's shortfall until 1 s after the end, in seconds of its pace.
+    pub lost_work_s: f64,
+    /// How fast the guest wrote until its pause.
+    pub dirty_gb_s: f64,
+    /// What the source's link carried.
+    pub wire_gb: f64,
+    /// Used at both ends, vCPUs left out.
+    pub cpu_s: f64,
+    /// Checks that the guest failed, in a sweep of every page afterwards or on the way.
+    pub wrong_pages: u64,
+}
+
+/// A trial and its runs.
+#[derive(Debug, Serialize)]
+pub struct Row {
+    /// What was tried.
+    pub trial: Trial,
+    /// The runs that ended. QEMU's precopy may not.
+    pub samples: Vec<Sample>,
+    /// The runs that were given up.
+    pub unfinished: u32,
+}
+
+/// The whole benchmark.
+#[derive(Debug, Serialize)]
+pub struct Results {
+    /// Whether every page was right.
+    pub ok: bool,
+    /// The table.
+    pub rows: Vec<Row>,
+}
+
+/// Runs every trial whose case begins with `only`, `repeats` times over.
+pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Result<Results> {
+    let trials = trials(memory_mib).filter(|trial| trial.case.starts_with(only));
+    let mut rows: Vec<_> =
+        trials.map(|trial| Row { trial, samples: Vec::new(), unfinished: 0 }).collect();
+    anyhow::ensure!(!rows.is_empty(), "no case begins with `{only}`: try quiet, hot or overrun");
+    for repeat in 1..=repeats {
+        for row in &mut rows {
+            progress(format_args!("{repeat}/{repeats}  {}: {}", row.trial.case, row.trial.mover));
+            match run_apart(&row.trial, options)? {
+                Some(sample) => row.samples.push(sample),
+                None => row.unfinished += 1,
+            }
+        }
+    }
+    let ok = rows.iter().flat_map(|row| &row.samples).all(|sample| sample.wrong_pages == 0);
+    Ok(Results { ok, rows })
+}
+
+/// The cases are like `workloads/`, and QEMU's modes are those that suit each best.
+fn trials(memory_mib: u64) -> impl Iterator<Item = Trial> {
+    use Mover::{Decant, DecantPlaintext, Multifd, Postcopy};
+    let hot = Work { memory_mib, hot_mib: memory_mib / 4, gb_s: 2.0 };
+    let quiet = Work { gb_s: 0.006, ..hot };
+    let cases: [(_, _, _, &[Mover]); 5] = [
+        ("quiet, 25 Gbit", quiet, Some(25.0), &[Multifd(10)]),
+        ("hot, 25 Gbit", hot, Some(25.0), &[Multifd(30), Postcopy]),
+        ("overrun, 10 Gbit", hot, Some(10.0), &[Postcopy]),
+        ("quiet, unthrottled", quiet, None, &[Multifd(10)]),
+        ("hot, unthrottled", hot, None, &[Multifd(30), Postcopy]),
+    ];
+    cases.into_iter().flat_map(|(case, work, gbit, peers)| {
+        let movers = [Decant, DecantPlaintext].into_iter().chain(peers.iter().copied());
+        movers.map(move |mover| Trial { case: case.into(), work, gbit, mover })
+    })
+}
+
+/// Each run has fresh hosts, in a sandbox of its own.
+fn run_apart(trial: &Trial, options: &Options) -> Result<Option<Sample>> {
+    let mut command = Sandbox::command(&options.lab);
+    command.arg(&options.lab).args(["bench-run", &serde_json::to_string(trial)?, "--decant"]);
+    command.arg(&options.decant).stdout(Stdio::piped());
+    let output = Sandbox::start(command)?.wait()?;
+    serde_json::from_slice(&output.stdout).ok().context("the run broke off")
+}
+
+impl Row {
+    /// The median of a figure, and its highest.
+    fn summary(&self, figure: impl Fn(&Sample) -> f64) -> Option<(f64, f64)> {
+        let mut values: Vec<_> = self.samples.iter().map(figure).collect();
+        values.sort_by(f64::total_cmp);
+        Some((*values.get(values.len() / 2)?, *values.last()?))
+    }
+}
+
+impl std::fmt::Display for Mover {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Decant => write!(f, "decant, TLS"),
+            Self::DecantPlaintext => write!(f, "decant, plain TCP"),
+            Self::Multifd(limit) => write!(f, "QEMU multifd, {limit} ms"),
+            Self::Postcopy => write!(f, "QEMU postcopy"),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! One run, measured in the same way whoever moves the guest.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use decant_api::{Milestone, Phase, Postcopy};
+use decant_vmm::Monitor;
+use serde_json::Value;
+
+use super::native::Native;
+use super::{Mover, Sample, Trial};
+use crate::clock::{self, Seconds};
+use crate::qemu::metal::{self, Mailbox};
+use crate::qemu::{Rig, poll, reached};
+use crate::run::Reserve;
+use crate::sandbox::DIRECTORY;
+use crate::testbed::Options;
+
+/// A precopy that has not paused the guest by then is taken not to converge.
+pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
+
+/// A way to move the guest from host `a` to `b`, ready to go.
+pub(super) trait Contender {
+    /// Starts the move. Returns the destination QEMU's events, from before it resumes.
+    fn start(&mut self) -> Result<Monitor>;
+
+    /// Waits until the source may be switched off. Returns when that was, and the guest's mailbox.
+    fn finish(&mut self) -> Result<(Seconds, Mailbox)>;
+
+    /// The processor time that it has used so far, vCPUs left out.
+    fn cpu(&self) -> Seconds;
+}
+
+/// Call it once, in a sandbox. `None` means that the move did not converge.
+pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
+    let (plaintext, unthrottled) = (trial.mover != Mover::Decant, trial.gbit.is_none());
+    let [a, b] = ["a", "b"].map(|host| format!("-qmp {}", listen_at(&events_socket(host))));
+    let hosts: [(_, &[&str]); 2] = [("a", &[&a]), ("b", &[&b])];
+    let options = Options { plaintext, unthrottled, ..options };
+    let rig = Rig::start(&hosts, trial.gbit.unwrap_or(1.0), options)?;
+    match trial.mover {
+        Mover::Decant | Mover::DecantPlaintext => {
+            let mailbox = metal::boot(&rig, trial.work)?;
+            let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
+            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, reserve, id: None })
+        }
+        Mover::Multifd(_) | Mover::Postcopy => {
+            let (mut native, mailbox) = Native::boot(&rig, trial)?;
+            measure(&rig, trial, mailbox, &mut native)
+        }
+    }
+}
+
+fn measure(
+    rig: &Rig,
+    trial: &Trial,
+    source: Mailbox,
+    contender: &mut impl Contender,
+) -> Result<Option<Sample>> {
+    let sent_bytes = || rig.testbed.host("a").with_link(|link| link.sent_bytes());
+    let mut source_events = connect(&events_socket("a"))?;
+    let (cpu_before, sent_before) = (contender.cpu(), sent_bytes()?);
+    let (started, written_before) = (clock::now(), source.written_gb()?);
+    let mut destination_events = contender.start()?;
+
+    source_events.allow(PRECOPY_TIME);
+    let paused = match source_events.await_event(|event| event["event"] == "STOP") {
+        Err(error) if error.kind() == std::io::ErrorKind::TimedOut => return Ok(None),
+        event => time_of(&event?)?,
+    };
+    let dirty_gb_s = (source.written_gb()? - written_before) / (paused - started);
+    drop(source);
+    let resumed = time_of(&destination_events.await_event(|event| event["event"] == "RESUME")?)?;
+    let (ended, destination) = contender.finish()?;
+    let (cpu_s, wire_bytes) = (contender.cpu() - cpu_before, sent_bytes()? - sent_before);
+
+    clock::sleep_until(ended + 1.0);
+    let worked = (destination.written_gb()? - written_before) / trial.work.gb_s;
+    Ok(Some(Sample {
+        total_s: ended - started,
+        pause_ms: (resumed - paused) * 1e3,
+        lost_work_s: (clock::now() - started - worked).max(0.0),
+        dirty_gb_s,
+        wire_gb: wire_bytes as f64 / 1e9,
+        cpu_s,
+        wrong_pages: destination.sweep()?,
+    }))
+}
+
+struct Decant<'a> {
+    rig: &'a Rig,
+    reserve: Option<Reserve>,
+    id: Option<decant_api::MigrationId>,
+}
+
+impl Contender for Decant<'_> {
+    fn start(&mut self) -> Result<Monitor> {
+        if let Some(reserve) = self.reserve.take() {
+            reserve.release(Arc::clone(&self.rig.testbed));
+        }
+        self.id = Some(self.rig.send("b", Postcopy::Auto)?);
+        connect(&events_socket("b"))
+    }
+
+    fn finish(&mut self) -> Result<(Seconds, Mailbox)> {
+        let id = self.id.expect("it was started");
+        let migration = self.rig.until(id, |migration| migration.phase == Phase::Completed)?;
+        let ended = reached(&migration, Milestone::Ended).context("the move has no end")?;
+        self.rig.settle()?;
+        Ok((ended, Mailbox::on(self.rig, "b")?))
+    }
+
+    fn cpu(&self) -> Seconds {
+        self.rig.testbed.hosts.iter().map(|host| host.agent.cpu()).sum()
+    }
+}
+
+/// A monitor of a host's QEMU on which the lab only listens.
+pub(super) fn events_socket(host: &str) -> PathBuf {
+    Path::new(DIRECTORY).join(format!("{host}.events"))
+}
+
+pub(super) fn listen_at(socket: &Path) -> String {
+    format!("unix:{},server=on,wait=off", socket.display())
+}
+
+pub(super) fn connect(socket: &Path) -> Result<Monitor> {
+    poll("QEMU to start", || Ok(Monitor::connect(socket, 20 * PRECOPY_TIME).ok()))
+}
+
+pub(super) fn time_of(event: &Value) -> Result<Seconds> {
+    let part = |name: &str| event["timestamp"][name].as_u64().context("an event has no time");
+    Ok(clock::from_unix_us(part("seconds")? * 1_000_000 + part("microseconds")?))
+}
