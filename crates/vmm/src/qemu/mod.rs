@@ -1,7 +1,7 @@
 //! The adapter for a stock QEMU.
 //!
 //! RAM is the agent's file, and a preloaded library holds the userfaultfd. QEMU's own migration,
-//! told to skip shared memory, saves and loads all the rest while the guest is paused. It also
+//! told to skip shared memory, saves and loads all the rest, through a file. It also
 //! hands over the disks: saving gives up their locks, and only `cont` takes them, on either host.
 
 mod command;
@@ -124,19 +124,21 @@ impl Vmm for Qemu {
         self.process.attachment(&self.memory)
     }
 
+    /// QEMU's own migration stops the guest, and only after its set-up, which is half of its time.
     fn pause(&self) -> Result<(), Error> {
-        self.talk("pause", |monitor| monitor.call("stop", json!({})).map(drop))
+        let (_, channels) = self.state_file();
+        self.may_be_saving.store(true, Ordering::Relaxed);
+        self.talk("pause", |monitor| monitor.migrate("migrate", json!({ "channels": channels })))
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
-        let (path, channels) = self.state_file();
-        self.may_be_saving.store(true, Ordering::Relaxed);
-        self.talk("save its state", |monitor| {
-            monitor.migrate("migrate", json!({ "channels": channels }))?;
+        let (path, _) = self.state_file();
+        let read = || {
             let devices = fs::read(&path)?;
             fs::remove_file(&path)?;
-            Ok(pack(&console::read(&self.directory, 0)?, &devices))
-        })
+            io::Result::Ok(pack(&console::read(&self.directory, 0)?, &devices))
+        };
+        read().map_err(|error| Error::failed("save its state", error))
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
