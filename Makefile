@@ -8,13 +8,17 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: build demo test lint packages test-packages rust
+.PHONY: bench build demo test lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
 
 demo: build
 	$(SUDO) target/release/decant-lab run workloads/demo.toml --show-cli
+
+# Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot', see docs/bench.md.
+bench: build test-packages
+	$(SUDO) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint

@@ -88,6 +88,7 @@ impl Qemu {
         let events = listen_at(&events_socket(&host.name));
         let arguments = format!(
             "-nodefaults -no-user-config -display none -no-reboot -serial null \
+             -global apic-common.vapic=off \
              -machine pc-q35-10.0,memory-backend=ram,smm=off -accel kvm -cpu host,vmx=off,svm=off \
              -smp {VCPUS} -m {mib}M -qmp {commands} -qmp {events} {more} \
              -object memory-backend-ram,id=ram,size={mib}M,prealloc=on,prealloc-threads=8"

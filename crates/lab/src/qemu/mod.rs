@@ -22,8 +22,8 @@ use crate::sandbox::DIRECTORY;
 use crate::testbed::{Options, Testbed, ip};
 use crate::workload::Fleet;
 
-/// The name of a rig's one VM.
-pub const VM: &str = "vm";
+/// The name of a rig's VM.
+const VM: &str = "qemu";
 
 /// The guests' network is a bridge on every host, each joined to one in the lab's namespace.
 const BRIDGE: &str = "guests";
@@ -107,7 +107,8 @@ impl Rig {
     /// Waits until the VM is running or has failed, and returns which and where.
     pub fn settle(&self) -> Result<(VmState, String)> {
         poll("the VM to settle", || {
-            let vm = self.testbed.insist(async |api| api.vms().await)?.pop();
+            let vms = self.testbed.insist(async |api| api.vms().await)?;
+            let vm = vms.into_iter().find(|vm| vm.spec.name == VM);
             let vm = vm.filter(|vm| matches!(vm.state, VmState::Running | VmState::Failed));
             let moves = self.testbed.insist(async |api| api.migrations().await)?;
             let is_calm = moves.iter().all(|migration| migration.phase.is_over());

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::Result;
+use decant_api::controller::{Drain, StartVm};
 use decant_api::{Fate, Migration, MigrationId, Milestone, Phase, Postcopy, VmState};
 use decant_lab::history::Harm;
 use decant_lab::qemu::linux::Linux;
@@ -12,7 +13,7 @@ use decant_lab::qemu::metal::{self, Work};
 use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
 use decant_lab::testbed::{Host, Options};
 
-use crate::support::{options, sandboxed_on};
+use crate::support::{BUSY, fleet, options, sandboxed_on, two_hosts};
 
 const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 
@@ -73,6 +74,26 @@ fn linux_moves_to_and_fro() {
         let report = to_and_fro(&Rig::start(TWO_HOSTS, 10.0, options)?, Guest::Linux, 1024, 4);
         assert!(report.ok && report.remote_faults > 0, "{report}");
         Ok(())
+    });
+}
+
+#[test]
+fn linux_is_drained_beside_a_process_guest() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options)?;
+        let (testbed, mut linux) = (&rig.testbed, Linux::boot(&rig, 512)?);
+        let spec = testbed.spec(&fleet(&two_hosts(10.0, BUSY)).vms[0]);
+        let start = StartVm { spec, host: Some("a".into()) };
+        testbed.insist(async |api| api.start_vm(&start).await)?;
+        testbed.insist(async |api| api.drain("a").await)?;
+        poll("the drain", || {
+            let host = testbed.insist(async |api| api.host("a").await)?;
+            Ok((host.drain == Some(Drain::Drained)).then_some(()))
+        })?;
+        let _for_good = testbed.host("a").power_off(Harm::SwitchedOff, None)?;
+        assert_runs_on(&rig, &mut linux, "b")?;
+        assert_eq!(testbed.log.read().running("vm").unwrap().hello.host, "b");
+        assert_unharmed(&rig, linux)
     });
 }
 
