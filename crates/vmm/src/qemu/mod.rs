@@ -1,8 +1,8 @@
 //! The adapter for a stock QEMU.
 //!
 //! RAM is the agent's file, and a preloaded library holds the userfaultfd. QEMU's own migration,
-//! told to skip shared memory, saves and loads all the rest, through a file. It also
-//! hands over the disks: saving gives up their locks, and only `cont` takes them, on either host.
+//! told to skip shared memory, saves and loads all the rest, through a file. It also hands over
+//! the disks: pausing gives up their locks, and only resuming takes them, on either host.
 
 mod command;
 mod description;
