@@ -75,6 +75,17 @@ impl Move {
         let failure =
             |view: &Option<Migration>| view.as_ref().and_then(|view| view.failure.clone());
         let (source, destination) = (failure(&self.source), failure(&self.destination));
+        // Operators cancel at the source. Any other cancel was ours, to clear away an orphan.
+        let orphaned = self.source.is_none()
+            || source.as_ref().is_some_and(|it| it.kind != FailureKind::Cancelled);
+        let destination = destination.map(|account| match account.kind {
+            FailureKind::Cancelled if orphaned => Failure {
+                kind: FailureKind::PeerLost,
+                message: "its source was never told to start".into(),
+                ..account
+            },
+            _ => account,
+        });
         let taken_up = self.source.is_some() && source.is_none();
         let refusal = self.refusal.clone().filter(|_| !taken_up);
         let mut accounts: Vec<_> = [refusal, source, destination].into_iter().flatten().collect();

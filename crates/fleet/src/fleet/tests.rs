@@ -209,7 +209,14 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     let cancel = Order::Repair { host: "b".into(), repair: Repair::Cancel(attempt.id) };
     assert_eq!(script.step(), [cancel]);
     assert_eq!(script.step(), []);
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    // The agent cannot tell this from an operator's cancel, after which a VM waits a minute.
+    let failure =
+        Failure { kind: FailureKind::Cancelled, fate: Fate::Stayed, message: String::new() };
+    script.says(
+        "b",
+        None,
+        Some(Migration { failure: Some(failure), ..going(&attempt, Phase::Cancelled) }),
+    );
     script.step();
     script.now_ms += 1000;
     assert_eq!(script.expect_move().epoch, 3);
