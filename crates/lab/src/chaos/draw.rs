@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use crate::clock::Seconds;
 use crate::draw::{self, Generator};
 use crate::guest::Step;
+use crate::workload::Kind::*;
 use crate::workload::{
     Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
 };
@@ -56,7 +57,7 @@ impl Dice {
     fn host(&mut self, name: &str) -> Host {
         let (link_gbit, delay_ms) =
             (self.pick([0.5, 1.0, 1.0, 2.0, 5.0]), self.pick([0.0, 0.0, 0.0, 0.0, 0.3, 2.0]));
-        Host { name: name.into(), capacity_mib: 512, link_gbit, delay_ms, mismatched: false }
+        Host { name: name.into(), capacity_mib: 1024, link_gbit, delay_ms, mismatched: false }
     }
 
     fn vm(&mut self, index: usize, host: &str) -> Vm {
@@ -66,7 +67,7 @@ impl Dice {
         let rates =
             if postcopy == Postcopy::Never { [50., 100., 200.] } else { [500., 5000., 20_000.] };
         let guest = Guest {
-            memory_mib: self.pick([1, 3, 8, 13, 16, 24, 32, 48]),
+            memory_mib: self.pick([1, 3, 8, 8, 13, 16, 16, 24, 32, 48, 131]),
             seed: self.0.random(),
             zero_share: self.pick([0.0, 0.0, 0.3, 0.9]),
             zero_run: self.pick([1, 37, 512, 1024]),
@@ -103,64 +104,83 @@ impl Dice {
         }
     }
 
-    /// One fault, or two that belong together.
+    /// One fault, and perhaps another that belongs with it.
     fn faults(&mut self, vm: &mut Vm, hosts: &[String], streams: u8) -> Vec<Fault> {
         let (when, after_s) = self.moment();
-        if when == Trigger::Postcopy {
+        // So that there is a postcopy to strike, and a long one.
+        if when == Trigger::Postcopy || self.chance(0.25) {
             vm.postcopy = Postcopy::Force;
             vm.guest.groups.push(Group { write: 1.0, ..Group::at_rate(20_000.0) });
         }
-        let slow = Kind::Slow(self.pick([0.001, 0.01, 0.1]));
-        #[rustfmt::skip]
-        let kind = self.pick([
-            Kind::AgentCrash, Kind::AgentCrash, Kind::AgentCrash, Kind::AgentCrash, Kind::Crash, Kind::Crash,
-            Kind::Rollback, Kind::Freeze, Kind::Cut, Kind::Cut, Kind::Reset, Kind::Reset, slow, Kind::Corrupt,
-            Kind::ControllerCrash, Kind::GuestExit, Kind::Cancel, Kind::FullTmpfs,
-        ]);
-        let of_link = matches!(kind, Kind::Cut | Kind::Reset | Kind::Slow(_) | Kind::Corrupt);
+        let kind = self.kind(when);
+        let of_link = matches!(kind, Cut | Reset | Slow(_) | Corrupt);
         let target = match when {
-            Trigger::Drain => {
-                Target::Host(hosts.choose(&mut self.0).expect("there are hosts").clone())
-            }
+            Trigger::Drain => Target::Host(hosts[self.0.random_range(0..hosts.len())].clone()),
             _ if of_link && when != Trigger::Setup && self.chance(0.4) => {
                 Target::Stream(self.0.random_range(0..streams).into())
             }
             _ => self.pick([Target::Source, Target::Destination]),
         };
-        let for_s = match kind {
-            Kind::Reset | Kind::Corrupt | Kind::GuestExit | Kind::Cancel => None,
-            Kind::AgentCrash | Kind::Freeze | Kind::Cut if self.chance(0.12) => Some(GRACE + 2.0),
-            _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
-        };
-        // The records to go back to are taken when the first page is sent.
-        let too_early = kind == Kind::Rollback && matches!(when, Trigger::Drain | Trigger::Setup);
-        let kind = if too_early { Kind::Crash } else { kind };
+        let for_s = self.duration(kind);
         let fault = Fault { kind, target, when, vm: Some(vm.name.clone()), after_s, for_s };
-        // A host that loses power does not close its connections; a peer may also miss an agent's last words.
-        let silent =
-            matches!(kind, Kind::Crash | Kind::Rollback | Kind::AgentCrash) && self.chance(0.25);
-        let cut = silent.then(|| Fault { kind: Kind::Cut, for_s: Some(0.5), ..fault.clone() });
-        let after_s = after_s + if silent { 0.05 } else { 0.0 };
-        cut.into_iter().chain([Fault { after_s, ..fault }]).collect()
+        if matches!(kind, Crash | Rollback | AgentCrash) && self.chance(0.25) {
+            // A host that loses power closes no connection, and a peer may miss an agent's last words.
+            let cut = Fault { kind: Cut, for_s: Some(0.5), ..fault.clone() };
+            vec![cut, Fault { after_s: after_s + 0.0625, ..fault }]
+        } else if when != Trigger::Drain && self.chance(0.3) {
+            vec![self.aftershock(&fault), fault]
+        } else {
+            vec![fault]
+        }
     }
 
-    /// Half are aimed at a step of the handover, where the guest waits for them.
-    fn moment(&mut self) -> (Trigger, Seconds) {
-        let step = Trigger::Step(self.pick([
-            Step::Pause,
-            Step::Save,
-            Step::Load,
-            Step::Load,
-            Step::Resume,
-            Step::Resume,
-        ]));
-        if self.chance(0.5) {
-            return (step, self.pick([0.0, 0.0, 0.0, 0.001]));
+    /// A second fault, at the same instant or during the recovery from the first.
+    fn aftershock(&mut self, first: &Fault) -> Fault {
+        let kind = self.pick([AgentCrash, AgentCrash, AgentCrash, Reset, Crash, ControllerCrash]);
+        let recovery = first.for_s.unwrap_or(0.0) + self.milliseconds(100);
+        Fault {
+            kind,
+            target: self.pick([Target::Source, Target::Destination]),
+            after_s: first.after_s + self.pick([0.0, recovery, recovery]),
+            for_s: self.duration(kind),
+            ..first.clone()
         }
+    }
+
+    /// Half are aimed at a step of the handover. With no delay the guest waits there for them.
+    fn moment(&mut self) -> (Trigger, Seconds) {
         use Trigger::{Completed, Copy, Drain, Postcopy, Setup};
+        if self.chance(0.5) {
+            let step = self.pick([Step::Pause, Step::Save, Step::Load, Step::Load, Step::Resume]);
+            let soon_after = self.milliseconds(3);
+            return (Trigger::Step(step), self.pick([0.0, soon_after]));
+        }
         let when = self.pick([Drain, Setup, Copy, Copy, Postcopy, Postcopy, Postcopy, Completed]);
-        let longest_ms = if matches!(when, Drain | Copy) { 100 } else { 10 };
-        (when, f64::from(self.0.random_range(0..longest_ms)) / 1e3)
+        (when, self.milliseconds(if matches!(when, Setup | Completed) { 10 } else { 50 }))
+    }
+
+    fn kind(&mut self, when: Trigger) -> Kind {
+        let slow = Slow(self.pick([0.001, 0.01, 0.1]));
+        // The records to go back to are taken when the first page is sent.
+        let rollback =
+            if matches!(when, Trigger::Drain | Trigger::Setup) { Crash } else { Rollback };
+        let common = self.pick([AgentCrash, AgentCrash, Crash, Cut, Reset]);
+        let rare =
+            [rollback, Freeze, slow, Corrupt, ControllerCrash, GuestExit, Cancel, Hurry, FullTmpfs];
+        if self.chance(0.5) { common } else { self.pick(rare) }
+    }
+
+    /// A silence is either well within the grace or well past it.
+    fn duration(&mut self, kind: Kind) -> Option<Seconds> {
+        match kind {
+            Reset | Corrupt | GuestExit | Cancel | Hurry => None,
+            AgentCrash | Freeze | Cut if self.chance(0.12) => Some(GRACE + 2.0),
+            _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
+        }
+    }
+
+    fn milliseconds(&mut self, below: u32) -> Seconds {
+        f64::from(self.0.random_range(0..below * 1000)) / 1e6
     }
 
     fn pick<T: Clone, const N: usize>(&mut self, choices: [T; N]) -> T {

@@ -19,6 +19,7 @@ use crate::run::{self, Manner, progress};
 use crate::sandbox::{DIRECTORY, Sandbox};
 use crate::testbed::Options;
 use crate::verdict::{Report, Violation};
+use crate::workload::Outcome;
 
 /// Far beyond a run's own deadlines. Only a run in which the lab itself hangs takes so long.
 const HANG: Seconds = 400.0;
@@ -32,6 +33,10 @@ pub struct Summary {
     pub runs: u64,
     /// The faults that fired and found something to act on.
     pub faults_fired: usize,
+    /// How often a VM changed hosts.
+    pub moves: usize,
+    /// The VMs that did not survive, with or without an excuse.
+    pub vms_lost: usize,
     /// Every run's broken promises.
     pub violations: Vec<Violation>,
     /// The runs that broke a promise, hung or left a VM unable to move.
@@ -110,6 +115,9 @@ impl Summary {
         let reasons = match report {
             Ok(report) => {
                 self.faults_fired += report.faults.iter().filter(|fault| fault.acted).count();
+                self.moves += report.vms.iter().map(|vm| vm.moves).sum::<usize>();
+                self.vms_lost +=
+                    report.vms.iter().filter(|vm| vm.outcome == Outcome::Failed).count();
                 self.violations.extend_from_slice(&report.violations);
                 // Every fault heals and every dead VM is cleared away, so nothing may block.
                 let blocked = report.blocked.iter().map(|reason| format!("blocked: {reason}"));
@@ -142,10 +150,10 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { runs, faults_fired, violations, failures, .. } = self;
+        let Self { runs, faults_fired, moves, vms_lost, violations, failures, .. } = self;
         write!(
             f,
-            "{runs} runs, {faults_fired} faults fired, {} violations, {} failed runs",
+            "{runs} runs, {faults_fired} faults, {moves} moves, {vms_lost} VMs lost; {} violations, {} failed runs",
             violations.len(),
             failures.len()
         )

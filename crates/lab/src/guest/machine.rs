@@ -33,8 +33,8 @@ struct State {
 
 impl Machine {
     fn reach(&self, step: Step) {
-        self.shared.uplink.tell(Event::Reached(step));
         if self.holds.contains(&step) {
+            self.shared.uplink.tell(Event::Reached(step));
             self.proceed.recv().expect("the process ends when the lab hangs up");
         }
     }
@@ -78,6 +78,7 @@ impl attach::Machine for Machine {
             *worker.progress() = progress;
         }
         self.reach(Step::Load);
+        self.shared.uplink.tell(Event::Loaded);
         Ok(())
     }
 

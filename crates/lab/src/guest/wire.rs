@@ -51,7 +51,9 @@ pub enum Event {
         /// When the last operation finished.
         last_access: Seconds,
     },
-    /// It has reached a step. If its settings say so, it waits for [`Command::Proceed`].
+    /// It has loaded its state and is about to say so. No commit can come before this.
+    Loaded,
+    /// It has reached one of the steps in its settings, and waits for [`Command::Proceed`].
     Reached(Step),
     /// An operation found a page wrong. Only a VM's first few are told.
     SawWrongPage(String),

@@ -5,14 +5,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use decant_api::{Migration, Milestone};
+use decant_api::{Migration, MigrationId, Milestone};
 use rustix::process::Signal;
 
 use super::{progress, signal};
 use crate::clock::{self, Seconds};
 use crate::guest::wire::Event;
 use crate::history::{Attempt, FaultState, Harm, History, VmHistory};
-use crate::testbed::{Blow, Heal, Host, Link, Records, Testbed, holds};
+use crate::testbed::{Blow, Heal, Host, Link, Records, Testbed};
 use crate::workload::{Fault, Kind, Target, Trigger};
 
 /// How long the agents may take to report a migration that a guest has already felt.
@@ -32,7 +32,10 @@ impl Faults {
         let count = testbed.fleet.faults.len();
         testbed.log.write(|history| {
             history.faults = vec![FaultState::default(); count];
-            history.holds = holds(&testbed.fleet);
+            let prompt =
+                testbed.fleet.faults.iter().enumerate().filter(|(_, it)| it.after_s == 0.0);
+            history.holds =
+                prompt.filter_map(|(index, fault)| Some((index, fault.step()?))).collect();
         });
         let spawn = |index| {
             let testbed = testbed.clone();
@@ -174,7 +177,9 @@ impl<'a> Saboteur<'a> {
             Kind::Corrupt => Ok(instant(self.corrupt(host, stream)?)),
             Kind::Cut => on_link(host, stream, Harm::Cut, |link| link.cut(stream)),
             Kind::Slow(gbit) => on_link(host, stream, Harm::Slowed, |link| link.slow(stream, gbit)),
-            Kind::Cancel => Ok(instant(migration.is_some_and(|migration| self.cancel(migration)))),
+            Kind::Cancel | Kind::Hurry => {
+                Ok(instant(migration.is_some_and(|it| self.steer(it.id))))
+            }
             Kind::ControllerCrash => {
                 let controller = &self.testbed.controller;
                 Ok(Blow { acted: controller.kill()?, heal: Box::new(|| controller.start()) })
@@ -204,13 +209,16 @@ impl<'a> Saboteur<'a> {
         heal().map(|()| flip.is_done())
     }
 
-    /// An agent that is waiting for a held guest may answer only once the guest goes on.
-    fn cancel(&self, migration: &Migration) -> bool {
-        let (api, id) = (self.testbed.api.clone(), migration.id);
-        let cancel = self.testbed.runtime.spawn(async move { api.cancel(id).await });
+    /// Gives an operator's order, and returns whether it was taken.
+    fn steer(&self, id: MigrationId) -> bool {
+        let (api, kind) = (self.testbed.api.clone(), self.fault.kind);
+        let order = self.testbed.runtime.spawn(async move {
+            if kind == Kind::Cancel { api.cancel(id).await } else { api.postcopy(id).await }
+        });
+        // An agent that is waiting for a held guest may answer only once the guest goes on.
         thread::sleep(Duration::from_millis(20));
         self.release_guest();
-        matches!(self.testbed.runtime.block_on(cancel), Ok(Ok(_)))
+        matches!(self.testbed.runtime.block_on(order), Ok(Ok(_)))
     }
 
     fn release_guest(&self) {

@@ -18,7 +18,7 @@ pub fn attend(testbed: &Testbed, violations: &mut Vec<Violation>) -> Result<bool
     let listed = testbed.insist(async |api| api.vms().await)?;
     let history = testbed.log.read().clone();
     let mut attended = false;
-    for vm in &listed {
+    for vm in listed.iter().filter(|vm| history.is_reachable(&vm.host)) {
         let (name, record) = (&vm.spec.name, &history.vms[&vm.spec.name]);
         let last = record.lineage().next_back();
         match (vm.state, record.running()) {

@@ -140,6 +140,10 @@ impl Host {
         while self.signal_all(Signal::KILL, &busy)? > 0 {
             std::thread::sleep(Duration::from_millis(1));
         }
+        // The kernel would go on sending the dead processes' last words once the link heals.
+        if self.log.read().harms(&self.name).any(|harm| *harm == Harm::Cut) {
+            self.link.reset(None)?;
+        }
         unmount(&self.memory_dir, UnmountFlags::DETACH)?;
         self.mount()?;
         fs::remove_dir_all(&self.state_dir)?;

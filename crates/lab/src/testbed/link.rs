@@ -203,7 +203,7 @@ impl Link {
             Some(port) => format!("sport = :{port}"),
             None => format!("not dst {}", self.address),
         };
-        let arguments = format!("{flags} state established {which}");
+        let arguments = format!("{flags} state connected exclude time-wait {which}");
         Ok(!self.netns.enter(|| tool("ss", &arguments, ""))?.trim().is_empty())
     }
 }

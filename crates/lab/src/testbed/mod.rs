@@ -34,11 +34,11 @@ pub(crate) use netns::ip;
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
+use crate::guest;
 use crate::guest::wire::{Command, Event};
-use crate::guest::{self, Step};
 use crate::history::{History, Log};
 use crate::sandbox::{self, DIRECTORY};
-use crate::workload::{self, Fleet};
+use crate::workload::{self, Fault, Fleet};
 use observers::Switchboard;
 
 /// How long daemons may take to start, and guests to fill or check their memory.
@@ -114,7 +114,7 @@ impl Testbed {
         link::become_router()?;
         fs::create_dir_all(&options.logs)?;
         let (trust, log) = (Trust::new(options.plaintext)?, Arc::<Log>::default());
-        let switchboard = Switchboard::start(holds(&fleet).into_values().collect(), log.clone())?;
+        let switchboard = Switchboard::start(log.clone())?;
         let operator = trust.identity(&Trust::operator())?;
         let mut hosts = Vec::new();
         for (spec, index) in fleet.hosts.iter().zip(0..) {
@@ -164,14 +164,11 @@ impl Testbed {
 
     /// What an agent needs to launch one of the fleet's VMs.
     pub fn spec(&self, vm: &workload::Vm) -> VmSpec {
+        let steps = self.fleet.faults.iter().filter_map(Fault::step);
         let settings = guest::Settings {
             guest: Some(vm.guest.clone()),
             heartbeat_us: self.options.heartbeat_us,
-            holds: holds(&self.fleet)
-                .into_values()
-                .filter(|hold| hold.0 == vm.name)
-                .map(|hold| hold.1)
-                .collect(),
+            holds: steps.filter(|(of, _)| *of == vm.name).map(|(_, step)| step).collect(),
         };
         let (streams, grace_ms) = (self.fleet.streams, Some(self.fleet.grace_ms));
         VmSpec {
@@ -294,12 +291,6 @@ impl Testbed {
         let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
         clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
     }
-}
-
-/// The steps at which VMs wait for faults, by the fault's index.
-pub(crate) fn holds(fleet: &Fleet) -> BTreeMap<usize, (String, Step)> {
-    let faults = fleet.faults.iter().enumerate();
-    faults.filter_map(|(index, fault)| Some((index, fault.vm.clone().zip(fault.hold())?))).collect()
 }
 
 fn start_controller(options: &Options, trust: &Trust) -> Result<Daemon> {

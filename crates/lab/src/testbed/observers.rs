@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 use super::Host;
 use crate::clock::{self, Seconds};
+use crate::guest;
 use crate::guest::wire::{self, Command, Event, Hello};
-use crate::guest::{self, Step};
 use crate::history::{Copy, Log};
 use crate::sandbox::DIRECTORY;
 
@@ -26,15 +26,13 @@ const RECONNECT: Duration = Duration::from_millis(10);
 pub(super) struct Switchboard {
     /// By process.
     sockets: Mutex<BTreeMap<i32, Arc<UnixStream>>>,
-    /// The steps at which each VM's settings make it wait.
-    holds: Vec<(String, Step)>,
     log: Arc<Log>,
 }
 
 impl Switchboard {
-    pub fn start(holds: Vec<(String, Step)>, log: Arc<Log>) -> Result<Arc<Self>> {
+    pub fn start(log: Arc<Log>) -> Result<Arc<Self>> {
         let listener = UnixListener::bind(guest::socket(Path::new(DIRECTORY)))?;
-        let switchboard = Arc::new(Self { sockets: Mutex::default(), holds, log });
+        let switchboard = Arc::new(Self { sockets: Mutex::default(), log });
         let accepting = switchboard.clone();
         thread::spawn(move || {
             for socket in listener.incoming().flatten() {
@@ -68,10 +66,8 @@ impl Switchboard {
         };
         for (at, event) in wire::receive::<(Seconds, Event)>(&mut reader) {
             record(&|copy| copy.events.push((at, event.clone())));
-            if let Event::Reached(step) = event
-                && let hold = (vm.clone(), step)
-                && self.holds.contains(&hold)
-            {
+            if let Event::Reached(step) = event {
+                let hold = (vm.clone(), step);
                 self.log.wait_until(f64::INFINITY, |history| {
                     history.holds.values().all(|pending| *pending != hold)
                 });

@@ -10,7 +10,6 @@ use decant_api::Fate;
 
 use super::Violation;
 use crate::clock::Seconds;
-use crate::guest::Step;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
 use crate::workload::Fleet;
@@ -116,7 +115,7 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
 }
 
 fn arrival<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
-    let (source, loaded) = (vm.lineage().nth_back(1)?, copy.told(&Event::Reached(Step::Load))?);
+    let (source, loaded) = (vm.lineage().nth_back(1)?, copy.told(&Event::Loaded)?);
     let completed = vm.arrival(copy).and_then(|attempt| attempt.completed);
     let end = completed.or(copy.exited).unwrap_or(f64::INFINITY);
     // The source may be lost after it has saved the state and before the destination has loaded it.
@@ -127,8 +126,7 @@ fn arrival<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
 fn departure<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
     let paused = copy.last_pause().filter(|&paused| copy.turns().all(|(at, _)| at < paused))?;
     vm.copies.iter().rev().find_map(|successor| {
-        let loaded =
-            successor.told(&Event::Reached(Step::Load)).filter(|&loaded| loaded > paused)?;
+        let loaded = successor.told(&Event::Loaded).filter(|&loaded| loaded > paused)?;
         Some(Handover {
             hosts: [&copy.hello.host, &successor.hello.host],
             span: loaded..f64::INFINITY,

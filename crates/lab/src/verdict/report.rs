@@ -1,6 +1,6 @@
 //! The report of a run. `docs/lab.md` explains each key.
 
-use decant_api::Milestone;
+use decant_api::{Migration, Milestone, Postcopy};
 use decant_memory::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -224,6 +224,12 @@ fn problems(fleet: &Fleet, evidence: &Evidence, vms: &[VmReport]) -> Vec<String>
             problems.push("the drain is blocked, and no fault or mismatch explains it".into());
         }
         _ => {}
+    }
+    for attempt in evidence.history.vms.values().flat_map(|vm| &vm.attempts) {
+        let Migration { vm, goals, .. } = attempt.view();
+        if goals.postcopy == Postcopy::Never && attempt.at(Milestone::Postcopy).is_some() {
+            problems.push(format!("{vm} resumed with pages missing, which it forbids"));
+        }
     }
     for (spec, VmReport { name, outcome, .. }) in fleet.vms.iter().zip(vms) {
         let unmet = spec.expect.filter(|expected| expected != outcome);

@@ -8,7 +8,7 @@ use decant_api::{Vm, VmSpec, VmState};
 use super::*;
 use crate::clock::Seconds;
 use crate::guest::wire::{Event, Hello};
-use crate::guest::{Meters, Step, Work};
+use crate::guest::{Meters, Work};
 use crate::history::{Attempt, Copy, Outage, VmHistory};
 
 const FOREVER: Seconds = f64::INFINITY;
@@ -35,7 +35,7 @@ impl Story {
         let paused = Event::Paused { last_access: 19.5 };
         let source = vec![(0.0, Event::Running { turn: 1 }), (0.0, Event::Booted), (20.0, paused)];
         let destination = vec![
-            (21.0, Event::Reached(Step::Load)),
+            (21.0, Event::Loaded),
             (22.0, Event::Running { turn: 2 }),
             (22.5, Event::Accessed),
         ];

@@ -52,6 +52,8 @@ pub enum Kind {
     FullTmpfs,
     /// Cancels the migration, as an operator would.
     Cancel,
+    /// Ends its precopy at once, as an operator would.
+    Hurry,
 }
 
 /// What a fault acts on.
@@ -85,10 +87,10 @@ pub enum Trigger {
 }
 
 impl Fault {
-    /// The step at which the guest waits until this has fired.
-    pub fn hold(&self) -> Option<Step> {
+    /// The VM and the step of its handover that set this off, if one does.
+    pub fn step(&self) -> Option<(String, Step)> {
         match self.when {
-            Trigger::Step(step) if self.after_s == 0.0 => Some(step),
+            Trigger::Step(step) => Some((self.vm.clone()?, step)),
             _ => None,
         }
     }
@@ -109,9 +111,10 @@ impl fmt::Display for Fault {
             Kind::Corrupt => f.write_str("flipped bit from"),
             Kind::FullTmpfs => f.write_str("full tmpfs on"),
             Kind::Cancel => f.write_str("cancel"),
+            Kind::Hurry => f.write_str("order to start postcopy"),
         }?;
         match &self.target {
-            _ if matches!(self.kind, Kind::ControllerCrash | Kind::Cancel) => Ok(()),
+            _ if matches!(self.kind, Kind::ControllerCrash | Kind::Cancel | Kind::Hurry) => Ok(()),
             Target::Host(name) => write!(f, " host {name}"),
             Target::Source => f.write_str(" the source"),
             Target::Destination => f.write_str(" the destination"),
@@ -124,7 +127,7 @@ impl fmt::Display for Fault {
             Trigger::Step(step) => format!("{step:?}"),
             other => format!("{other:?}"),
         };
-        write!(f, ", {} s after `{}`", self.after_s, when.to_lowercase())?;
+        write!(f, ", {} s after `{}`", (self.after_s * 1e6).round() / 1e6, when.to_lowercase())?;
         self.vm.iter().try_for_each(|vm| write!(f, " of {vm}"))
     }
 }
