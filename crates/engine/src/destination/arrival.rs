@@ -90,7 +90,8 @@ impl Arrival {
     /// Checks and places a frame of pages.
     pub fn place<'a>(&self, header: Header, body: &'a [u8]) -> Result<Pages<'a>, net::Error> {
         let pages = Pages::parse(body, header.round, self.stage.all().end)?;
-        let placed = match self.stage.place(&pages) {
+        let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
+        let placed = match self.with_room(is_full, || self.stage.place(&pages)) {
             Ok(placed) => placed,
             Err(stage::Error::Frame(malformed)) => return Err(malformed.into()),
             Err(stage::Error::Memory(error)) => return Err(self.fail(error)),
@@ -128,11 +129,29 @@ impl Arrival {
 
     /// Answers a fault if its page is final, and says whether it was. Its neighbours follow.
     pub fn answer(&self, page: Page) -> Result<bool, decant_memory::Error> {
-        let answered = self.stage.answer(page)?;
+        let answered = self.with_room(is_full, || self.stage.answer(page))?;
         if answered {
             _ = self.soon.0.send(Chore::Publish(page));
         }
         Ok(answered)
+    }
+
+    /// Repeats `work` while the tmpfs is full. The driver decides for how long.
+    fn with_room<T, E>(
+        &self,
+        is_full: impl Fn(&E) -> bool,
+        work: impl Fn() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut since = None;
+        loop {
+            match work() {
+                Err(error) if is_full(&error) && !self.is_closed() => {
+                    self.report(Input::Full(since.get_or_insert_with(Instant::now).elapsed()));
+                    std::thread::sleep(TICK);
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Once every page is final the guest is let go, and there is nothing left to do ahead of it.
@@ -148,7 +167,7 @@ impl Arrival {
                 default(TICK) => continue,
             };
             match chore.expect("the arrival holds both ends") {
-                Chore::Allocate(page) => self.stage.allocate(page)?,
+                Chore::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
                 Chore::Publish(page) => self.stage.publish_rest(page)?,
             }
         }
@@ -182,4 +201,8 @@ impl Arrival {
         }
         Ok(())
     }
+}
+
+fn is_full(error: &decant_memory::Error) -> bool {
+    matches!(error, decant_memory::Error::Full)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_api::{Fate, Milestone, Phase};
 use decant_protocol::handover::destination::{Action, Event, Found, Step};
@@ -28,6 +28,8 @@ pub enum Input {
     Resumed,
     /// Every page is final.
     Whole,
+    /// A page has waited this long for room on the tmpfs.
+    Full(Duration),
     /// The memory or the VMM failed.
     Failed(Error),
 }
@@ -147,6 +149,12 @@ impl Driver {
                     self.this.save();
                 }
             }
+            // Giving up would now kill the VM, so room is waited for like a silent source.
+            Input::Full(waited)
+                if self.step == Step::Running
+                    && silence::limit(&self.this.attempt().goals, true)
+                        .is_none_or(|limit| waited < limit) => {}
+            Input::Full(_) => self.suffer(Event::Failed, decant_memory::Error::Full.into()),
             Input::Failed(error) if self.is_guest_alive() => self.suffer(Event::Failed, error),
             Input::Failed(_) | Input::State(_) | Input::Whole => {}
         }

@@ -4,9 +4,9 @@
 use decant_lab::guest::Step;
 use decant_lab::run::{Manner, run};
 use decant_lab::verdict::Report;
-use decant_lab::workload::Kind::{AgentCrash, Crash, Cut, Freeze};
+use decant_lab::workload::Kind::{AgentCrash, Crash, Cut, Freeze, FullTmpfs};
 use decant_lab::workload::Target::{Destination, Source};
-use decant_lab::workload::{Fault, Fleet, Kind, Outcome, Target, Trigger};
+use decant_lab::workload::{Fault, Fleet, Group, Kind, Outcome, Pattern, Target, Trigger};
 
 use crate::support::{BUSY, fleet, options, sandboxed, two_hosts};
 
@@ -116,6 +116,28 @@ fn is_held_when_the_destination_forgets_the_commit() {
 #[test]
 fn survives_the_source_once_completed() {
     strike((Crash, Source, Trigger::Completed), Some(0.2), MOVED);
+}
+
+/// The guest fills its holes as it moves, so postcopy brings pages that have no memory yet.
+#[test]
+fn moves_when_the_destinations_tmpfs_is_full_for_a_while_after_the_commit() {
+    sandboxed(|| {
+        let mut fleet = slow_fleet();
+        let guest = &mut fleet.vms[0].guest;
+        (guest.memory_mib, guest.zero_share) = (128, 0.9);
+        guest.groups = vec![Group {
+            pattern: Pattern::Sequential,
+            stride: 513,
+            write: 1.0,
+            ..Group::at_rate(10.0)
+        }];
+        let (vm, for_s) = (Some("vm".into()), Some(1.0));
+        let fault =
+            Fault { kind: FullTmpfs, target: Destination, when: RESUME, vm, after_s: 0.0, for_s };
+        let report = run_ok(Fleet { faults: vec![fault], ..fleet });
+        assert_eq!(report.vms[0].outcome, Outcome::Moved, "{report}");
+        assert!(report.vms[0].postcopy_s > Some(0.5), "it never had to wait: {report}");
+    });
 }
 
 #[test]
