@@ -103,6 +103,8 @@ pub enum Harm {
     Cut,
     /// Its link is slower than it should be.
     Slowed,
+    /// Its tmpfs is full.
+    Full,
     /// Its copy of that VM was killed.
     GuestKilled(String),
 }

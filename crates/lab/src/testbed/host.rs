@@ -174,13 +174,15 @@ impl Host {
         let resize = |bytes: u64| {
             mount_remount(&self.memory_dir, MountFlags::empty(), format!("size={}", bytes.max(1)))
         };
-        let _busy = self.busy.lock();
+        let (_busy, end_outage) = (self.busy.lock(), self.suffer(Harm::Full));
         while let Err(error) = resize(self.used_bytes()?) {
             ensure!(error == Errno::INVAL, error); // Otherwise more is in use by now.
         }
         Ok(Box::new(move || {
-            let _busy = self.busy.lock();
-            Ok(resize(self.tmpfs_bytes)?)
+            let busy = self.busy.lock();
+            resize(self.tmpfs_bytes)?;
+            drop(busy);
+            end_outage()
         }))
     }
 

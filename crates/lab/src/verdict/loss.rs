@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use decant_api::Fate;
+use decant_api::{FailureKind, Fate};
 
 use super::Violation;
 use crate::clock::Seconds;
@@ -20,6 +20,9 @@ const SILENCE_SLACK: Seconds = 1.0;
 
 /// How long after the grace a guest may take to be killed and found gone.
 const KILLING: Seconds = 5.0;
+
+/// How long a guest that has had a fatal signal may take to be found gone.
+const DYING: Seconds = 0.5;
 
 /// A time in which a VM needs two hosts.
 struct Handover<'a> {
@@ -52,6 +55,7 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     }
     let grace = fleet.grace_ms as f64 / 1e3;
     if struck
+        || starved(fleet, history, vm, last)
         || handovers.iter().flatten().any(|it| longest_silence(history, it) > grace - SILENCE_SLACK)
     {
         return None;
@@ -72,6 +76,23 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
             )
         }
     })
+}
+
+/// Whether it died of touching a hole while its tmpfs was full, as it would with no migration.
+/// An engine that gives the guest up for lack of room has no such excuse.
+fn starved(fleet: &Fleet, history: &History, vm: &VmHistory, last: &Copy) -> bool {
+    let may_have_holes = fleet.vm(&last.hello.vm).is_some_and(|vm| {
+        vm.guest.zero_share > 0.0 || vm.guest.groups.iter().any(|group| group.zero > 0.0)
+    });
+    let was_full = history.outages.iter().any(|outage| {
+        let span = outage.from..outage.until + DYING;
+        outage.harm == Harm::Full
+            && outage.host == last.hello.host
+            && last.exited.is_some_and(|at| span.contains(&at))
+    });
+    let failure =
+        vm.arrival(last).and_then(|attempt| attempt.destination.as_ref()?.failure.as_ref());
+    may_have_holes && was_full && failure.is_none_or(|it| it.kind == FailureKind::GuestExited)
 }
 
 /// Doubt excuses a paused copy that is kept, but not one that is let go while it is all there is.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Ending, Readings, Violation, figures, violations};
 use crate::clock::Seconds;
 use crate::history::{FaultState, History, VmHistory};
-use crate::workload::{Fault, Fleet, Outcome, Vm};
+use crate::workload::{Fault, Fleet, Kind, Outcome, Vm};
 
 /// All that a report is made from.
 pub struct Evidence {
@@ -227,7 +227,13 @@ fn problems(fleet: &Fleet, evidence: &Evidence, vms: &[VmReport]) -> Vec<String>
     }
     for attempt in evidence.history.vms.values().flat_map(|vm| &vm.attempts) {
         let Migration { vm, goals, .. } = attempt.view();
-        if goals.postcopy == Postcopy::Never && attempt.at(Milestone::Postcopy).is_some() {
+        // An operator's order overrides that.
+        let ordered =
+            fleet.faults.iter().any(|it| it.kind == Kind::Hurry && it.vm.as_ref() == Some(vm));
+        if goals.postcopy == Postcopy::Never
+            && !ordered
+            && attempt.at(Milestone::Postcopy).is_some()
+        {
             problems.push(format!("{vm} resumed with pages missing, which it forbids"));
         }
     }

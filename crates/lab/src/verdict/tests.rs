@@ -151,6 +151,18 @@ fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
 }
 
 #[test]
+fn a_full_tmpfs_excuses_only_a_guest_that_touches_a_hole_by_itself() {
+    let starved = |zero_share| {
+        let mut story = Story::until(25.0).harmed("b", Harm::Full, 24.0, 26.0);
+        story.fleet.vms[0].guest.zero_share = zero_share;
+        story.dies(DESTINATION, 25.0)
+    };
+    assert!(starved(0.5).broken().is_empty());
+    assert_eq!(starved(0.0).broken(), [4]);
+    assert_eq!(starved(0.5).claims(Phase::Failed, Some(Fate::Lost)).broken(), [4]);
+}
+
+#[test]
 fn a_guest_may_not_outlive_its_source_by_more_than_the_grace() {
     let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, FOREVER).dies(SOURCE, 25.1);
     assert_eq!(orphan().broken(), [4]);
