@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
 use decant_engine::Custody;
+use decant_protocol::frame::Kind;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{Page, Round};
 use decant_vmm::{Error, Vmm};
+use parking_lot::Mutex;
 
 use crate::guest::Puppet;
 use crate::pair::{Flag, Pair, until};
@@ -54,16 +56,23 @@ fn loading_device_state_may_read_a_missing_page() {
 #[test]
 fn with_postcopy_forbidden_every_page_comes_before_the_commit() {
     let pair = with_a_missing_page(Postcopy::Never);
-    let delivered = Flag::default();
+    let (delivered, early, sessions) = (Flag::default(), Flag::default(), Arc::new(Mutex::new(0)));
+    let (too_early, count) = (early.clone(), sessions.clone());
     let moves = pair.start(move |frame| {
+        *count.lock() +=
+            u32::from((frame.lane, frame.header.kind) == (Lane::Control, Kind::Handshake));
         if frame.copy_of(PAGE) == Some(1) {
             std::thread::sleep(std::time::Duration::from_millis(100));
             delivered.raise();
         }
-        if is_commit(frame) && !delivered.is_raised() { Fate::Reset } else { Fate::Pass }
+        if is_commit(frame) && !delivered.is_raised() {
+            too_early.raise();
+        }
+        Fate::Pass
     });
-    let (out, into) = pair.moved(&moves);
-    assert_eq!((out.streams.len(), into.figures.remote_faults), (4, 0), "it took one session");
+    let (_, into) = pair.moved(&moves);
+    assert!(!early.is_raised(), "the commit overtook a page");
+    assert_eq!((*sessions.lock(), into.figures.remote_faults), (1, 0));
     pair.assert_differs_in(&[]);
 }
 
