@@ -101,7 +101,8 @@ impl World {
                 if strike(&mut self.destination.host, blow) {
                     self.destination.agent = None;
                     self.wire.cut();
-                    self.wire.lose(|packet| !packet.is_for_source());
+                    // No connection outlives its agent, but the claims must not rely on that.
+                    self.wire.lose(|packet| !packet.is_for_source() && !packet.is_copy());
                 }
             }
         }

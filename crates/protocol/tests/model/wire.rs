@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use decant_protocol::handover::{destination, source};
-use decant_protocol::pages::Run;
+use decant_protocol::pages::{Fill, Run};
 use decant_protocol::{BatchId, Page, Round, StreamId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,6 +29,11 @@ pub struct Frame {
 impl Packet {
     pub fn is_for_source(&self) -> bool {
         matches!(self, Self::DestinationStep(_) | Self::Placed(..) | Self::Fetch(_))
+    }
+
+    /// Whether it carries pages, as opposed to a verdict on them.
+    pub fn is_copy(&self) -> bool {
+        matches!(self, Self::Pages(frame) if frame.runs.iter().all(|it| it.0.fill != Fill::Keep))
     }
 
     /// The bulk stream that carries it, or that it answers.
