@@ -1,0 +1,81 @@
+# Model checking: the real state machines, in a model of their drivers
+
+## The problem
+
+A night has 4,800 moves, so a race that strikes once in ten thousand corrupts a guest every other night. Tests with real processes try the orders
+that we think of, or that chance gives. They rarely kill an agent between recording a step and acting on it, and then fail the other host too.
+
+## Options
+
+| option | |
+| --- | --- |
+| A specification in TLA+ or the like | Not built. It would check a second description, which can drift from the code without any test failing. |
+| The whole engine under a deterministic scheduler | Not built. Every socket, clock and system call would need a stand-in, on the path whose speed matters most. |
+| **The real `Backlog`, `Claims`, handshake and handover, inside a small model of the drivers** | **Chosen**, with the real `stage.rs` under `shuttle` for what the model takes as one action. The price: the drivers are described twice. |
+
+## Every state of small worlds (`crates/protocol/tests/model`, with `stateright`)
+
+The wire keeps no order. A frame may land at any time, even after its stream, its session or the agent it was meant for has gone. An agent may die
+between recording, acting and telling. The faults are: a stream or session written off, with its frames lost or late; a frame or any earlier step
+replayed; a cancellation or a timeout on either side; an agent or guest killed; a host rebooted with any earlier record, or none; and a
+destination's record rolled back under a live guest.
+
+Every state is checked for the seven promises and four more: "stayed" is never false; with postcopy forbidden nothing is missing at the commit; a run
+that has not ended can go on without a fault or a timeout (but for a destination whose source has finished); and lost streams, replays, and cuts or
+restarts after the commit do not stop a move from completing.
+
+| world | pages | rounds | guest's accesses | faults | states |
+| --- | --- | --- | --- | --- | --- |
+| rounds | 1 | 3 | 3 | none | 84,292 |
+| stragglers | 1 | 2 | 2 | 1, of the network | 150,012 |
+| two pages | data and a hole | 1 | 1 | 1, of the network | 402,821 |
+| handover | 1 | 1 | 1 | any 2 | 1,009,450 |
+| postcopy forbidden | 1 | 1 | 1 | any 2 | 814,829 |
+| three faults | 1 | 1 | 0 | any 3 | 734,241 |
+| mismatched formats | 1 | 1 | 1 | any 2 | 3,110 |
+
+Fifteen rare branches must each be reached, and each of the eleven checks must be broken by a deliberate bug. With the simulation, this took 33 s and
+140 CPU-seconds on a busy machine.
+
+The first model was far too big: one page, two rounds and two accesses made 455,005 states with no fault at all, and the handover did not finish. Most
+differed only in when a message that changes nothing arrived. Taking such actions at once (`search.rs`), and clearing what nobody will read again, left 12,292.
+
+## Walks through large worlds (`simulation.rs`)
+
+The same model with no action hurried: up to 1,500 pages, 16 streams, 12 rounds and 11 faults, at uneven speeds. Faults then stop, and the move must end.
+`make test` runs 3,000 seeds (1.5 million actions). 50,000 fresh ones (24 million actions) found nothing. `DECANT_SEEDS=17..18` replays one.
+
+## Threads in the stage (`crates/engine/tests/interleavings`, with `shuttle`)
+
+`stage.rs` is compiled unchanged over a pretend kernel. Two late rounds, a verdict, a push, the fault and urgent threads and two guest threads race, and
+the agent is killed after any store, half a page included. The 40,000 schedules are a sample, not all. In them the agent died in mid-copy 3,944 times,
+and with a fault in hand 11,584 times. Five deliberate bugs must be caught, two of them as a thread that waits for ever.
+
+## Can they fail?
+
+Bugs planted in a model show only that the model can fail. So we also broke the real code, once, a line or two at a time.
+
+| broken | changes | caught | by |
+| --- | --- | --- | --- |
+| claims, backlog, handover | 20 | 19 | the model; one of them only by the simulation |
+| `stage.rs` | 9 | 9 | the interleavings |
+| `crates/memory` | 13 | 13 | `crates/memory/tests/traps`, on the real kernel |
+
+At first the model caught 18. It let frames die with the destination's agent, so it never saw that recovered claims must know the final pages. The change
+that still survives merges a batch into one of an earlier round, which needs a round to begin before the last has left the queue. The engine never does that.
+
+## What was found
+
+- **Nothing wrong in the state machines or the stage.** We had expected a stale page from a straggler landing after the pause.
+- **A lost VM, in a driver**, found by reading it to write the model. If a scan or a wait for the guest's disks failed just as precopy ended, the outbox
+  closed but precopy reported success. The source committed and then sent nothing, and both copies were killed. Closing the outbox at that point reproduced
+  it. `Outbox::hold` now returns the failure, and the VM stays. The model could not have found this: its outbox cannot fail.
+- **An assumption.** If the source's record is rolled back while its paused guest lives, two copies run; the test shows this as one of its bugs. The
+  destination's VMM can say whether it has run, but the source's cannot say whether it was committed. So records belong on a tmpfs, where they last exactly as
+  long as the guests, and must never be restored from a copy.
+
+## What is not covered
+
+One attempt between two hosts, so neither epochs nor a VM that moves on to a third. Time: a timeout may come at any moment, and the grace is not measured.
+Endless loops in the exhaustive search, which finds only states with no way on; the simulation bounds the length of a run. A guest large enough for more than one
+verdict. Processor memory ordering. The link scheduler, the policy and the bytes on the wire. And any way in which the drivers differ from their model.
