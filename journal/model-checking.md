@@ -66,7 +66,7 @@ that still survives merges a batch into one of an earlier round, which needs a r
 
 ## What was found
 
-- **Nothing wrong in the state machines or the stage.** We had expected a stale page from a straggler landing after the pause.
+- **Nothing wrong in the state machines or the stage.**
 - **A lost VM, in a driver**, found by reading it to write the model. If a scan or a wait for the guest's disks failed just as precopy ended, the outbox
   closed but precopy reported success. The source committed and then sent nothing, and both copies were killed. Closing the outbox at that point reproduced
   it. `Outbox::hold` now returns the failure, and the VM stays. The model could not have found this: its outbox cannot fail.
