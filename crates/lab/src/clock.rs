@@ -1,5 +1,6 @@
 //! The one clock that the lab and its guests share.
 
+use std::num::NonZeroU64;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
@@ -22,6 +23,11 @@ pub fn until(moment: Seconds) -> Duration {
 /// Returns at `moment`, or soon after.
 pub fn sleep_until(moment: Seconds) {
     std::thread::sleep(until(moment));
+}
+
+/// Keeps the kernel from adding 50 us to the sleeps of this thread, and of those that it starts.
+pub fn sharpen() {
+    rustix::thread::set_current_timer_slack(NonZeroU64::new(1000)).expect("any thread may");
 }
 
 /// Converts one of the API's times, which count microseconds from 1970.

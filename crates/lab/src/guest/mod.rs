@@ -92,8 +92,7 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
         first_access_due: false.into(),
         migration: Default::default(),
     });
-    // The default slack, 50 us, is a quarter of a heartbeat. Threads inherit this.
-    rustix::thread::set_current_timer_slack(NonZeroU64::new(1000))?;
+    clock::sharpen();
     let workers = Worker::spawn_all(&shared, &guest, heartbeat_us.get() as f64 * 1e-6).into();
     let proceed = obey(shared.clone(), socket);
     let (address, userfaultfd) = (shared.memory.address(), decant_memory::create_userfaultfd()?);

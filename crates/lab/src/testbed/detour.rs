@@ -14,11 +14,12 @@ use crate::clock::{self, Seconds};
 
 const MAX_PACKET_BYTES: usize = VIRTIO_NET_HDR_LEN + (64 << 10);
 const BYTES_BEFORE_FLIP: usize = 32 << 10;
+/// The kernel keeps each connection to one queue, and so its packets in order.
+const QUEUES: usize = 4;
 const TCP: u8 = 6;
 
 /// A TUN device whose packets come straight back. Its threads last as long as the lab.
 pub(super) struct Detour {
-    device: SyncDevice,
     flips: Mutex<Vec<Arc<Flip>>>,
 }
 
@@ -43,28 +44,38 @@ struct Segment<'a> {
 impl Detour {
     pub fn start(name: &str, delay: Seconds) -> Result<Arc<Self>> {
         let builder = DeviceBuilder::new().name(name).mtu(9000).with(|linux| {
-            linux.offload(true).tx_queue_len(10_000);
+            linux.offload(true).multi_queue(true).tx_queue_len(10_000);
         });
         let device = builder.build_sync().context("making a TUN device")?;
-        let detour = Arc::new(Self { device, flips: Mutex::default() });
-        let (hold, held) = mpsc::channel();
-        let (reader, writer) = (detour.clone(), detour.clone());
+        let detour = Arc::new(Self { flips: Mutex::default() });
+        for _ in 1..QUEUES {
+            detour.pump(device.try_clone()?, delay);
+        }
+        detour.pump(device, delay);
+        Ok(detour)
+    }
+
+    fn pump(self: &Arc<Self>, queue: SyncDevice, delay: Seconds) {
+        let ((hold, held), (recycle, spares)) = (mpsc::channel(), mpsc::channel());
+        let (detour, reader) = (self.clone(), Arc::new(queue));
+        let writer = reader.clone();
         thread::spawn(move || {
-            let mut buffer = vec![0; MAX_PACKET_BYTES];
-            while let Ok(size) = reader.device.recv(&mut buffer) {
-                let packet = &mut buffer[..size];
-                reader.flips.lock().iter().for_each(|flip| flip.apply(packet));
-                hold.send((clock::now() + delay, packet.to_vec())).expect("the writer never ends");
+            loop {
+                let mut buffer = spares.try_recv().unwrap_or_else(|_| vec![0; MAX_PACKET_BYTES]);
+                let size = reader.recv(&mut buffer).expect("the device lasts as long as the lab");
+                detour.flips.lock().iter().for_each(|flip| flip.apply(&mut buffer[..size]));
+                hold.send((clock::now() + delay, buffer, size)).expect("the writer never ends");
             }
         });
         thread::spawn(move || {
-            for (due, packet) in held {
+            clock::sharpen();
+            for (due, buffer, size) in held {
                 clock::sleep_until(due);
                 // A packet that the kernel turns down is lost, as on any link.
-                writer.device.send(&packet).ok();
+                writer.send(&buffer[..size]).ok();
+                recycle.send(buffer).expect("the reader never ends");
             }
         });
-        Ok(detour)
     }
 
     pub fn flip(&self, stream: Option<u16>) -> Arc<Flip> {
