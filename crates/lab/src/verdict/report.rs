@@ -120,6 +120,8 @@ impl Report {
             .zip(wire_rate(fleet))
             .filter(|_| !evidence.unthrottled)
             .map(|(bytes, rate)| bytes / rate);
+        // A VM that died took no time to move, and would flatter the ratio.
+        let all_survived = vms.iter().all(|vm| vm.outcome != Outcome::Failed);
         let sent = fleet.hosts.iter().zip(&accounts.sent_bytes);
         Self {
             ok: violations.is_empty()
@@ -133,7 +135,10 @@ impl Report {
             },
             drain_s: drain_s.map(round),
             wire_limit_s: wire_limit_s.map(round),
-            wire_ratio: drain_s.zip(wire_limit_s).map(|(drain, limit)| round(drain / limit)),
+            wire_ratio: drain_s
+                .filter(|_| all_survived)
+                .zip(wire_limit_s)
+                .map(|(drain, limit)| round(drain / limit)),
             wire_bytes: sent
                 .filter(|(host, _)| is_source(fleet, history, &host.name))
                 .map(|(_, bytes)| bytes)
