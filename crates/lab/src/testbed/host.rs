@@ -50,8 +50,12 @@ pub struct Blow<'a> {
     pub heal: Heal<'a>,
 }
 
-/// The files of a host's `state_dir`, with their contents.
-pub struct Records(Vec<(PathBuf, Vec<u8>)>);
+/// What was in a host's `state_dir`.
+#[derive(Default)]
+pub struct Records {
+    directories: Vec<PathBuf>,
+    files: Vec<(PathBuf, Vec<u8>)>,
+}
 
 impl Host {
     pub(super) fn start(
@@ -148,10 +152,9 @@ impl Host {
         self.mount()?;
         fs::remove_dir_all(&self.state_dir)?;
         fs::create_dir(&self.state_dir)?;
-        for (path, contents) in records.into_iter().flat_map(|records| records.0) {
-            fs::create_dir_all(path.parent().expect("it is in `state_dir`"))?;
-            fs::write(path, contents)?;
-        }
+        let Records { directories, files } = records.unwrap_or_default();
+        directories.iter().try_for_each(fs::create_dir_all)?;
+        files.iter().try_for_each(|(path, contents)| fs::write(path, contents))?;
         Ok(Blow { acted, heal })
     }
 
@@ -194,14 +197,16 @@ impl Host {
 
     /// A copy of its records as they are now.
     pub fn records(&self) -> Records {
-        let (mut files, mut paths) = (Vec::new(), vec![self.state_dir.clone()]);
+        let (mut records, mut paths) = (Records::default(), vec![self.state_dir.clone()]);
         while let Some(path) = paths.pop() {
-            paths.extend(
-                fs::read_dir(&path).into_iter().flatten().flatten().map(|file| file.path()),
-            );
-            files.extend(fs::read(&path).map(|contents| (path, contents)));
+            if let Ok(entries) = fs::read_dir(&path) {
+                paths.extend(entries.flatten().map(|entry| entry.path()));
+                records.directories.push(path);
+            } else if let Ok(contents) = fs::read(&path) {
+                records.files.push((path, contents));
+            }
         }
-        Records(files)
+        records
     }
 
     /// Its processes.
