@@ -28,6 +28,9 @@ use decant_vmm::Vmm;
 use parking_lot::Mutex;
 
 use crate::destination::Arrival;
+/// For the fuzzer, which gives it a memory of its own.
+#[doc(hidden)]
+pub use crate::destination::stage;
 pub use crate::error::Error;
 use crate::link::Link;
 pub use crate::moves::{Custody, Move};

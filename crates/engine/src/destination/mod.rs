@@ -13,7 +13,7 @@ mod driver;
 mod listener;
 mod memory;
 mod session;
-mod stage;
+pub mod stage;
 
 use std::sync::Arc;
 

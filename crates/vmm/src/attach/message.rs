@@ -89,21 +89,16 @@ impl Message {
         }
     }
 
-    /// The message at the start of `bytes` and its size, or `None` if it is not all there yet.
-    pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, Malformed> {
-        let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-        let (kind, length) = parse_header(*header)?;
-        let Some(body) = rest.get(..length) else { return Ok(None) };
-        Ok(Some((parse_body(kind, body.to_vec())?, HEADER_BYTES + length)))
-    }
-
     /// Reads one message, and not a byte more.
-    pub(super) fn read(from: &mut impl Read) -> io::Result<Self> {
+    pub fn read(from: &mut impl Read) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];
         from.read_exact(&mut header)?;
         let (kind, length) = parse_header(header).map_err(io::Error::other)?;
-        let mut body = vec![0; length];
-        from.read_exact(&mut body)?;
+        // The buffer grows only as the body really comes, whatever length the header claims.
+        let mut body = Vec::new();
+        if from.take(length as u64).read_to_end(&mut body)? < length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         parse_body(kind, body).map_err(io::Error::other)
     }
 }
@@ -163,8 +158,8 @@ mod tests {
         ];
         for (message, bytes) in golden {
             assert_eq!(message.encode(), bytes);
-            assert_eq!(Message::decode(&bytes[..bytes.len() - 1]), Ok(None));
-            assert_eq!(Message::decode(bytes), Ok(Some((message, bytes.len()))));
+            assert!(Message::read(&mut &bytes[..bytes.len() - 1]).is_err());
+            assert_eq!(Message::read(&mut { bytes }).unwrap(), message);
         }
     }
 
@@ -174,7 +169,8 @@ mod tests {
         let unknown = b"\x07\0\0\0\0\0\0\0";
         let neither_yes_nor_no = b"\x68\0\0\0\x01\0\0\0\x02";
         for bytes in [&too_long[..], unknown, neither_yes_nor_no] {
-            assert!(Message::decode(bytes).is_err(), "{bytes:?}");
+            let error = Message::read(&mut { bytes }).unwrap_err();
+            assert!(error.to_string().contains("malformed"), "{bytes:?}: {error}");
         }
     }
 }

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use client::Client;
-pub use server::{Machine, serve};
+pub use server::{Machine, Server, serve};
 
 const VARIABLE: &str = "DECANT_LAUNCH";
 

@@ -35,8 +35,7 @@ pub fn serve(
     machine: impl Machine,
 ) -> io::Result<Infallible> {
     let listener = UnixListener::bind(&launch.socket)?;
-    let mut server =
-        Server { machine, address, awaits_state: launch.incoming, running: false, has_run: false };
+    let mut server = Server::new(machine, address, launch.incoming);
     loop {
         let mut socket = Socket::new(listener.accept()?.0);
         // Whatever ends a connection, the guest stays as it is until the next.
@@ -44,7 +43,8 @@ pub fn serve(
     }
 }
 
-struct Server<M> {
+/// What [`serve`] does with each request, apart from its socket.
+pub struct Server<M> {
     machine: M,
     address: u64,
     awaits_state: bool,
@@ -53,8 +53,18 @@ struct Server<M> {
 }
 
 impl<M: Machine> Server<M> {
+    /// The server of a `machine` that maps its RAM at `address`, and boots or is `incoming`.
+    pub fn new(machine: M, address: u64, incoming: bool) -> Self {
+        Self { machine, address, awaits_state: incoming, running: false, has_run: false }
+    }
+
+    /// Carries out a request, or refuses it.
+    pub fn answer(&mut self, request: Message) -> Message {
+        self.handle(request).unwrap_or_else(Message::Refused)
+    }
+
     fn exchange(&mut self, socket: &mut Socket, userfaultfd: BorrowedFd<'_>) -> io::Result<()> {
-        match self.handle(Message::read(socket)?).unwrap_or_else(Message::Refused) {
+        match self.answer(Message::read(socket)?) {
             reply @ Message::Attached(_) => socket.write_with(&reply.encode(), userfaultfd),
             reply => socket.write_all(&reply.encode()),
         }

@@ -1,0 +1,18 @@
+use crate::Target;
+
+macro_rules! targets {
+    ($($name:ident),*) => {
+        &[$(Target { name: stringify!($name), seeds: $name::seeds, feed: $name::feed }),*]
+    };
+}
+
+mod attach;
+mod frame;
+mod handover;
+mod handshake;
+mod message;
+mod pages;
+mod stage;
+
+/// Every target.
+pub const TARGETS: &[Target] = targets![attach, frame, handover, handshake, message, pages, stage];
