@@ -8,7 +8,7 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo test lint packages test-packages rust
+.PHONY: bench build demo test fuzz lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
@@ -25,6 +25,10 @@ test: test-packages lint
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+
+# Ten minutes for each target, side by side. For less: make fuzz FUZZ_SECONDS=30
+fuzz: packages rust
+	scripts/fuzz $(FUZZ_SECONDS)
 
 lint: packages rust
 	cargo fmt --all --check

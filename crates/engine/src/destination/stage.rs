@@ -15,14 +15,21 @@ use parking_lot::Mutex;
 
 /// What the stage needs of a guest's memory.
 pub trait Memory {
+    /// Every page.
     fn all(&self) -> Span;
+    /// Gives a chunk its memory, so that writing it cannot fail.
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
+    /// Whether none of `span` has memory.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
+    /// Copies pages in.
     fn write(&self, span: Span, contents: &[u8]);
+    /// Stores zeros.
     fn zero(&self, span: Span);
+    /// Marks pages final, where the next agent will see it.
     fn set_final(&self, span: Span);
     /// The stretches of `span` that are final.
     fn finals(&self, span: Span) -> Vec<Span>;
+    /// Shows pages to the guest. Holes are skipped.
     fn publish(&self, span: Span) -> Result<(), MemoryError>;
 }
 
@@ -46,6 +53,7 @@ pub struct Placed {
     pub stale: u32,
 }
 
+/// See the [module](self).
 pub struct Stage<M> {
     memory: M,
     chunks: Vec<Mutex<Chunk>>,
@@ -82,10 +90,12 @@ impl<M: Memory> Stage<M> {
         Self { memory, chunks, missing: missing.into() }
     }
 
+    /// What it places pages in.
     pub fn memory(&self) -> &M {
         &self.memory
     }
 
+    /// Every page.
     pub fn all(&self) -> Span {
         self.memory.all()
     }

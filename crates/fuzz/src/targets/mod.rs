@@ -7,6 +7,7 @@ macro_rules! targets {
 }
 
 mod attach;
+mod compression;
 mod frame;
 mod handover;
 mod handshake;
@@ -15,4 +16,5 @@ mod pages;
 mod stage;
 
 /// Every target.
-pub const TARGETS: &[Target] = targets![attach, frame, handover, handshake, message, pages, stage];
+pub const TARGETS: &[Target] =
+    targets![attach, compression, frame, handover, handshake, message, pages, stage];

@@ -99,7 +99,7 @@ fn place<'a>(
     let pages = Pages::parse(body.finish(), round, GUEST.end).expect("it is valid");
     let refused = match stage.place(&pages) {
         Ok(placed) => {
-            placed.kept.into_iter().try_for_each(|span| stage.memory().publish(span)).ok()?;
+            placed.kept.into_iter().try_for_each(|span| stage.publish_rest(span.start)).ok()?;
             false
         }
         Err(stage::Error::Frame(_)) => true,
@@ -121,6 +121,7 @@ fn place<'a>(
 fn write(stage: &Stage<&Ram>, model: &mut [Expected], page: Page, byte: u8) -> Option<()> {
     let expected = &mut model[page as usize];
     assert_eq!(stage.answer(page).ok()?, expected.is_final());
+    stage.publish_rest(page).ok()?;
     let held = &mut stage.memory().pages.borrow_mut()[page as usize];
     assert_eq!(held.published, expected.is_final());
     if held.published {
