@@ -8,7 +8,7 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo test fuzz lint packages test-packages rust
+.PHONY: bench build demo test sabotage fuzz lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
@@ -21,10 +21,14 @@ bench: build test-packages
 	$(SUDO) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
 
 # The lab's tests start the `decant` that the first line builds.
-test: test-packages lint
+test: test-packages lint sabotage
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+
+# The programs with deliberate bugs, which the tests expect the lab's checker to catch.
+sabotage: packages rust
+	cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
 
 # Ten minutes for each target, side by side. For less: make fuzz FUZZ_SECONDS=30
 fuzz: packages rust

@@ -7,6 +7,8 @@
 //! arrive while round 5's is still on its way. Rather than park round 6 until round 5 is over
 //! everywhere, the fence stands at each page, and it is the late copy that is turned away.
 
+use decant_sabotage::Sabotage;
+
 use crate::frame::Malformed;
 use crate::pages::{Fill, Run};
 use crate::{CHUNK_PAGES, Page, Round, Span};
@@ -55,7 +57,7 @@ impl Claims {
         for alike in rounds.chunk_by_mut(|a, b| a == b) {
             let span = Span::new(next, next + alike.len() as u32);
             next = span.end;
-            if alike[0] < round {
+            if alike[0] < round || Sabotage::FenceRemoved.is_on() && alike[0].is_precopy() {
                 claims.push(Claim { span, blank: alike[0] == BLANK });
                 alike.fill(round);
             }

@@ -11,6 +11,7 @@ use decant_protocol::claims::{Claim, Claims};
 use decant_protocol::frame::Malformed;
 use decant_protocol::pages::{Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
+use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
 
 /// What the stage needs of a guest's memory.
@@ -141,8 +142,13 @@ impl<M: Memory> Stage<M> {
             self.allocate_locked(chunk, run.span.start)?;
         }
         let claims = chunk.claims.claim(run, round)?;
+        let is_final_data = round == Round::FINAL && run.fill == Fill::Data;
+        Sabotage::PublishedEarly.strike(is_final_data, || self.memory.publish(run.span));
+        Sabotage::BulkOverFinal
+            .strike(is_final_data, || self.memory.write(run.span, contents(run.span)));
         for &Claim { span, blank } in &claims {
             match run.fill {
+                Fill::Zero if Sabotage::ZeroMarkerDropped.is_on() => {}
                 Fill::Data => self.memory.write(span, contents(span)),
                 Fill::Zero if chunk.allocated && !blank => self.memory.zero(span),
                 Fill::Zero | Fill::Keep => {}

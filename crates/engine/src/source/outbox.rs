@@ -10,6 +10,7 @@ use std::time::Duration;
 use decant_protocol::backlog::{Backlog, Batch};
 use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
 use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
+use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::reader::Reader;
@@ -344,6 +345,7 @@ impl Outbox {
             tracing::warn!(%error, "the last scan failed, so no page of this stretch is clean");
             vec![stretch]
         });
+        let written = if Sabotage::LastScanSkipped.is_on() { Vec::new() } else { written };
         let verdict = state.backlog.judge(stretch, &written);
         if state.backlog.is_judged() {
             self.work.notify_all();

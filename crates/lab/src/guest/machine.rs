@@ -1,9 +1,11 @@
 //! The guest as its agent sees it.
 
+use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
+use decant_sabotage::Sabotage;
 use decant_vmm::attach;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,7 @@ use crate::workload::Since;
 pub struct Machine {
     pub shared: Arc<Shared>,
     pub workers: Arc<[Worker]>,
+    pub userfaultfd: RawFd,
     pub launched: Seconds,
     pub holds: Vec<Step>,
     pub proceed: mpsc::Receiver<()>,
@@ -77,6 +80,7 @@ impl attach::Machine for Machine {
         for (worker, progress) in self.workers.iter().zip(state.threads) {
             *worker.progress() = progress;
         }
+        Sabotage::UserfaultfdClosed.strike(true, || nix::unistd::close(self.userfaultfd));
         self.reach(Step::Load);
         self.shared.uplink.tell(Event::Loaded);
         Ok(())

@@ -17,7 +17,7 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::num::NonZeroU64;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -99,6 +99,7 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
     let machine = Machine {
         shared,
         workers,
+        userfaultfd: userfaultfd.as_raw_fd(),
         launched,
         holds,
         proceed,

@@ -7,5 +7,6 @@ mod leaks;
 mod links;
 mod promises;
 mod qemu;
+mod sabotage;
 mod support;
 mod workloads;

@@ -1,5 +1,6 @@
 //! The source's side of the handover.
 
+use decant_sabotage::Sabotage;
 use serde::{Deserialize, Serialize};
 
 use super::destination::Step as Peer;
@@ -78,6 +79,7 @@ impl Step {
             (Precopy | Pausing | Committed, Restarted { guest: false }) => (InDoubt, None),
 
             (Precopy, Switchover) => (Pausing, Some(Pause)),
+            (Pausing, Ready) if Sabotage::SourceResumed.is_on() => (Committed, Some(Resume)),
             (Pausing, Ready) => (Committed, None),
             (Precopy | Pausing | Stayed, GuestExited) => (Lost, None),
             (Precopy | Pausing, Heard(Peer::Receiving)) | (Pausing, Heard(Peer::Loaded)) => {

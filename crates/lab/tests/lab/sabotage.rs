@@ -1,0 +1,95 @@
+//! The checker catches each deliberate bug, on a workload that is `ok` without it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use decant_lab::verdict::Report;
+use decant_sabotage::{Sabotage, VARIABLE};
+
+use crate::support::{Cores, LAB, text};
+
+/// Where `make sabotage` puts a program.
+fn armed(program: &str) -> PathBuf {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../sabotage/debug").join(program);
+    assert!(path.exists(), "{} is missing: run `make sabotage`", path.display());
+    path
+}
+
+fn run(lab: &Path, sabotage: Sabotage, workload: &str) -> Report {
+    let workloads = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab/sabotage");
+    let mut command = Command::new(lab);
+    command.args(["run", "--json", "--cold"]).arg(workloads.join(workload));
+    let output = command.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
+    let report: Report = serde_json::from_slice(&output.stdout).expect(&text(&output));
+    assert_eq!(output.status.success(), report.ok);
+    report
+}
+
+/// The ordinary programs are asked for the bug too, and must not have it.
+#[track_caller]
+fn assert_caught(sabotage: Sabotage, workload: &str, promise: u8, detail: &str) {
+    let _cores = Cores::take(4);
+    let sound = run(Path::new(LAB), sabotage, workload);
+    assert!(sound.ok, "{sound}");
+    let broken = run(&armed("decant-lab"), sabotage, workload);
+    let caught =
+        broken.violations.iter().any(|it| it.promise == promise && it.detail.contains(detail));
+    assert!(caught && !broken.ok, "{broken}");
+}
+
+#[test]
+fn without_the_fence_a_stragglers_copy_wins() {
+    assert_caught(Sabotage::FenceRemoved, "stragglers.toml", 1, "is stale");
+}
+
+#[test]
+fn a_page_that_is_published_before_it_is_whole_is_seen() {
+    assert_caught(Sabotage::PublishedEarly, "faults.toml", 2, "not version");
+}
+
+#[test]
+fn bulk_over_a_final_page_undoes_a_write() {
+    assert_caught(Sabotage::BulkOverFinal, "faults.toml", 2, "is stale");
+}
+
+#[test]
+fn without_the_last_scan_the_last_writes_are_lost() {
+    assert_caught(Sabotage::LastScanSkipped, "writes.toml", 1, "is stale");
+}
+
+#[test]
+fn a_dropped_zero_marker_leaves_old_data() {
+    assert_caught(Sabotage::ZeroMarkerDropped, "writes.toml", 1, ", zero");
+}
+
+#[test]
+fn a_source_that_resumes_after_the_commit_is_a_second_copy() {
+    assert_caught(Sabotage::SourceResumed, "faults.toml", 6, "both on");
+}
+
+#[test]
+fn a_guest_without_its_own_userfaultfd_sees_stale_pages_when_its_agent_dies() {
+    assert_caught(Sabotage::UserfaultfdClosed, "agent-crash.toml", 2, "not version");
+}
+
+#[test]
+fn only_the_armed_build_has_any_of_it() {
+    let is_armed = |program: &Path| {
+        let bytes = fs::read(program).unwrap();
+        bytes.windows(VARIABLE.len()).any(|window| window == VARIABLE.as_bytes())
+    };
+    assert!(is_armed(&armed("decant")) && !is_armed(&Path::new(LAB).with_file_name("decant")));
+}
+
+#[test]
+fn a_release_build_cannot_be_armed() {
+    let (cargo, target) = (Path::new(env!("CARGO")), tempfile::tempdir().unwrap());
+    let mut build = Command::new(cargo);
+    build.args(["build", "--release", "--frozen", "-p", "decant-sabotage", "--features", "armed"]);
+    // Under sudo, rustup's programs are not on the path.
+    build.env("RUSTC", cargo.with_file_name("rustc")).env("CARGO_TARGET_DIR", target.path());
+    let output = build.output().unwrap();
+    let refused = text(&output).contains("a release build cannot have it");
+    assert!(refused && !output.status.success(), "{}", text(&output));
+}

@@ -1,0 +1,50 @@
+//! Deliberate bugs, each of which the lab's checker must catch.
+//!
+//! Without the feature `armed`, every [`Sabotage`] is the constant `false` and compiles to nothing.
+//! `make test` builds with it in `target/sabotage`, where [`VARIABLE`] chooses one by name.
+
+#[cfg(all(feature = "armed", not(debug_assertions)))]
+compile_error!("sabotage corrupts guests, so a release build cannot have it");
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+/// The environment variable that an armed build reads.
+pub const VARIABLE: &str = "DECANT_SABOTAGE";
+
+/// One safeguard taken away.
+#[derive(Clone, Copy, Debug)]
+pub enum Sabotage {
+    /// A straggler's copy of a page replaces that of a later round.
+    FenceRemoved,
+    /// The guest sees a page before its contents are in place.
+    PublishedEarly,
+    /// A second final copy overwrites a page that the guest may have written.
+    BulkOverFinal,
+    /// Every page passes for clean at the pause.
+    LastScanSkipped,
+    /// A page that became zero keeps its old contents.
+    ZeroMarkerDropped,
+    /// The source runs its guest again after the commit.
+    SourceResumed,
+    /// An incoming guest closes its userfaultfd, so that its agent's is the last.
+    UserfaultfdClosed,
+}
+
+impl Sabotage {
+    /// Whether this is the bug to have.
+    #[inline(always)]
+    pub fn is_on(self) -> bool {
+        static CHOSEN: LazyLock<Option<String>> = LazyLock::new(|| std::env::var(VARIABLE).ok());
+        cfg!(feature = "armed") && CHOSEN.as_ref().is_some_and(|it| *it == format!("{self:?}"))
+    }
+
+    /// If it is, does `harm` at a `chance`, then stalls as a preempted thread might, so that it shows.
+    #[inline(always)]
+    pub fn strike<T>(self, chance: bool, harm: impl FnOnce() -> T) {
+        if self.is_on() && chance {
+            harm();
+            std::thread::sleep(Duration::from_micros(200));
+        }
+    }
+}
