@@ -40,6 +40,19 @@ pub struct Memory {
     pub ledger: Ledger,
     pub meters: Meters,
     uplink: Arc<Uplink>,
+    seen: Flaws,
+}
+
+/// Flaws of one kind. Each kind has its first few told, so that one cannot hide the other.
+struct Flaws {
+    event: fn(String) -> Event,
+    count: AtomicU64,
+}
+
+impl Flaws {
+    fn new(event: fn(String) -> Event) -> Self {
+        Self { event, count: 0.into() }
+    }
 }
 
 impl Memory {
@@ -51,7 +64,8 @@ impl Memory {
     ) -> io::Result<Self> {
         let locks = (0..guest.pages().min(MAX_LOCKS)).map(|_| RwLock::new(())).collect();
         let ram = Mapping::new(&file)?;
-        Ok(Self { guest: guest.clone(), file, ram, locks, ledger, meters, uplink })
+        let seen = Flaws::new(Event::SawWrongPage);
+        Ok(Self { guest: guest.clone(), file, ram, locks, ledger, meters, uplink, seen })
     }
 
     pub fn address(&self) -> u64 {
@@ -96,7 +110,7 @@ impl Memory {
         let _shared = (operation == Operation::Read).then(|| lock.read());
         let _exclusive = (operation != Operation::Read).then(|| lock.write());
         let found = self.ledger.get(number);
-        self.verify(number, page, Event::SawWrongPage);
+        self.verify(number, page, &self.seen);
         let version = found.version.wrapping_add(1);
         let checksum = match operation {
             Operation::Read => return found.checksum,
@@ -113,13 +127,13 @@ impl Memory {
 
     /// Reads every page through the guest's own mapping while it runs on. Returns how many.
     pub fn check(&self) -> u64 {
-        let checked = AtomicU64::new(0);
+        let (checked, held) = (AtomicU64::new(0), Flaws::new(Event::HoldsWrongPage));
         self.in_parallel(|chunk, page| {
             let _locks: Vec<_> = chunk.clone().map(|number| self.lock(number).read()).collect();
             let bytes = offset(chunk.start) as u64..offset(chunk.end) as u64;
             let was_hole = chunk.clone().all(|number| self.ledger.get(number).is_zero())
                 && self.is_hole(&bytes);
-            let right = chunk.clone().filter(|&at| self.verify(at, page, Event::HoldsWrongPage));
+            let right = chunk.clone().filter(|&at| self.verify(at, page, &held));
             // Reading a hole allocates it, and a mostly empty guest may be larger than the machine.
             if right.count() == chunk.clone().count() && was_hole {
                 let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
@@ -137,13 +151,15 @@ impl Memory {
     }
 
     /// Copies a locked page out, and returns whether it is right.
-    fn verify(&self, number: u64, page: &mut Page, event: fn(String) -> Event) -> bool {
+    fn verify(&self, number: u64, page: &mut Page, flaws: &Flaws) -> bool {
         self.ram.read(offset(number), &mut page.bytes);
         let entry = self.ledger.get(number);
         let Err(flaw) = page.verify(Stamp::of(self.seed(), number), entry) else { return true };
-        if self.meters.count_failed_check() < MAX_FLAWS_TOLD {
+        self.meters.count_failed_check();
+        if flaws.count.fetch_add(1, Relaxed) < MAX_FLAWS_TOLD {
             let (version, zero) = (entry.version, if entry.is_zero() { ", zero" } else { "" });
-            self.uplink.tell(event(format!("page {number} {flaw}, not version {version}{zero}")));
+            self.uplink
+                .tell((flaws.event)(format!("page {number} {flaw}, not version {version}{zero}")));
         }
         false
     }

@@ -69,9 +69,9 @@ impl Meters {
         word.store(word.load(Relaxed) + by, Relaxed);
     }
 
-    /// Counts a failed check, and returns how many came before it.
-    pub(super) fn count_failed_check(&self) -> u64 {
-        self.words.words()[FAILED_CHECKS].fetch_add(1, Relaxed)
+    /// Counts a failed check.
+    pub(super) fn count_failed_check(&self) {
+        self.words.words()[FAILED_CHECKS].fetch_add(1, Relaxed);
     }
 
     pub(super) fn count_fault(&self, us: u64) {
