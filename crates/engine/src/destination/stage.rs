@@ -142,10 +142,9 @@ impl<M: Memory> Stage<M> {
             self.allocate_locked(chunk, run.span.start)?;
         }
         let claims = chunk.claims.claim(run, round)?;
-        let is_final_data = round == Round::FINAL && run.fill == Fill::Data;
-        Sabotage::PublishedEarly.strike(is_final_data, || self.memory.publish(run.span));
-        Sabotage::BulkOverFinal
-            .strike(is_final_data, || self.memory.write(run.span, contents(run.span)));
+        let last = round == Round::FINAL && run.fill == Fill::Data;
+        Sabotage::PublishedEarly.strike(last, || self.memory.publish(run.span));
+        Sabotage::BulkOverFinal.strike(last, || self.memory.write(run.span, contents(run.span)));
         for &Claim { span, blank } in &claims {
             match run.fill {
                 Fill::Zero if Sabotage::ZeroMarkerDropped.is_on() => {}

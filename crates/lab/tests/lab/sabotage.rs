@@ -21,7 +21,8 @@ fn run(lab: &Path, sabotage: Sabotage, workload: &str) -> Report {
     let mut command = Command::new(lab);
     command.args(["run", "--json", "--cold"]).arg(workloads.join(workload));
     let output = command.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
-    let report: Report = serde_json::from_slice(&output.stdout).expect(&text(&output));
+    let report: Report =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{}", text(&output)));
     assert_eq!(output.status.success(), report.ok);
     report
 }
