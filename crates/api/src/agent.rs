@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Goals, Migration, MigrationId, Vm, VmSpec};
 
 /// The whole truth about one host.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The host's name.
     pub host: String,

@@ -28,6 +28,8 @@ pub enum ProblemKind {
     NoRoom,
     /// It cannot be done now, and may be tried again.
     Unavailable,
+    /// This controller does not lead, and did nothing. Another may.
+    NotLeader,
     /// The server failed.
     Internal,
 }

@@ -49,7 +49,7 @@ impl Error {
                 ProblemKind::Internal => 1,
                 ProblemKind::Invalid | ProblemKind::Forbidden | ProblemKind::NotFound => 2,
                 ProblemKind::Conflict | ProblemKind::NoRoom => 3,
-                ProblemKind::Unavailable => 4,
+                ProblemKind::Unavailable | ProblemKind::NotLeader => 4,
             },
             Self::TimedOut(_) => 124,
             Self::Interrupted(_) => 130,

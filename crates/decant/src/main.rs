@@ -13,7 +13,7 @@ use clap::{Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use commands::{certs, host, migration, vm};
+use commands::{certs, host, migration, rollout, vm};
 use error::Error;
 use session::SessionArgs;
 
@@ -38,6 +38,9 @@ enum Command {
     /// Follow and steer migrations
     #[command(subcommand)]
     Migration(migration::Command),
+    /// Patch a fleet, host by host
+    #[command(subcommand)]
+    Rollout(rollout::Command),
     /// Make a certificate authority, or add certificates to one
     Certs(certs::Args),
     /// Run a host's agent
@@ -71,6 +74,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Host(command) => command.run(&session.open()?).await,
         Command::Vm(command) => command.run(&session.open()?).await,
         Command::Migration(command) => command.run(&session.open()?).await,
+        Command::Rollout(command) => command.run(&session.open()?).await,
         Command::Certs(args) => args.run(session.output()),
         Command::Agent { config } => {
             log_to_stderr();

@@ -14,9 +14,15 @@ use crate::show::Output;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for every command")]
 pub struct SessionArgs {
-    /// The controller's address
-    #[arg(long, global = true, env = "DECANT_CONTROLLER", value_name = "IP:PORT")]
-    controller: Option<SocketAddr>,
+    /// The controller's address; or those of several, with commas between
+    #[arg(
+        long,
+        global = true,
+        env = "DECANT_CONTROLLER",
+        value_name = "IP:PORT",
+        value_delimiter = ','
+    )]
+    controller: Vec<SocketAddr>,
     /// An operator's certificate directory, made by `decant certs`
     #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
@@ -40,7 +46,9 @@ impl SessionArgs {
 
     pub fn open(&self) -> Result<Session, Error> {
         let nowhere = "say where the controller is: --controller IP:PORT, or DECANT_CONTROLLER";
-        let address = self.controller.ok_or(Error::Usage(nowhere))?;
+        if self.controller.is_empty() {
+            return Err(Error::Usage(nowhere));
+        }
         let identity = match (&self.certs, self.plaintext) {
             (Some(dir), false) => Some(Identity::load(dir)?),
             (None, true) => None,
@@ -50,7 +58,7 @@ impl SessionArgs {
                 ));
             }
         };
-        let controller = ControllerClient::new(address, identity.as_ref());
+        let controller = ControllerClient::any_of(&self.controller, identity.as_ref());
         Ok(Session { controller, output: self.output() })
     }
 }

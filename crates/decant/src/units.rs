@@ -24,6 +24,11 @@ pub fn parse_ms(text: &str) -> Result<u64, String> {
     u64::try_from(time.as_millis()).map_err(|_| "that is too long".into())
 }
 
+/// Reads a rate, such as `25gbit`, as bytes a second.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    decant_api::Bandwidth::try_from(text.to_owned()).map(|rate| rate.bytes_per_second)
+}
+
 pub fn bytes(bytes: u64) -> String {
     match bytes {
         ..0x10_0000 => format!("{} KiB", bytes >> 10),

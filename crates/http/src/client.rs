@@ -31,13 +31,15 @@ pub enum Error {
     /// The server said no.
     #[error(transparent)]
     Refused(Problem),
-    /// No answer came, or none that makes sense. A command may or may not have been carried out.
+    /// No answer came, or none that makes sense.
     #[error("no answer from {server}: {cause}")]
     Unanswered {
         /// Who was asked, and where.
         server: String,
         /// What went wrong.
         cause: String,
+        /// Whether the request may have reached it, and so may have been carried out.
+        sent: bool,
     },
 }
 
@@ -132,7 +134,7 @@ impl Client {
         let response = tokio::time::timeout(REQUEST_TIMEOUT, self.http.request(request))
             .await
             .map_err(|error| self.unanswered(&error))?
-            .map_err(|error| self.unanswered(&error))?;
+            .map_err(|error| self.failure(innermost(&error), !error.is_connect()))?;
         if response.status().is_success() {
             Ok(response.into_body())
         } else {
@@ -150,21 +152,22 @@ impl Client {
         serde_json::from_slice(json).map_err(|error| self.unanswered(&error))
     }
 
-    /// Keeps the innermost cause: the layers round it say only that a request failed.
-    fn unanswered(&self, mut error: &dyn std::error::Error) -> Error {
-        while let Some(source) = error.source() {
-            error = source;
-        }
-        self.failure(error)
+    fn unanswered(&self, error: &dyn std::error::Error) -> Error {
+        self.failure(innermost(error), true)
     }
 
-    fn failure(&self, cause: impl ToString) -> Error {
+    fn failure(&self, cause: impl ToString, sent: bool) -> Error {
         let server = match &self.server {
             Principal::Controller(_) => format!("the controller at {}", self.address),
             other => format!("{other} at {}", self.address),
         };
-        Error::Unanswered { server, cause: cause.to_string() }
+        Error::Unanswered { server, cause: cause.to_string(), sent }
     }
+}
+
+/// The cause that is worth showing: the layers round it say only that a request failed.
+pub fn innermost(error: &dyn std::error::Error) -> &dyn std::error::Error {
+    error.source().map_or(error, |source| innermost(source))
 }
 
 fn json(value: &impl Serialize) -> String {
@@ -190,10 +193,10 @@ impl<T: DeserializeOwned> Watch<T> {
                 return item;
             }
             if self.unread.len() > MAX_ANSWER_BYTES {
-                return Err(self.client.failure("a line of the watch is too long"));
+                return Err(self.client.failure("a line of the watch is too long", true));
             }
             let frame = self.body.frame().await;
-            let frame = frame.ok_or_else(|| self.client.failure("the watch ended"))?;
+            let frame = frame.ok_or_else(|| self.client.failure("the watch ended", true))?;
             let frame = frame.map_err(|error| self.client.unanswered(&error))?;
             self.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
         }

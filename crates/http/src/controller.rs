@@ -1,22 +1,30 @@
-//! A client for [`decant_api::controller`].
+//! A client for [`decant_api::controller`] and [`decant_api::rollout`].
 
 use std::net::SocketAddr;
 
 use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_api::{Console, Migration, MigrationId, Vm};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
 
 use crate::client::{Client, Error, Watch};
+use crate::failover::Failover;
 
 /// Calls the controller. Clones share a connection.
 #[derive(Clone, Debug)]
-pub struct ControllerClient(Client);
+pub struct ControllerClient(Failover);
 
 impl ControllerClient {
     /// Connects when first used. With TLS, the server must prove that it is [`Principal::controller`].
     pub fn new(address: SocketAddr, identity: Option<&Identity>) -> Self {
-        Self(Client::new(address, Principal::controller(), identity))
+        Self::any_of(&[address], identity)
+    }
+
+    /// Calls whichever of these leads, and waits out an election. Panics if there are none.
+    pub fn any_of(addresses: &[SocketAddr], identity: Option<&Identity>) -> Self {
+        let client = |&address| Client::new(address, Principal::controller(), identity);
+        Self(Failover::new(addresses.iter().map(client).collect()))
     }
 
     /// Every host.
@@ -117,5 +125,45 @@ impl ControllerClient {
     /// Ends a migration's precopy now.
     pub async fn postcopy(&self, id: MigrationId) -> Result<Migration, Error> {
         self.0.post(&["migrations", &id.to_string(), "postcopy"], &()).await
+    }
+
+    /// Starts a rollout.
+    pub async fn start_rollout(&self, start: &StartRollout) -> Result<Rollout, Error> {
+        self.0.post(&["rollout"], start).await
+    }
+
+    /// How a rollout would go.
+    pub async fn dry_run(&self, request: &DryRun) -> Result<Forecast, Error> {
+        self.0.post(&["rollout", "dry-run"], request).await
+    }
+
+    /// The latest rollout.
+    pub async fn rollout(&self) -> Result<Rollout, Error> {
+        self.0.get(&["rollout"]).await
+    }
+
+    /// The latest rollout, now and as it changes.
+    pub async fn watch_rollout(&self) -> Result<Watch<Rollout>, Error> {
+        self.0.watch(&["rollout", "watch"]).await
+    }
+
+    /// Takes no further host out, and hands none over.
+    pub async fn pause_rollout(&self) -> Result<Rollout, Error> {
+        self.0.post(&["rollout", "pause"], &()).await
+    }
+
+    /// Goes on after a pause.
+    pub async fn resume_rollout(&self) -> Result<Rollout, Error> {
+        self.0.post(&["rollout", "resume"], &()).await
+    }
+
+    /// Ends the rollout.
+    pub async fn abort_rollout(&self) -> Result<Rollout, Error> {
+        self.0.post(&["rollout", "abort"], &()).await
+    }
+
+    /// Says that a host has been patched.
+    pub async fn patch_done(&self, host: &str) -> Result<(), Error> {
+        self.0.post(&["rollout", "done", host], &()).await
     }
 }

@@ -6,6 +6,7 @@ mod agent;
 mod client;
 mod connect;
 mod controller;
+mod failover;
 mod gate;
 mod handler;
 mod server;
@@ -13,7 +14,7 @@ mod server;
 use std::time::Duration;
 
 pub use agent::AgentClient;
-pub use client::{Error, Watch};
+pub use client::{Error, Watch, innermost};
 pub use controller::ControllerClient;
 pub use gate::Gate;
 pub use handler::{Caller, Json, Path, Refusal, Reply, lines};

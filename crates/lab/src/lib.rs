@@ -10,6 +10,7 @@ pub mod clock;
 mod draw;
 pub mod guest;
 pub mod history;
+pub mod night;
 pub mod qemu;
 pub mod run;
 pub mod sandbox;

@@ -14,7 +14,7 @@ use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, qemu, up};
+use decant_lab::{bench, chaos, guest, night, qemu, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
@@ -110,6 +110,26 @@ enum Command {
         #[command(flatten)]
         subject: Subject,
     },
+    /// Simulate a full-size patch night, with the real controller and modelled migrations
+    Night {
+        /// The size of the fleet
+        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=100_000))]
+        hosts: u32,
+        /// The share of each 25 Gbit link that migrations get
+        #[arg(long, default_value_t = 1.0)]
+        link_share: f64,
+        /// The seed of every draw
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print the `drain_s` that the night's model expects of a fleet file, to compare with `run`
+    Predict {
+        /// A fleet file with links of one rate, and no faults or `patch_s`
+        file: PathBuf,
+    },
     /// One run of `chaos`
     #[command(hide = true)]
     ChaosRun {
@@ -178,6 +198,11 @@ fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Guest { host } => match guest::main(Path::new(sandbox::DIRECTORY), host)? {},
         Command::Init { caller, command } => sandbox::init(caller, &command).map(exit_code),
+        Command::Night { hosts, link_share, seed, json } => {
+            let report = night::simulate(hosts as usize, link_share, seed)?;
+            print(&report, report.ok, json)
+        }
+        Command::Predict { file } => print(&night::predict(&Fleet::read(&file)?)?, true, false),
         _ if !sandbox::is_inside() => start_again_in_sandbox(&command),
         Command::Run { file, json, cold, show_cli, testbed } => {
             let manner = Manner { cold, show_cli, attend: false };

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::controller::{AddHost, Drain, Host, Obstacle};
+use decant_api::controller::{AddHost, Drain, Host};
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
-use crate::show::{progress::Progress, table};
+use crate::show::{self, progress::Progress, table};
 use crate::{Error, units};
 
 /// How often a drain's bars are redrawn.
@@ -87,7 +87,7 @@ async fn drain(session: &Session, name: &str, patient: bool, wait: Wait) -> Resu
         Some(Drain::Drained) => {
             format!("host {name} drained in {}; it may be rebooted", units::time(started.elapsed()))
         }
-        Some(Drain::Blocked { obstacles }) => explain(obstacles),
+        Some(Drain::Blocked { obstacles }) => show::obstacles(obstacles, "\n"),
         _ => format!("host {name}: {}", state(host)),
     });
     match host.drain {
@@ -118,23 +118,20 @@ async fn follow(
             _ => return Ok(host),
         }
         if let Ok(next) = tokio::time::timeout(REDRAW, watch.next()).await {
-            let earlier = std::mem::replace(&mut host, next?);
+            // A watch ends with its controller's lead, and the next one finds the new leader.
+            let Ok(next) = next else {
+                watch = controller.watch_host(name).await?;
+                continue;
+            };
+            let earlier = std::mem::replace(&mut host, next);
             if let Some(Drain::Blocked { obstacles }) = &host.drain
                 && patient
                 && host.drain != earlier.drain
             {
-                progress.say(&explain(obstacles));
+                progress.say(&show::obstacles(obstacles, "\n"));
             }
         }
     }
-}
-
-pub fn explain(obstacles: &[Obstacle]) -> String {
-    let line = |Obstacle { vm, reason }: &Obstacle| match vm {
-        Some(vm) => format!("{vm} cannot leave: {reason}"),
-        None => reason.clone(),
-    };
-    obstacles.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
 fn list(hosts: &[Host]) -> String {

@@ -56,11 +56,13 @@ impl Command {
 pub async fn see_through(session: &Session, id: MigrationId, wait: Wait) -> Result<(), Error> {
     let follow = async {
         let mut progress = Progress::default();
-        let mut watch = session.controller.watch_migration(id).await?;
         loop {
-            match watch.next().await? {
-                ended if ended.phase.is_over() => return Ok(ended),
-                going => progress.update(&going),
+            let mut watch = session.controller.watch_migration(id).await?;
+            while let Ok(migration) = watch.next().await {
+                if migration.phase.is_over() {
+                    return Ok(migration);
+                }
+                progress.update(&migration);
             }
         }
     };

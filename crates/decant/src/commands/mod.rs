@@ -3,4 +3,5 @@
 pub mod certs;
 pub mod host;
 pub mod migration;
+pub mod rollout;
 pub mod vm;

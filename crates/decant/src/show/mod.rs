@@ -2,10 +2,12 @@
 
 pub mod migration;
 pub mod progress;
+pub mod rollout;
 
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
+use decant_api::controller::Obstacle;
 use serde::Serialize;
 
 #[derive(Clone, Copy)]
@@ -41,6 +43,14 @@ pub fn table<const N: usize>(
         column.set_padding((0, 3));
     }
     table.trim_fmt()
+}
+
+pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {
+    let line = |Obstacle { vm, reason }: &Obstacle| match vm {
+        Some(vm) => format!("{vm} cannot leave: {reason}"),
+        None => reason.clone(),
+    };
+    obstacles.iter().map(line).collect::<Vec<_>>().join(separator)
 }
 
 /// A state, spelt as in the API.

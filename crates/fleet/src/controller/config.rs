@@ -7,6 +7,7 @@ use decant_trust::{Identity, Principal};
 use serde::Deserialize;
 
 use super::Error;
+use crate::store::{EtcdConfig, Store};
 
 /// What `decant controller --config` reads.
 #[derive(Clone, Debug, Deserialize)]
@@ -15,7 +16,12 @@ pub struct Config {
     /// Where it serves the API.
     pub listen: SocketAddr,
     /// The embedded store's file.
-    pub store: PathBuf,
+    pub store: Option<PathBuf>,
+    /// Instead of that, the etcd that this controller shares with others.
+    pub etcd: Option<EtcdConfig>,
+    /// The program, with its arguments, that patches and reboots the host named in `DECANT_HOST`.
+    #[serde(default)]
+    pub patch_hook: Vec<String>,
     /// A certificate directory for the controller.
     pub certs: Option<PathBuf>,
     /// Does without TLS, so that whoever reaches the API may do anything.
@@ -29,6 +35,14 @@ impl Config {
         let bad = |cause: String| Error::Config(format!("{}: {cause}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
         toml::from_str(&text).map_err(|error| bad(error.to_string()))
+    }
+
+    pub(super) fn store(&self) -> Result<Store, Error> {
+        match (&self.store, &self.etcd) {
+            (Some(file), None) => Ok(Store::embedded(file)?),
+            (None, Some(etcd)) => Ok(Store::etcd(etcd)?),
+            _ => Err(Error::Config("give either `store` or an `[etcd]` table".into())),
+        }
     }
 
     pub(super) fn identity(&self) -> Result<Option<Identity>, Error> {

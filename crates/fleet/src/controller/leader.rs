@@ -7,11 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::ProblemKind;
 use decant_http::Refusal;
-use decant_trust::Identity;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::Setup;
 use super::link::Link;
 use crate::fleet::{Fleet, Intent};
 use crate::store::{self, Tenure};
@@ -26,7 +26,7 @@ const SHORTEST_REST: Duration = Duration::from_millis(2);
 #[derive(Debug)]
 pub(super) struct Leader {
     pub tenure: Tenure,
-    identity: Option<Identity>,
+    pub setup: Setup,
     fleet: Mutex<Fleet>,
     links: Mutex<HashMap<String, Arc<Link>>>,
     stale: Notify,
@@ -40,12 +40,16 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn start(tenure: Tenure, intent: Intent, identity: Option<Identity>) -> Arc<Self> {
+    pub fn start(tenure: Tenure, intent: Intent, setup: Setup) -> Arc<Self> {
         let hosts = intent.hosts.clone();
+        let mut fleet = Fleet::new(intent, rand::make_rng());
+        if !setup.patch_hook.is_empty() {
+            fleet.adopt_hooks();
+        }
         let leader = Arc::new(Self {
             tenure,
-            identity,
-            fleet: Mutex::new(Fleet::new(intent, rand::make_rng())),
+            setup,
+            fleet: Mutex::new(fleet),
             links: Mutex::default(),
             stale: Notify::new(),
             unsaved: Notify::new(),
@@ -59,12 +63,13 @@ impl Leader {
         leader
     }
 
-    /// Leads until the store fails, or an agent shows a later term, which is returned.
+    /// Leads until the store fails or deposes it, or an agent shows a later term, which is returned.
     pub async fn run(self: &Arc<Self>) -> Result<u64, store::Error> {
         let _over = self.over.drop_guard_ref();
         tokio::select! {
             never = self.keep_planning() => never,
             error = self.keep_saving() => Err(error),
+            () = self.tenure.lost() => Err(store::Error::Deposed),
             term = self.outranked.wait() => Ok(*term),
         }
     }
@@ -116,12 +121,19 @@ impl Leader {
         result
     }
 
-    /// Waits until `find` finds something.
-    pub async fn until<T>(&self, mut find: impl FnMut(&Fleet) -> Option<T>) -> Result<T, Refusal> {
+    /// Waits until `find` finds something. It looks whenever there is news, but leaves `pace` between looks.
+    pub async fn until<T>(
+        &self,
+        pace: Duration,
+        mut find: impl FnMut(&Fleet) -> Option<T>,
+    ) -> Result<T, Refusal> {
         let mut news = self.news.subscribe();
         while !self.over.is_cancelled() {
             if let Some(found) = self.read(&mut find) {
                 return Ok(found);
+            }
+            if !pace.is_zero() {
+                tokio::time::sleep(pace).await;
             }
             self.over.run_until_cancelled(news.changed()).await;
         }
@@ -132,7 +144,7 @@ impl Leader {
     /// Waits until every change so far is safe in the store.
     pub async fn saved(&self) -> Result<(), Refusal> {
         let made = self.read(Fleet::changes_made);
-        self.until(|fleet| (fleet.changes_saved() >= made).then_some(())).await
+        self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= made).then_some(())).await
     }
 
     /// Starts to follow a host's agent, unless that is being done at this address.
@@ -140,7 +152,7 @@ impl Leader {
         if let Some(link) = self.link(host).filter(|link| link.address == address) {
             return link;
         }
-        let link = Arc::new(Link::new(host, address, self.identity.as_ref()));
+        let link = Arc::new(Link::new(host, address, self.setup.identity.as_ref()));
         if let Some(earlier) = self.links.lock().insert(host.into(), link.clone()) {
             earlier.closed.cancel();
         }

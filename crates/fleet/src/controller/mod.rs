@@ -1,6 +1,7 @@
 //! The daemon: it drives a [`Fleet`](crate::fleet::Fleet) with real agents, operators and time.
 
 mod config;
+mod hook;
 mod leader;
 mod link;
 mod orders;
@@ -39,8 +40,15 @@ pub enum Error {
 #[derive(Debug)]
 pub struct Controller {
     listener: TcpListener,
-    identity: Option<Identity>,
+    setup: Setup,
     store: Store,
+}
+
+/// What every term needs of the configuration.
+#[derive(Clone, Debug)]
+struct Setup {
+    identity: Option<Identity>,
+    patch_hook: Vec<String>,
 }
 
 /// Holds this controller's [`Leader`] while it leads.
@@ -50,10 +58,10 @@ impl Controller {
     /// Does all that can fail for a mistake in the configuration.
     pub async fn bind(config: Config) -> Result<Self, Error> {
         let identity = config.identity()?;
-        let store = Store::embedded(&config.store)?;
+        let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        Ok(Self { listener, identity, store })
+        Ok(Self { listener, setup: Setup { identity, patch_hook: config.patch_hook }, store })
     }
 
     /// Where it serves the API.
@@ -67,22 +75,34 @@ impl Controller {
         let seat = Seat::new(None);
         let router = routes::router(seat.subscribe());
         tokio::select! {
-            never = decant_http::serve(self.listener, self.identity.clone(), router) => never,
-            outcome = lead(&self.store, self.identity, &seat) => outcome,
+            never = decant_http::serve(self.listener, self.setup.identity.clone(), router) => never,
+            outcome = lead(&self.store, &self.setup, &seat) => outcome,
         }
     }
 }
 
-async fn lead(store: &Store, identity: Option<Identity>, seat: &Seat) -> Result<Infallible, Error> {
+/// Takes the lead whenever it can be had. Each term starts afresh from the store and the agents.
+async fn lead(store: &Store, setup: &Setup, seat: &Seat) -> Result<Infallible, Error> {
     let mut floor = 0;
     loop {
-        let (tenure, intent) = store.lead(floor).await?;
-        tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
-        let leader = Leader::start(tenure, intent, identity.clone());
-        seat.send_replace(Some(leader.clone()));
-        let outcome = leader.run().await;
+        let term = async {
+            let (tenure, intent) = store.lead(floor).await?;
+            tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
+            let leader = Leader::start(tenure, intent, setup.clone());
+            seat.send_replace(Some(leader.clone()));
+            leader.run().await
+        };
+        let outcome = term.await;
         seat.send_replace(None);
-        floor = outcome?;
-        tracing::warn!(term = floor, "an agent has seen a later term than the store");
+        match outcome {
+            Ok(later_term) => {
+                tracing::warn!(later_term, "an agent has obeyed a later controller");
+                floor = later_term;
+            }
+            Err(error @ (store::Error::Etcd(_) | store::Error::Deposed)) => {
+                tracing::warn!(%error, "lost the lead");
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
 }

@@ -19,6 +19,7 @@ impl Leader {
     pub async fn carry_out(self: &Arc<Self>, order: Order) {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
+            Order::Patch { host } => self.patch(&host).await,
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
@@ -52,20 +53,25 @@ impl Leader {
     /// A destination that hears of the attempt only late is harmless: no source will come, and the fleet cancels it.
     async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
         let attempt = &outgoing.attempt;
+        // Without a quorum nothing new may start. With a store of its own, the controller need not wait to know.
+        if self.tenure.is_contested() {
+            self.saved().await.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
+        }
         let offer = async { self.agent(&attempt.destination)?.incoming(attempt).await };
         offer.await.map_err(|error| (error, Fate::Stayed))?;
 
         let start = async { self.agent(&attempt.source)?.outgoing(outgoing).await };
         let Err(error) = start.await else { return Ok(()) };
         let cancel = async { self.agent(&attempt.destination)?.cancel(attempt.id).await };
-        let certain = cancel.await.is_ok() || matches!(error, Error::Refused(_));
+        let certain =
+            cancel.await.is_ok() || !matches!(error, Error::Unanswered { sent: true, .. });
         Err((error, if certain { Fate::Stayed } else { Fate::InDoubt }))
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {
         let outcome =
             self.command(&boot.host, async |agent| agent.start_vm(&boot.spec).await).await;
-        if let Err(Error::Unanswered { .. }) = outcome {
+        if let Err(Error::Unanswered { sent: true, .. }) = outcome {
             // The command may yet arrive. Until its fence has expired, the host cannot be called drained.
             let leader = self.clone();
             self.spawn(async move {

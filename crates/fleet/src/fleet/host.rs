@@ -5,15 +5,19 @@ use std::collections::BTreeSet;
 use decant_api::agent::Report;
 use decant_api::{MigrationId, Vm, VmSpec, VmState};
 
-use super::intent::HostIntent;
+use super::intent::{HostIntent, Turn};
 use super::setbacks::Setbacks;
-use crate::planner::{self, Motion, Service};
+use crate::planner::{self, Motion, Patch, Service};
 
 #[derive(Debug)]
 pub(super) struct Host {
     pub intent: HostIntent,
     /// The number of the last change to `intent`.
     pub changed: u64,
+    /// Its turn has reached `Patching`, but nobody is told until the store has that.
+    pub handover_unsaved: bool,
+    /// Since when its drain has been blocked.
+    pub blocked_ms: Option<u64>,
     pub reachable: bool,
     /// The latest, however old. Its migrations are kept in [`Moves`](super::moves::Moves).
     pub report: Option<Report>,
@@ -33,6 +37,8 @@ impl Host {
         Self {
             intent,
             changed: 0,
+            handover_unsaved: false,
+            blocked_ms: None,
             reachable: false,
             report,
             listed,
@@ -79,10 +85,27 @@ impl Host {
 
     pub fn service(&self) -> Service {
         match self.intent {
-            HostIntent { drain: true, .. } => Service::Draining,
-            HostIntent { cordoned: true, .. } => Service::Cordoned,
+            HostIntent { drain: true, .. } | HostIntent { turn: Some(Turn::Draining), .. } => {
+                Service::Draining
+            }
+            _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
             _ => Service::Open,
         }
+    }
+
+    pub fn is_patching(&self) -> bool {
+        matches!(self.intent.turn, Some(Turn::Patching { .. }))
+    }
+
+    /// Whether a rollout has it out of service.
+    pub fn is_out(&self) -> bool {
+        self.is_patching() || self.intent.turn == Some(Turn::Draining)
+    }
+
+    /// Whether it may hold VMs that this controller has never heard of.
+    pub fn is_unknown(&self) -> bool {
+        let failed = matches!(self.intent.turn, Some(Turn::Failed { .. })) && self.intent.cordoned;
+        self.report.is_none() && !self.is_patching() && !failed
     }
 
     pub fn capacity_mib(&self) -> u64 {
@@ -93,12 +116,19 @@ impl Host {
         self.report.as_ref().map_or(&[], |report| &report.features)
     }
 
-    pub fn for_planner<'a>(&'a self, name: &'a str, setbacks: &'a Setbacks) -> planner::Host<'a> {
+    pub fn for_planner<'a>(
+        &'a self,
+        name: &'a str,
+        patch: Patch,
+        setbacks: &'a Setbacks,
+    ) -> planner::Host<'a> {
         let vm = |(spec, motion)| planner::Vm { spec, motion, setbacks: setbacks.of(spec) };
         planner::Host {
             name,
             reachable: self.reachable,
             service: self.service(),
+            patch,
+            rack: self.intent.rack.as_deref(),
             capacity_mib: self.capacity_mib(),
             features: self.features(),
             vmms: self.report.as_ref().map_or(&[], |report| &report.vmms),

@@ -1,8 +1,9 @@
 //! What operators asked for: all that the store keeps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use decant_api::rollout::{Policy, State};
 use serde::{Deserialize, Serialize};
 
 /// The whole content of the store.
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Intent {
     /// The known hosts, by name.
     pub hosts: BTreeMap<String, HostIntent>,
+    /// The latest rollout.
+    pub rollout: Option<RolloutIntent>,
 }
 
 /// What is wanted of one host.
@@ -23,6 +26,56 @@ pub struct HostIntent {
     pub cordoned: bool,
     /// Its VMs must leave.
     pub drain: bool,
+    /// How far it has come in the latest rollout. None until that takes it out.
+    pub turn: Option<Turn>,
+}
+
+impl HostIntent {
+    /// A host in service.
+    pub fn new(address: SocketAddr, rack: Option<String>) -> Self {
+        Self { address, rack, cordoned: false, drain: false, turn: None }
+    }
+}
+
+/// A host's turn in a rollout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Turn {
+    /// Its VMs must leave.
+    Draining,
+    /// It was handed over, and may reboot at any moment.
+    Patching {
+        /// Its boot at that time.
+        boot: String,
+        /// That time.
+        since_ms: u64,
+        /// The operator's step has ended.
+        done: bool,
+    },
+    /// It came back.
+    Patched,
+    /// It did not.
+    Failed {
+        /// Why.
+        reason: String,
+    },
+}
+
+/// A rollout. Its progress is in its hosts' records, so that a step writes a few bytes however big the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolloutIntent {
+    /// The hosts to patch.
+    pub hosts: BTreeSet<String>,
+    /// Its limits.
+    pub policy: Policy,
+    /// Never `Blocked`, which is worked out afresh.
+    pub state: State,
+    /// Milliseconds since 1970.
+    pub started_ms: u64,
+    /// When it finished or was aborted.
+    pub ended_ms: Option<u64>,
+    /// Failed hosts and lost VMs, since it started or was last resumed.
+    pub failures: usize,
 }
 
 /// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its order.
@@ -30,6 +83,8 @@ pub struct HostIntent {
 pub enum Change {
     /// Replaces or removes a host.
     Host(String, Option<HostIntent>),
+    /// Replaces the rollout.
+    Rollout(RolloutIntent),
 }
 
 /// Counts changes, and holds those not yet handed to the store.

@@ -8,6 +8,7 @@ mod intent;
 mod moves;
 mod orders;
 mod requests;
+mod rollout;
 mod setbacks;
 #[cfg(test)]
 mod tests;
@@ -16,14 +17,15 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::Report;
-use decant_api::{MigrationId, Vm, VmState};
+use decant_api::{Fate, MigrationId, Vm, VmState};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Plan, Snapshot};
 use host::Host;
 use intent::Journal;
-pub use intent::{Change, HostIntent, Intent};
+pub use intent::{Change, HostIntent, Intent, RolloutIntent, Turn};
 use moves::Moves;
+pub(crate) use orders::ordered;
 pub use orders::{Boot, Order, Repair};
 pub use requests::Error;
 use setbacks::Setbacks;
@@ -34,6 +36,7 @@ pub struct Fleet {
     hosts: BTreeMap<String, Host>,
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
+    rollout: Option<RolloutIntent>,
     moves: Moves,
     setbacks: Setbacks,
     repairing: Vec<Order>,
@@ -49,6 +52,7 @@ impl Fleet {
         Self {
             unheard: intent.hosts.keys().cloned().collect(),
             hosts: intent.hosts.into_iter().map(|(name, host)| (name, Host::new(host))).collect(),
+            rollout: intent.rollout,
             moves: Moves::default(),
             setbacks: Setbacks::default(),
             repairing: Vec::new(),
@@ -110,13 +114,16 @@ impl Fleet {
 
     /// Plans, and says what to do. `now_ms` counts from 1970.
     pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
-        self.stale = false;
         if !self.has_caught_up() {
+            self.stale = false;
             return Vec::new();
         }
         self.learn(now_ms);
+        self.advance_rollout(now_ms);
+        self.stale = false;
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.bookings);
+        orders.extend(self.follow_plan(now_ms));
         for start in std::mem::take(&mut self.plan.starts) {
             let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);
             orders.push(Order::Move(outgoing.into()));
@@ -155,13 +162,24 @@ impl Fleet {
             let (from, to) = (features(&migration.source), features(&migration.destination));
             self.setbacks.learn(&migration, from, to, now_ms);
             self.moves.get_mut(migration.id).expect("it is open").awaited = false;
+            if migration.failure.is_some_and(|failure| failure.fate != Fate::Stayed) {
+                self.count_failure();
+            }
         }
         self.moves.close_finished();
     }
 
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
-        let hosts = self.hosts.iter().map(|(name, host)| host.for_planner(name, &self.setbacks));
-        Snapshot { now_ms, hosts: hosts.collect(), verdicts: &self.setbacks.verdicts }
+        let hosts = self
+            .hosts
+            .iter()
+            .map(|(name, host)| host.for_planner(name, self.patch(name, host), &self.setbacks));
+        Snapshot {
+            now_ms,
+            hosts: hosts.collect(),
+            verdicts: &self.setbacks.verdicts,
+            limits: self.limits(),
+        }
     }
 
     /// Changes a known host's intent, and queues it for the store.

@@ -24,6 +24,11 @@ pub enum Order {
         /// How.
         repair: Repair,
     },
+    /// Run the operator's hook, if there is one, and tell [`Fleet::patch_done`] or [`Fleet::patch_failed`].
+    Patch {
+        /// The host to patch.
+        host: String,
+    },
 }
 
 /// A VM that an operator wants booted, and for which room is held.
@@ -61,6 +66,7 @@ impl Fleet {
                 self.retire_if_unlisted(*id);
             }
             Order::Repair { .. } => self.repairing.retain(|other| other != order),
+            Order::Patch { .. } => {}
         }
     }
 
@@ -148,7 +154,7 @@ impl Fleet {
 }
 
 /// An attempt that no host has heard of yet.
-pub fn ordered(attempt: &Attempt) -> Migration {
+pub(crate) fn ordered(attempt: &Attempt) -> Migration {
     Migration {
         id: attempt.id,
         vm: attempt.vm.name.clone(),

@@ -34,6 +34,16 @@ pub enum Error {
         "VM `{vm}` also has a copy on host `{host}`, and two must never run; stop or discard one"
     )]
     SecondCopy { vm: String, host: String },
+    #[error("no rollout is under way; see `decant rollout start`")]
+    NoRollout,
+    #[error("the last rollout is still at work; see `decant rollout status`, and abort it or wait")]
+    RolloutAtWork,
+    #[error(
+        "host `{0}` is out for the rollout, which will uncordon it; see `decant rollout status`"
+    )]
+    InRollout(String),
+    #[error("host `{0}` is not waiting to be patched; see `decant rollout status`")]
+    NotPatching(String),
     #[error("cannot place VM `{vm}`: {reason}")]
     NoRoom { vm: String, reason: String },
     #[error(
@@ -48,7 +58,7 @@ impl From<Error> for Problem {
         use Error::*;
         let kind = match error {
             Invalid(_) => ProblemKind::Invalid,
-            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) => ProblemKind::NotFound,
+            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
             Silent { .. } => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
@@ -68,7 +78,7 @@ impl Fleet {
         if self.hosts.contains_key(name) {
             self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
         } else {
-            let intent = HostIntent { address, rack, cordoned: false, drain: false };
+            let intent = HostIntent::new(address, rack);
             self.journal.record(Change::Host(name.into(), Some(intent.clone())));
             self.hosts.insert(name.into(), Host::new(intent));
         }
@@ -99,7 +109,9 @@ impl Fleet {
 
     /// Opens a host, and ends its drain. Moves under way go on.
     pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
-        self.known(name)?;
+        if self.known(name)?.is_out() {
+            return Err(Error::InRollout(name.into()));
+        }
         self.amend(name, |intent| (intent.cordoned, intent.drain) = (false, false));
         Ok(())
     }
@@ -126,7 +138,7 @@ impl Fleet {
             let copies = known.copies().iter().chain(&known.casualties).map(|copy| &copy.spec);
             if copies.chain(&known.expected).any(|other| other.name == spec.name) {
                 return Err(Error::NameTaken(spec.name));
-            } else if known.report.is_none() {
+            } else if known.is_unknown() {
                 return Err(Error::Silent { host: name.clone(), vm: spec.name });
             }
         }

@@ -106,7 +106,7 @@ fn spec() -> VmSpec {
 }
 
 fn going(attempt: &Attempt, phase: Phase) -> Migration {
-    Migration { phase, ..orders::ordered(attempt) }
+    Migration { phase, ..ordered(attempt) }
 }
 
 fn failed(attempt: &Attempt, fate: Fate) -> Option<Migration> {
@@ -200,8 +200,10 @@ fn a_blocked_drain_goes_on_when_its_destination_returns() {
 fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     let (old, attempt) = Script::draining();
     let hosts = old.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-    let mut script =
-        Script { fleet: Fleet::new(Intent { hosts }, StdRng::seed_from_u64(2)), ..old };
+    let mut script = Script {
+        fleet: Fleet::new(Intent { hosts, rollout: None }, StdRng::seed_from_u64(2)),
+        ..old
+    };
     script.says("a", Some((Running, 1)), None);
     assert_eq!(script.step(), []);
 

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use decant_api::agent::{Report, Stamp};
 use decant_api::controller::{self, Drain};
 use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
 use super::moves::Move;
-use super::{Error, Fleet, Host};
+use super::{Error, Fleet, Host, Intent};
 use crate::planner::Service;
 
 impl Fleet {
@@ -67,6 +68,27 @@ impl Fleet {
     /// One migration.
     pub fn migration(&self, id: MigrationId) -> Result<Migration, Error> {
         self.moves.get(id).map(|record| self.merged(record)).ok_or(Error::NoSuchMigration(id))
+    }
+
+    /// How many hosts a rollout has out of service.
+    pub fn hosts_out(&self) -> usize {
+        self.hosts.values().filter(|host| host.is_out()).count()
+    }
+
+    /// The intent, and the reports of the hosts that answer, as they will be if every move under way completes.
+    pub fn at_rest(&self) -> (Intent, Vec<Report>) {
+        let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
+        let intent = Intent { hosts: hosts.collect(), rollout: self.rollout.clone() };
+        let settle = |copy: &Vm| match copy.state {
+            VmState::Leaving | VmState::Failed => None,
+            VmState::Held => Some(copy.clone()),
+            _ => Some(Vm { state: VmState::Running, ..copy.clone() }),
+        };
+        let reports = self.hosts.values().filter(|host| host.reachable).filter_map(|host| {
+            let vms = host.copies().iter().filter_map(settle).collect();
+            Some(Report { vms, stamp: Stamp::default(), ..host.report.clone()? })
+        });
+        (intent, reports.collect())
     }
 
     pub(super) fn merged(&self, record: &Move) -> Migration {

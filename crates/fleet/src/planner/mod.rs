@@ -5,6 +5,7 @@
 //! sense. So they cannot leak, and a new controller simply makes its own. Once a move starts, the destination's own
 //! admission holds the room.
 
+mod admit;
 mod obstacles;
 mod pack;
 mod rooms;
@@ -17,13 +18,11 @@ use std::collections::{BTreeMap, HashSet};
 use decant_api::VmSpec;
 use decant_api::controller::Obstacle;
 
-use rooms::{Booked, Fit, Rooms, Traveller, Trust};
-pub use snapshot::{Host, Motion, Service, Setback, Snapshot, Verdict, Vm};
+use rooms::{Booked, Fit, Misfit, Rooms, Traveller, Trust};
+pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
 
 /// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill that one's gaps.
 pub const MOVES_OUT: usize = 4;
-/// Moves that reach one host at once. More than leave, since a VM still counts here while it tidies up.
-const MOVES_IN: usize = 2 * MOVES_OUT;
 
 /// Room set aside for a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,19 +46,29 @@ pub struct Plan {
     pub bookings: Vec<Booking>,
     /// Draining hosts where nothing moves and nothing can.
     pub blocked: BTreeMap<String, Vec<Obstacle>>,
+    /// Hosts that the rollout takes out now. They must be draining in the next snapshot.
+    pub admitted: Vec<String>,
+    /// Hosts that it cannot take out.
+    pub held_back: BTreeMap<String, Vec<Obstacle>>,
 }
 
-/// Plans every drain.
+/// Plans every drain, and then takes as many more hosts out as a rollout may.
 pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
     let mut rooms = Rooms::new(snapshot);
     let draining: Vec<usize> = (0..snapshot.hosts.len())
         .filter(|&host| snapshot.hosts[host].service == Service::Draining)
         .collect();
     rooms.keep(earlier);
-    rooms.empty(&draining);
+    let (out, asked): (Vec<_>, Vec<_>) =
+        draining.iter().partition(|&&host| snapshot.hosts[host].patch == Patch::Out);
+    rooms.empty(&asked);
+    rooms.rebook(&out);
     let blocked = rooms.blocked(&draining);
+    let admitted = rooms.admit(snapshot.limits);
+    let held_back = rooms.held_back(&admitted);
     let (starts, bookings) = rooms.schedule();
-    Plan { starts, bookings, blocked }
+    let admitted = admitted.into_iter().map(|host| snapshot.hosts[host].name.into()).collect();
+    Plan { starts, bookings, blocked, admitted, held_back }
 }
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
@@ -103,11 +112,17 @@ impl<'a> Rooms<'a> {
         let destination = snapshot.find(&booking.destination)?;
         let purpose = snapshot.find(&booking.purpose)?;
         let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == booking.vm)?;
-        let valid = vm.motion == Motion::Still
-            && snapshot.hosts[source].reachable
+        let verdict = self.suits(Traveller { vm, source: Some(source) }, destination, Trust::Any);
+        let suits = if snapshot.hosts[purpose].patch == Patch::Out {
+            // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is put back.
+            matches!(verdict, Ok(()) | Err(Misfit::Unreachable))
+        } else {
+            verdict.is_ok() && snapshot.hosts[source].reachable
+        };
+        let valid = suits
+            && vm.motion == Motion::Still
             && snapshot.hosts[purpose].service == Service::Draining
-            && self.room(destination).free_soon_mib() >= vm.mib()
-            && self.suits(Traveller { vm, source: Some(source) }, destination, Trust::Any).is_ok();
+            && self.room(destination).free_soon_mib() >= vm.mib();
         valid.then_some(Booked { vm, source, destination, purpose })
     }
 
@@ -119,6 +134,20 @@ impl<'a> Rooms<'a> {
         }
         for traveller in waiting {
             self.squeeze(traveller);
+        }
+    }
+
+    /// The same for a rollout's hosts, when a move has failed or this controller is new.
+    ///
+    /// Spreading would break the spare room into useless pieces. Nor is room made after a failed move: what that
+    /// move had is likely to come free again.
+    fn rebook(&mut self, hosts: &[usize]) {
+        for traveller in self.waiting_on(hosts) {
+            if traveller.vm.setbacks.is_empty() {
+                self.squeeze(traveller);
+            } else {
+                self.fit(traveller);
+            }
         }
     }
 
@@ -141,7 +170,12 @@ impl<'a> Rooms<'a> {
     }
 
     fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
-        let served: HashSet<usize> = self.bookings().iter().map(|booked| booked.purpose).collect();
+        let served: HashSet<usize> = self
+            .bookings()
+            .iter()
+            .filter(|it| self.is_connected(it))
+            .map(|it| it.purpose)
+            .collect();
         let soon = |setback: &Setback| setback.passing && setback.until_ms > self.snapshot.now_ms;
         let lively = |vm: &Vm| match vm.motion {
             Motion::Leaving | Motion::Arriving => true,
@@ -154,13 +188,18 @@ impl<'a> Rooms<'a> {
                 served.contains(index) || host.vms.is_empty() || host.vms.iter().any(lively);
             !(host.reachable && hopeful)
         };
-        let explain = |&host: &usize| (self.snapshot.hosts[host].name.into(), self.obstacles(host));
+        let explain =
+            |&host: &usize| (self.snapshot.hosts[host].name.into(), self.obstacles(host, |_| true));
         draining.iter().filter(stalled).map(explain).collect()
+    }
+
+    fn is_connected(&self, booked: &Booked) -> bool {
+        [booked.source, booked.destination].iter().all(|&host| self.snapshot.hosts[host].reachable)
     }
 
     /// Splits the bookings into those that can start now and the rest.
     fn schedule(&self) -> (Vec<Booking>, Vec<Booking>) {
-        let hosts = &self.snapshot.hosts;
+        let Snapshot { hosts, limits: Limits { moves_out, .. }, .. } = self.snapshot;
         let count = |motion| -> Vec<usize> {
             hosts.iter().map(|h| h.vms.iter().filter(|vm| vm.motion == motion).count()).collect()
         };
@@ -168,10 +207,12 @@ impl<'a> Rooms<'a> {
         let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
 
         let mut biggest_first = self.bookings().to_vec();
+        biggest_first.retain(|booked| self.is_connected(booked));
         biggest_first.sort_by_key(|booked| -booked.vm.mib());
         biggest_first.retain(|&Booked { vm, source, destination, .. }| {
-            let can_start = leaving[source] < MOVES_OUT
-                && arriving[destination] < MOVES_IN
+            // More may arrive than leave, since a VM still counts as arriving while it tidies up.
+            let can_start = leaving[source] < *moves_out
+                && arriving[destination] < moves_out.saturating_mul(2)
                 && free_mib[destination] >= vm.mib();
             if can_start {
                 leaving[source] += 1;

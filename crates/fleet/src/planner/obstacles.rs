@@ -3,14 +3,14 @@
 use decant_api::controller::Obstacle;
 
 use super::rooms::{Rooms, Traveller, Trust};
-use super::snapshot::{Motion, Vm};
+use super::snapshot::{Motion, Setback, Vm};
 
 /// How many hosts of each kind an explanation goes through.
 const EXAMPLES: usize = 3;
 
 impl<'a> Rooms<'a> {
-    /// What keeps a host from being emptied.
-    pub(super) fn obstacles(&self, index: usize) -> Vec<Obstacle> {
+    /// What keeps a host from being emptied, given which of its VMs are `stuck`.
+    pub(super) fn obstacles(&self, index: usize, stuck: impl Fn(&Vm) -> bool) -> Vec<Obstacle> {
         let host = &self.snapshot.hosts[index];
         let silent = format!("host `{}` does not answer; bring its agent back", host.name);
         if !host.reachable && host.vms.is_empty() {
@@ -26,15 +26,18 @@ impl<'a> Rooms<'a> {
             _ => self.why_homeless(Traveller { vm, source: Some(index) }),
         };
         let obstacle = |vm: &'a Vm| Obstacle { vm: Some(vm.spec.name.clone()), reason: reason(vm) };
-        host.vms.iter().map(obstacle).collect()
+        host.vms.iter().filter(|vm| stuck(vm)).map(obstacle).collect()
+    }
+
+    /// The failure for which a VM may go nowhere just now.
+    pub(super) fn bar<'v>(&self, vm: &Vm<'v>) -> Option<&'v Setback> {
+        vm.setbacks.iter().find(|it| it.destination.is_none() && it.until_ms > self.snapshot.now_ms)
     }
 
     pub(super) fn why_homeless(&self, traveller: Traveller<'a>) -> String {
-        let setbacks = traveller.vm.setbacks;
-        let mut barred = setbacks.iter().filter(|setback| setback.until_ms > self.snapshot.now_ms);
-        if let Some(setback) = barred.find(|setback| setback.destination.is_none()) {
+        if let Some(setback) = self.bar(traveller.vm) {
             return format!(
-                "{}; it will be tried again, at once if you repeat the drain",
+                "{}; it will be tried again later, or at once by `decant host drain`",
                 setback.reason
             );
         }
@@ -43,7 +46,7 @@ impl<'a> Rooms<'a> {
             .filter_map(|host| self.why_not(traveller, host))
             .collect();
         let none_open = "no other host is open and answers; add, uncordon or bring back one";
-        match (&examples[..], setbacks.last()) {
+        match (&examples[..], traveller.vm.setbacks.last()) {
             ([], None) => none_open.into(),
             ([], Some(last)) => format!("{none_open} (its last move failed: {})", last.reason),
             _ => format!("no host can take it: {}", examples.join("; ")),

@@ -41,8 +41,12 @@ impl<'a> Rooms<'a> {
 
     /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving others.
     pub(super) fn squeeze(&mut self, traveller: Traveller<'a>) -> bool {
-        let host = self.tightest(traveller);
-        host.inspect(|&host| self.send(traveller, host)).is_some() || self.make_room(traveller)
+        self.fit(traveller) || self.make_room(traveller)
+    }
+
+    /// The same, without moving others.
+    pub(super) fn fit(&mut self, traveller: Traveller<'a>) -> bool {
+        self.tightest(traveller).inspect(|&host| self.send(traveller, host)).is_some()
     }
 
     fn tightest(&self, traveller: Traveller<'a>) -> Option<usize> {
@@ -88,7 +92,7 @@ impl<'a> Rooms<'a> {
         true
     }
 
-    fn send(&mut self, traveller: Traveller<'a>, destination: usize) {
+    pub(super) fn send(&mut self, traveller: Traveller<'a>, destination: usize) {
         let source = traveller.source.expect("only a VM that runs somewhere is moved");
         self.book(Booked { vm: traveller.vm, source, destination, purpose: source });
     }

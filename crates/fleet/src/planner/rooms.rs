@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use decant_api::VmSpec;
 
-use super::snapshot::{Host, Motion, Service, Snapshot, Vm};
+use super::snapshot::{Host, Motion, Patch, Service, Snapshot, Vm};
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +65,7 @@ pub(super) enum Misfit<'a> {
 /// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the fleet.
 #[derive(Debug)]
 struct Class<'a> {
-    features: &'a [String],
+    kind: (Patch, &'a [String]),
     by_room: BTreeSet<(i64, usize)>,
 }
 
@@ -80,6 +80,7 @@ pub(super) enum Fit {
 pub(super) struct Rooms<'a> {
     pub snapshot: &'a Snapshot<'a>,
     rooms: Vec<Room<'a>>,
+    /// Sorted by kind.
     classes: Vec<Class<'a>>,
     bookings: Vec<Booked<'a>>,
     booked_vms: HashSet<&'a str>,
@@ -90,11 +91,22 @@ impl<'a> Rooms<'a> {
         let rooms = snapshot.hosts.iter().map(Room::of).collect();
         let (classes, bookings, booked_vms) = Default::default();
         let mut this = Self { snapshot, rooms, classes, bookings, booked_vms };
-        for host in (0..snapshot.hosts.len()).filter(|&host| snapshot.hosts[host].is_open()) {
-            let entry = (this.rooms[host].free_mib, host);
-            this.class_of(host).insert(entry);
-        }
+        (0..snapshot.hosts.len()).for_each(|host| this.set_open(host, true));
         this
+    }
+
+    /// Withdraws a host from the candidates, or restores it if it takes VMs at all.
+    pub fn set_open(&mut self, host: usize, open: bool) {
+        let entry = (self.rooms[host].free_mib, host);
+        if open && self.snapshot.hosts[host].is_open() {
+            self.class_of(host).insert(entry);
+        } else {
+            self.class_of(host).remove(&entry);
+        }
+    }
+
+    pub fn is_booked(&self, vm: &Vm) -> bool {
+        self.booked_vms.contains(&*vm.spec.name)
     }
 
     pub fn room(&self, host: usize) -> &Room<'a> {
@@ -109,7 +121,7 @@ impl<'a> Rooms<'a> {
     /// A host's VMs that may move and are not booked, biggest first.
     pub fn waiting(&self, host: usize) -> Vec<Traveller<'a>> {
         let mut waiting: Vec<_> = (self.snapshot.hosts[host].vms.iter())
-            .filter(|vm| vm.motion == Motion::Still && !self.booked_vms.contains(&*vm.spec.name))
+            .filter(|vm| vm.motion == Motion::Still && !self.is_booked(vm))
             .map(|vm| Traveller { vm, source: Some(host) })
             .collect();
         waiting.sort_by_key(|traveller| -traveller.vm.mib());
@@ -144,16 +156,16 @@ impl<'a> Rooms<'a> {
     }
 
     fn class_of(&mut self, host: usize) -> &mut BTreeSet<(i64, usize)> {
-        let Host { features, .. } = self.snapshot.hosts[host];
-        let known = self.classes.iter().position(|class| class.features == features);
-        let index = known.unwrap_or_else(|| {
-            self.classes.push(Class { features, by_room: BTreeSet::new() });
-            self.classes.len() - 1
+        let Host { patch, features, .. } = self.snapshot.hosts[host];
+        let known = self.classes.binary_search_by_key(&(patch, features), |class| class.kind);
+        let index = known.unwrap_or_else(|index| {
+            self.classes.insert(index, Class { kind: (patch, features), by_room: BTreeSet::new() });
+            index
         });
         &mut self.classes[index].by_room
     }
 
-    /// The open hosts that suit a VM and have at least `free_mib`, best first.
+    /// The open hosts that suit a VM and have at least `free_mib`: patched ones first, and each kind by `fit`.
     pub fn candidates(
         &self,
         traveller: Traveller<'a>,
@@ -162,7 +174,7 @@ impl<'a> Rooms<'a> {
         trust: Trust,
     ) -> impl Iterator<Item = usize> {
         (self.classes.iter())
-            .filter(move |class| self.speaks(traveller, class.features, trust).is_ok())
+            .filter(move |class| self.speaks(traveller, class.kind.1, trust).is_ok())
             .flat_map(move |class| {
                 let mut hosts = class.by_room.range((free_mib, 0)..).map(|&(_, host)| host);
                 std::iter::from_fn(move || match fit {

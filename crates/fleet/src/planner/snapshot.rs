@@ -11,6 +11,25 @@ pub struct Snapshot<'a> {
     pub hosts: Vec<Host<'a>>,
     /// What handshakes between unlike hosts have shown.
     pub verdicts: &'a [Verdict],
+    /// What a rollout may do.
+    pub limits: Limits,
+}
+
+/// What a rollout may do. The default is for when there is none.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Hosts that may be [`Patch::Out`] at once.
+    pub max_out: usize,
+    /// The same, for one rack.
+    pub max_out_per_rack: usize,
+    /// Moves that may leave one host at once.
+    pub moves_out: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { max_out: 0, max_out_per_rack: 0, moves_out: super::MOVES_OUT }
+    }
 }
 
 impl Snapshot<'_> {
@@ -28,6 +47,10 @@ pub struct Host<'a> {
     pub reachable: bool,
     /// What operators want of it.
     pub service: Service,
+    /// Where it stands in a rollout.
+    pub patch: Patch,
+    /// Its rack.
+    pub rack: Option<&'a str>,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// The stream features that it speaks.
@@ -58,6 +81,17 @@ pub enum Service {
     Cordoned,
     /// It takes none, and its own must leave.
     Draining,
+}
+
+/// Where a host stands in a rollout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Patch {
+    /// It has had its turn, or needs none. A VM that goes here can stay.
+    Done,
+    /// Its turn is still to come.
+    Due,
+    /// It is having its turn.
+    Out,
 }
 
 /// A copy of a VM.

@@ -41,6 +41,8 @@ impl Room {
             name: &machine.name,
             reachable: true,
             service: machine.service,
+            patch: Patch::Done,
+            rack: None,
             capacity_mib: machine.capacity_mib,
             features: &machine.features,
             vmms: &self.vmms,
@@ -48,7 +50,8 @@ impl Room {
                 .map(|(spec, motion)| Vm { spec, motion: *motion, setbacks: &self.setbacks })
                 .collect(),
         });
-        plan(&Snapshot { now_ms: 1000, hosts: hosts.collect(), verdicts: &self.verdicts }, earlier)
+        let (hosts, limits) = (hosts.collect(), Limits::default());
+        plan(&Snapshot { now_ms: 1000, hosts, verdicts: &self.verdicts, limits }, earlier)
     }
 
     fn machine(&mut self, name: &str) -> &mut Machine {

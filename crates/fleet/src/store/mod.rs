@@ -1,21 +1,31 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, and `hosts/NAME` for each host.
+//! Records are JSON under plain keys: `term`, `rollout`, and `hosts/NAME` for each host.
 
 mod embedded;
+mod etcd;
+mod gateway;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use decant_api::rollout::State;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::fleet::{Change, Intent};
 use embedded::Embedded;
+use etcd::Lease;
+pub use gateway::EtcdConfig;
+use gateway::Gateway;
 
 const TERM: &str = "term";
+const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
+const RESTORED: &str =
+    "the store is older than what agents remember; check which hosts are being patched";
 
-/// The longest that a command stays valid after it is sent.
+/// How long a silent leader keeps the lead, and so the longest that a command stays valid after it is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
 
 /// A key with its value, or with none to remove it.
@@ -27,6 +37,12 @@ pub enum Error {
     /// The embedded store's file failed.
     #[error("cannot use the store's file: {0}")]
     File(#[from] redb::Error),
+    /// etcd is not configured rightly, does not answer, or has no quorum.
+    #[error("cannot use etcd: {0}")]
+    Etcd(String),
+    /// The lease ran out.
+    #[error("another controller may have taken the lead")]
+    Deposed,
     /// A record is not what this release writes.
     #[error(
         "the store's record `{key}` makes no sense ({cause}); was it written by a later release?"
@@ -41,19 +57,44 @@ pub enum Error {
 
 /// A store that is open, but not yet led.
 #[derive(Debug)]
-pub struct Store(Embedded);
+pub struct Store(Backend<Arc<Gateway>>);
+
+#[derive(Debug)]
+enum Backend<T> {
+    Embedded(Embedded),
+    Etcd(T),
+}
 
 impl Store {
     /// Opens or creates a file, which one controller can use at a time.
     pub fn embedded(path: &Path) -> Result<Self, Error> {
-        Ok(Self(Embedded::open(path)?))
+        Ok(Self(Backend::Embedded(Embedded::open(path)?)))
     }
 
-    /// Takes the lead, in a term above every earlier one and above `floor`.
+    /// Connects when first used.
+    pub fn etcd(config: &EtcdConfig) -> Result<Self, Error> {
+        Ok(Self(Backend::Etcd(Arc::new(Gateway::new(config)?))))
+    }
+
+    /// Waits for the lead, and takes it in a term above every earlier one and above `floor`.
     pub async fn lead(&self, floor: u64) -> Result<(Tenure, Intent), Error> {
-        let (last_term, intent) = decode(self.0.load()?)?;
-        let tenure = Tenure { term: last_term.max(floor) + 1, store: self.0.clone() };
-        tenure.store.write(vec![(TERM.into(), Some(encode(&tenure.term)))]).await?;
+        let (records, backend) = match &self.0 {
+            Backend::Embedded(file) => (file.load()?, Backend::Embedded(file.clone())),
+            Backend::Etcd(gateway) => {
+                let lease = Lease::win(gateway).await;
+                (lease.load().await?, Backend::Etcd(lease))
+            }
+        };
+        let (last_term, mut intent) = decode(records)?;
+        let tenure = Tenure { term: last_term.max(floor).saturating_add(1), backend };
+        // Agents have obeyed a leader that this store never heard of: it was restored from an old copy.
+        if floor > last_term
+            && let Some(rollout) = intent.rollout.as_mut().filter(|it| it.ended_ms.is_none())
+        {
+            rollout.state = State::Paused { reason: RESTORED.into() };
+            tenure.save(vec![Change::Rollout(rollout.clone())]).await?;
+        }
+        tenure.write(vec![(TERM.into(), Some(encode(&tenure.term)))]).await?;
         Ok((tenure, intent))
     }
 }
@@ -62,7 +103,7 @@ impl Store {
 #[derive(Debug)]
 pub struct Tenure {
     term: u64,
-    store: Embedded,
+    backend: Backend<Lease>,
 }
 
 impl Tenure {
@@ -71,17 +112,41 @@ impl Tenure {
         self.term
     }
 
-    /// For how long from now no other controller can lead.
+    /// Whether other controllers may be waiting to take over.
+    pub fn is_contested(&self) -> bool {
+        matches!(self.backend, Backend::Etcd(_))
+    }
+
+    /// For how long from now no other controller can lead. At most [`LEASE`].
     pub fn certain_for(&self) -> Duration {
-        LEASE
+        match &self.backend {
+            Backend::Embedded(_) => LEASE,
+            Backend::Etcd(lease) => lease.certain_for(),
+        }
+    }
+
+    /// Returns when the lead can no longer be counted on.
+    pub async fn lost(&self) {
+        match &self.backend {
+            Backend::Embedded(_) => std::future::pending().await,
+            Backend::Etcd(lease) => lease.lost().await,
+        }
     }
 
     /// Returns once the changes would survive a power cut.
     pub async fn save(&self, changes: Vec<Change>) -> Result<(), Error> {
         let records = changes.into_iter().map(|change| match change {
             Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
+            Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         });
-        Ok(self.store.write(records.collect()).await?)
+        self.write(records.collect()).await
+    }
+
+    async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
+        match &self.backend {
+            Backend::Embedded(file) => Ok(file.write(records).await?),
+            Backend::Etcd(lease) => lease.write(records).await,
+        }
     }
 }
 
@@ -98,6 +163,8 @@ fn decode(records: Vec<(String, Vec<u8>)>) -> Result<(u64, Intent), Error> {
     for (key, value) in records {
         if key == TERM {
             term = parse(&key, &value)?;
+        } else if key == ROLLOUT {
+            intent.rollout = Some(parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(HOSTS) {
             intent.hosts.insert(name.into(), parse(&key, &value)?);
         }

@@ -14,7 +14,7 @@ pub use guest::{Group, Guest, Pattern, Since};
 pub struct Invalid(String);
 
 impl Invalid {
-    fn new(cause: impl ToString) -> Self {
+    pub(crate) fn new(cause: impl ToString) -> Self {
         Self(cause.to_string().trim_end().into())
     }
 

@@ -1,5 +1,7 @@
 //! The API of [`decant_api::controller`].
 
+mod rollout;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,9 +20,6 @@ use tokio::sync::watch;
 
 use super::leader::Leader;
 use crate::fleet::{self, Fleet};
-
-/// A request waits this long for a controller that is just taking the lead.
-const SEAT_WAIT: Duration = Duration::from_secs(1);
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
@@ -43,6 +42,7 @@ pub(super) fn router(seat: Seat) -> Router {
         .route("/v1/migrations/{id}/watch", get(watch_migration))
         .route("/v1/migrations/{id}/cancel", post(cancel))
         .route("/v1/migrations/{id}/postcopy", post(postcopy))
+        .merge(rollout::router())
         .with_state(seat)
 }
 
@@ -55,11 +55,17 @@ impl FromRequestParts<Seat> for Leading {
     async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
         let caller = Caller::from_request_parts(parts, seat).await?;
         caller.require(|principal| matches!(principal, Principal::Operator(_)))?;
-        let _ = tokio::time::timeout(SEAT_WAIT, seat.clone().wait_for(Option::is_some)).await;
-        let vacant = || Refusal::new(ProblemKind::Unavailable, "this controller does not lead");
-        let leader = seat.borrow().clone().ok_or_else(vacant)?;
-        leader.until(|fleet| fleet.has_caught_up().then_some(())).await?;
-        Ok(Self(leader))
+        let leader = seat.borrow().clone();
+        let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
+        if let Some(leader) = leader
+            && leader.until(Duration::ZERO, caught_up).await.is_ok()
+            && !leader.tenure.certain_for().is_zero()
+        {
+            return Ok(Self(leader));
+        }
+        let advice =
+            "this controller does not lead; ask the others too, and check that etcd has a quorum";
+        Err(Refusal::new(ProblemKind::NotLeader, advice))
     }
 }
 
@@ -75,7 +81,7 @@ async fn watch_host(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<Response, Refusal> {
-    watch(leader, move |fleet| fleet.host(&name))
+    watch(leader, Duration::ZERO, move |fleet| fleet.host(&name))
 }
 
 async fn host_migrations(
@@ -177,7 +183,7 @@ async fn watch_migration(
     Leading(leader): Leading,
     Path(id): Path<MigrationId>,
 ) -> Result<Response, Refusal> {
-    watch(leader, move |fleet| fleet.migration(id))
+    watch(leader, Duration::ZERO, move |fleet| fleet.migration(id))
 }
 
 async fn cancel(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
@@ -195,13 +201,14 @@ async fn postcopy(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Repl
 /// Sends a view at once and whenever it changes, until its subject or this term is gone.
 fn watch<T: Clone + PartialEq + Serialize + Send + Sync + 'static>(
     leader: Arc<Leader>,
+    pace: Duration,
     view: impl Fn(&Fleet) -> Result<T, fleet::Error> + Send + Sync + 'static,
 ) -> Result<Response, Refusal> {
     leader.read(&view)?;
-    Ok(lines(stream::unfold((leader, view, None), async |(leader, view, last)| {
+    Ok(lines(stream::unfold((leader, view, None), move |(leader, view, last)| async move {
         let changed =
             |fleet: &Fleet| Some(view(fleet).ok()).filter(|now| now.is_none() || *now != last);
-        let next = leader.until(changed).await.ok()??;
+        let next = leader.until(pace, changed).await.ok()??;
         Some((next.clone(), (leader, view, Some(next))))
     })))
 }

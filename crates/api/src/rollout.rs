@@ -1,0 +1,177 @@
+//! The controller's API for rollouts, which take hosts through drain, patch and return. There is one at a time.
+//!
+//! | request | body | answer |
+//! | --- | --- | --- |
+//! | `POST /v1/rollout` | [`StartRollout`] | [`Rollout`] |
+//! | `POST /v1/rollout/dry-run` | [`DryRun`] | [`Forecast`] |
+//! | `GET /v1/rollout` | | the latest [`Rollout`] |
+//! | `GET /v1/rollout/watch` | | a [`Rollout`] a line: at once and on every change |
+//! | `POST /v1/rollout/pause`, `/resume`, `/abort` | | [`Rollout`] |
+//! | `POST /v1/rollout/done/{host}` | | |
+
+use serde::{Deserialize, Serialize};
+
+use crate::controller::Obstacle;
+
+/// Starts a rollout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StartRollout {
+    /// The hosts to patch; all, if this is empty.
+    pub hosts: Vec<String>,
+    /// How.
+    pub policy: Policy,
+}
+
+/// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// Hosts out at once. With `null`, as many as spare capacity allows.
+    pub max_out: Option<usize>,
+    /// Hosts of one rack out at once.
+    pub max_out_per_rack: Option<usize>,
+    /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any drain.
+    pub moves_per_host: Option<usize>,
+    /// It pauses at more failed hosts and lost VMs than this. With `null`, one for every 20 hosts.
+    pub max_failures: Option<usize>,
+    /// A host has failed if it is not back this long after it was handed over.
+    pub patch_timeout_ms: u64,
+    /// Whether a host counts as back only once it has rebooted.
+    pub reboot: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            max_out: None,
+            max_out_per_rack: None,
+            moves_per_host: None,
+            max_failures: None,
+            patch_timeout_ms: 30 * 60_000,
+            reboot: true,
+        }
+    }
+}
+
+/// A rollout, under way or ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollout {
+    /// How it stands.
+    #[serde(flatten)]
+    pub state: State,
+    /// Its limits.
+    pub policy: Policy,
+    /// Milliseconds since 1970.
+    pub started_ms: u64,
+    /// When it finished or was aborted.
+    pub ended_ms: Option<u64>,
+    /// Failed hosts and lost VMs, since it started or was last resumed.
+    pub failures: usize,
+    /// Its hosts, by name.
+    pub hosts: Vec<Member>,
+}
+
+/// How a rollout stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+pub enum State {
+    /// It takes hosts out as room allows.
+    Running,
+    /// No host is out and none that waits can be emptied. It goes on by itself when that changes.
+    Blocked,
+    /// No further host is taken out or handed over. Drains under way finish, and patched hosts return.
+    Paused {
+        /// Why.
+        reason: String,
+    },
+    /// An operator ended it. Hosts that had been handed over still return.
+    Aborted,
+    /// Every host is patched or has failed.
+    Finished,
+}
+
+/// A host in a rollout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name.
+    pub name: String,
+    /// How far it has come.
+    #[serde(flatten)]
+    pub stage: Stage,
+}
+
+/// How far a host has come in a rollout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "stage", rename_all = "kebab-case")]
+pub enum Stage {
+    /// It is in service, unpatched.
+    Waiting {
+        /// What holds it back. Mere lack of room is listed only when the whole rollout is blocked.
+        obstacles: Vec<Obstacle>,
+    },
+    /// It is cordoned, and its VMs are leaving.
+    Draining,
+    /// It is drained and handed over: patch and reboot it, then say `done`.
+    Patching,
+    /// That was said, and its agent is awaited.
+    Returning,
+    /// It is back in service.
+    Patched,
+    /// It stays cordoned until an operator uncordons it.
+    Failed {
+        /// Why.
+        reason: String,
+    },
+}
+
+/// Asks how a rollout would go, and changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DryRun {
+    /// The rollout.
+    pub rollout: StartRollout,
+    /// Bytes a second that a host's link gives to migrations.
+    pub link_rate: u64,
+    /// How long a host takes to patch and reboot.
+    pub patch_ms: u64,
+}
+
+/// How a rollout would go if nothing failed and every VM's memory crossed the link once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// From the start until the last host that can be patched is back.
+    pub duration_ms: u64,
+    /// The most hosts out at once.
+    pub most_out: usize,
+    /// The hosts, in the order of their turns.
+    pub turns: Vec<Turn>,
+    /// The moves, in the order of their starts.
+    pub moves: Vec<PlannedMove>,
+    /// Hosts that could not be emptied.
+    pub blocked: Vec<Member>,
+}
+
+/// One host's turn. Times count from the rollout's start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// The host.
+    pub host: String,
+    /// When it is handed over for patching.
+    pub drained_ms: u64,
+    /// When it is back.
+    pub back_ms: u64,
+}
+
+/// One move of a forecast.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedMove {
+    /// When it starts, from the rollout's start.
+    pub at_ms: u64,
+    /// The VM.
+    pub vm: String,
+    /// The host that it leaves.
+    pub source: String,
+    /// The host that it goes to.
+    pub destination: String,
+}

@@ -1,0 +1,140 @@
+//! `decant rollout`.
+
+use std::collections::HashMap;
+
+use decant_api::rollout::{DryRun, Policy, Rollout, Stage, StartRollout, State};
+
+use crate::session::{Session, Wait};
+use crate::show::rollout::{forecast, headline, stage, status};
+use crate::{Error, units};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Drain, patch and bring back hosts, as many at once as there is room for
+    #[command(
+        after_help = "Example:\n  decant rollout start --max-out 40 --max-out-per-rack 4 --dry-run"
+    )]
+    Start(Start),
+    /// Show how far the rollout has come, and what holds it up
+    Status,
+    /// Take no further host out, and hand none over
+    Pause,
+    /// Go on after a pause
+    Resume,
+    /// End the rollout; hosts that are being patched still return
+    Abort,
+    /// Say that a host has been patched, if no hook does
+    Done { host: String },
+}
+
+#[derive(clap::Args)]
+pub struct Start {
+    /// The hosts to patch; by default all
+    hosts: Vec<String>,
+    /// Hosts out of service at once; by default as many as spare capacity allows
+    #[arg(long, value_name = "N")]
+    max_out: Option<usize>,
+    /// Hosts of one rack out of service at once
+    #[arg(long, value_name = "N")]
+    max_out_per_rack: Option<usize>,
+    /// Moves that leave one host at once [default: 4]
+    #[arg(long, value_name = "N")]
+    moves_per_host: Option<usize>,
+    /// Pause at more failed hosts and lost VMs than this; by default one for every 20 hosts
+    #[arg(long, value_name = "N")]
+    max_failures: Option<usize>,
+    /// Give up on a host that is not back this long after its handover [default: 30m]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+    patch_timeout: Option<u64>,
+    /// The patch needs no reboot, so do not wait for one
+    #[arg(long)]
+    no_reboot: bool,
+    /// Show the plan and how long it should take, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// For a dry run: what a host's link gives to migrations
+    #[arg(long, value_name = "RATE", default_value = "25gbit", value_parser = units::parse_rate, requires = "dry_run")]
+    link: u64,
+    /// For a dry run: how long a host takes to patch and reboot
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::parse_ms, requires = "dry_run")]
+    patch_time: u64,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        match self {
+            Self::Start(start) => start.run(session).await?,
+            Self::Status => output.result(&controller.rollout().await?, status),
+            Self::Pause => output.result(&controller.pause_rollout().await?, headline),
+            Self::Resume => output.result(&controller.resume_rollout().await?, headline),
+            Self::Abort => output.result(&controller.abort_rollout().await?, headline),
+            Self::Done { host } => {
+                controller.patch_done(&host).await?;
+                output.done(format!("host {host} returns to service once its agent is back"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Start {
+    async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        let rollout = StartRollout { policy: self.policy(), hosts: self.hosts };
+        if self.dry_run {
+            let request = DryRun { rollout, link_rate: self.link, patch_ms: self.patch_time };
+            output.result(&controller.dry_run(&request).await?, |it| forecast(it, &request));
+            return Ok(());
+        }
+        let started = controller.start_rollout(&rollout).await?;
+        if self.wait.no_wait {
+            output.result(&started, headline);
+            return Ok(());
+        }
+        let goes_on = "the rollout goes on; see `decant rollout status`".into();
+        let last = self.wait.on(follow(session), goes_on).await?;
+        output.result(&last, status);
+        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched);
+        match last.state {
+            State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),
+            _ if all_patched => Ok(()),
+            _ => Err(Error::Failed("not every host was patched".into())),
+        }
+    }
+
+    fn policy(&self) -> Policy {
+        Policy {
+            max_out: self.max_out,
+            max_out_per_rack: self.max_out_per_rack,
+            moves_per_host: self.moves_per_host,
+            max_failures: self.max_failures,
+            patch_timeout_ms: self.patch_timeout.unwrap_or(Policy::default().patch_timeout_ms),
+            reboot: !self.no_reboot,
+        }
+    }
+}
+
+/// Prints each host's changes of stage, until the rollout ends or needs an operator.
+async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> {
+    let mut shown = HashMap::new();
+    loop {
+        let mut watch = controller.watch_rollout().await?;
+        // A watch ends with its controller's lead, and the next one finds the new leader.
+        while let Ok(rollout) = watch.next().await {
+            for host in &rollout.hosts {
+                let now = stage(&host.stage);
+                let before = shown.entry(host.name.clone()).or_insert_with(|| "waiting".to_owned());
+                if *before != now {
+                    eprintln!("{}: {now}", host.name);
+                    *before = now;
+                }
+            }
+            if !matches!(rollout.state, State::Running | State::Blocked) {
+                return Ok(rollout);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Rollouts and their forecasts, in words.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use decant_api::rollout::{DryRun, Forecast, Member, Rollout, Stage, State, Turn};
+
+use super::{obstacles, table};
+use crate::units;
+
+pub fn headline(rollout: &Rollout) -> String {
+    let state = match &rollout.state {
+        State::Running => "running",
+        State::Blocked => "blocked",
+        State::Paused { reason } => &format!("paused ({reason})"),
+        State::Aborted => "aborted",
+        State::Finished => "finished",
+    };
+    let count =
+        |wanted: fn(&Stage) -> bool| rollout.hosts.iter().filter(|it| wanted(&it.stage)).count();
+    format!(
+        "rollout {state}: {} of {} hosts patched, {} out, {} failed",
+        count(|stage| *stage == Stage::Patched),
+        rollout.hosts.len(),
+        count(|stage| matches!(stage, Stage::Draining | Stage::Patching | Stage::Returning)),
+        count(|stage| matches!(stage, Stage::Failed { .. })),
+    )
+}
+
+/// The headline, and the hosts of which there is something to tell.
+pub fn status(rollout: &Rollout) -> String {
+    let notable = rollout.hosts.iter().filter(|host| match &host.stage {
+        Stage::Waiting { obstacles } => !obstacles.is_empty(),
+        stage => *stage != Stage::Patched,
+    });
+    headline(rollout) + &members(notable)
+}
+
+pub fn stage(stage: &Stage) -> String {
+    match stage {
+        Stage::Waiting { obstacles: none } if none.is_empty() => "waiting".into(),
+        Stage::Waiting { obstacles: some } => format!("blocked: {}", obstacles(some, "\n    ")),
+        Stage::Draining => "draining".into(),
+        Stage::Patching => "drained, and handed over to be patched".into(),
+        Stage::Returning => "patched, and awaited".into(),
+        Stage::Patched => "back in service".into(),
+        Stage::Failed { reason } => format!("failed, and left cordoned: {reason}"),
+    }
+}
+
+pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
+    let time = |ms| units::time(Duration::from_millis(ms));
+    let row = |Turn { host, drained_ms, back_ms }: &Turn| {
+        let moves: Vec<_> = forecast.moves.iter().filter(|it| it.source == *host).collect();
+        let destinations: BTreeSet<_> = moves.iter().map(|it| &*it.destination).collect();
+        let destinations = Vec::from_iter(destinations).join(" ");
+        [host.clone(), time(*drained_ms), time(*back_ms), moves.len().to_string(), destinations]
+    };
+    format!(
+        "{}\n\n{} hosts in about {}, with {} moves and at most {} hosts out at once.\n\
+         This assumes {} links, {} to patch, and that each VM's memory crosses once.{}",
+        table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.turns.iter().map(row)),
+        forecast.turns.len(),
+        time(forecast.duration_ms),
+        forecast.moves.len(),
+        forecast.most_out,
+        units::rate(request.link_rate),
+        time(request.patch_ms),
+        members(forecast.blocked.iter()),
+    )
+}
+
+fn members<'a>(hosts: impl Iterator<Item = &'a Member>) -> String {
+    hosts.map(|host| format!("\n{}: {}", host.name, stage(&host.stage))).collect()
+}

@@ -1,0 +1,62 @@
+//! The API of [`decant_api::rollout`].
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::response::Response;
+use axum::routing::{get, post};
+use decant_api::ProblemKind;
+use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
+use decant_http::{Json, Path, Refusal, Reply};
+
+use super::{Leading, Seat, watch};
+use crate::controller::leader::now_ms;
+use crate::fleet::{Error, Fleet};
+use crate::rehearsal::forecast;
+
+/// A rollout's view covers every host, so it is not rebuilt for each host's report.
+const WATCH_PACE: Duration = Duration::from_millis(50);
+
+pub(super) fn router() -> Router<Seat> {
+    let pause = |fleet: &mut Fleet| fleet.pause_rollout("an operator paused it");
+    Router::new()
+        .route("/v1/rollout", get(status).post(start))
+        .route("/v1/rollout/watch", get(watch_rollout))
+        .route("/v1/rollout/dry-run", post(dry_run))
+        .route("/v1/rollout/pause", post(move |at| amend(at, pause)))
+        .route("/v1/rollout/resume", post(|at| amend(at, Fleet::resume_rollout)))
+        .route("/v1/rollout/abort", post(|at| amend(at, |fleet| fleet.abort_rollout(now_ms()))))
+        .route("/v1/rollout/done/{host}", post(done))
+}
+
+async fn status(Leading(leader): Leading) -> Reply<Rollout> {
+    Ok(Json(leader.read(Fleet::rollout)?))
+}
+
+async fn watch_rollout(Leading(leader): Leading) -> Result<Response, Refusal> {
+    watch(leader, WATCH_PACE, Fleet::rollout)
+}
+
+async fn start(at: Leading, Json(request): Json<StartRollout>) -> Reply<Rollout> {
+    amend(at, |fleet| fleet.start_rollout(request, now_ms())).await
+}
+
+async fn amend(
+    Leading(leader): Leading,
+    change: impl FnOnce(&mut Fleet) -> Result<(), Error>,
+) -> Reply<Rollout> {
+    leader.update(change)?;
+    leader.saved().await?;
+    status(Leading(leader)).await
+}
+
+async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), Refusal> {
+    leader.update(|fleet| fleet.patch_done(&host))?;
+    leader.saved().await
+}
+
+async fn dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Reply<Forecast> {
+    let (intent, reports) = leader.read(Fleet::at_rest);
+    let outcome = tokio::task::spawn_blocking(|| forecast(intent, reports, request)).await;
+    Ok(Json(outcome.map_err(|error| Refusal::new(ProblemKind::Internal, error.to_string()))??))
+}

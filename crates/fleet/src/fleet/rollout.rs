@@ -1,0 +1,267 @@
+//! A rollout: each host is drained, handed over to be patched, awaited, and put back in service.
+//!
+//! ```text
+//! waiting -> Draining -> Patching -> Patching, done -> Patched
+//!    ^          |            |            |
+//!    '- blocked-'            '------------'-> Failed: the hook failed, or time ran out
+//! ```
+//!
+//! A host whose drain stays blocked goes back to waiting, so that it holds up no other.
+
+use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
+
+use super::intent::{RolloutIntent, Turn};
+use super::{Change, Error, Fleet, Host, Order};
+use crate::planner::{Limits, MOVES_OUT, Patch};
+
+/// By default, a rollout bears one failure for this many hosts.
+const HOSTS_PER_FAILURE: usize = 20;
+/// How long a blocked host keeps its turn, and the room booked for it. Blips are shorter.
+const BLOCKED_PATIENCE_MS: u64 = 30_000;
+
+impl Fleet {
+    /// Starts a rollout, unless the last one is still at work.
+    pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
+        let StartRollout { hosts, policy } = request;
+        let at_work = self.rollout.as_ref().is_some_and(|last| last.ended_ms.is_none());
+        if at_work || self.hosts.values().any(Host::is_out) {
+            return Err(Error::RolloutAtWork);
+        }
+        if [policy.max_out, policy.max_out_per_rack, policy.moves_per_host].contains(&Some(0)) {
+            return Err(Error::Invalid("with a limit of 0, no host could be patched".into()));
+        }
+        hosts.iter().try_for_each(|name| self.known(name).map(drop))?;
+        let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
+        // The old turns go first, lest a crash in between make their hosts look patched.
+        for name in self.hosts_where(|host| host.intent.turn.is_some()) {
+            self.amend(&name, |intent| intent.turn = None);
+        }
+        self.set_rollout(RolloutIntent {
+            hosts: hosts.into_iter().collect(),
+            policy,
+            state: State::Running,
+            started_ms: now_ms,
+            ended_ms: None,
+            failures: 0,
+        });
+        self.setbacks.forget_refusals();
+        self.plan.held_back.clear();
+        Ok(())
+    }
+
+    /// Takes no further host out, and hands none over.
+    pub fn pause_rollout(&mut self, reason: &str) -> Result<(), Error> {
+        self.amend_rollout(|rollout| rollout.state = State::Paused { reason: reason.into() })
+    }
+
+    /// Goes on, with the count of failures at zero.
+    pub fn resume_rollout(&mut self) -> Result<(), Error> {
+        self.amend_rollout(|rollout| (rollout.state, rollout.failures) = (State::Running, 0))
+    }
+
+    /// Ends the rollout. Hosts that were not yet handed over go back into service.
+    pub fn abort_rollout(&mut self, now_ms: u64) -> Result<(), Error> {
+        self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Aborted, Some(now_ms)))?;
+        self.advance_rollout(now_ms);
+        Ok(())
+    }
+
+    /// Notes that a host's patching is done. It returns to service once its agent is back.
+    pub fn patch_done(&mut self, name: &str) -> Result<(), Error> {
+        match self.known(name)?.intent.turn.clone() {
+            Some(Turn::Patching { boot, since_ms, .. }) => {
+                self.set_turn(name, Some(Turn::Patching { boot, since_ms, done: true }));
+                Ok(())
+            }
+            Some(Turn::Patched) => Ok(()),
+            _ => Err(Error::NotPatching(name.into())),
+        }
+    }
+
+    /// Gives up on a host that is being patched. It stays cordoned.
+    pub fn patch_failed(&mut self, name: &str, reason: String) {
+        if self.hosts.get(name).is_some_and(Host::is_patching) {
+            self.amend(name, |it| (it.turn, it.cordoned) = (Some(Turn::Failed { reason }), true));
+            self.count_failure();
+        }
+    }
+
+    /// Stops waiting for hooks that an earlier controller started: the reboot will tell that they worked.
+    ///
+    /// They are not run again. The first might still be running, and reboot the host when VMs are back on it.
+    pub fn adopt_hooks(&mut self) {
+        if self.policy().reboot {
+            for name in self.hosts_where(Host::is_patching) {
+                self.patch_done(&name).expect("it is being patched");
+            }
+        }
+    }
+
+    /// The latest rollout.
+    pub fn rollout(&self) -> Result<Rollout, Error> {
+        let rollout = self.rollout.as_ref().ok_or(Error::NoRollout)?;
+        let members = rollout.hosts.iter().filter_map(|name| Some((name, self.hosts.get(name)?)));
+        let hosts: Vec<_> = members
+            .map(|(name, host)| Member { name: name.clone(), stage: self.stage(name, host) })
+            .collect();
+        let hindered = |member: &Member| match &member.stage {
+            Stage::Waiting { obstacles } => Some(!obstacles.is_empty()),
+            Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
+            Stage::Patched | Stage::Failed { .. } => None,
+        };
+        let blocked = hosts.iter().filter_map(hindered).min() == Some(true);
+        let state = match &rollout.state {
+            State::Running if blocked => State::Blocked,
+            state => state.clone(),
+        };
+        let RolloutIntent { policy, started_ms, ended_ms, failures, .. } = *rollout;
+        Ok(Rollout { state, policy, started_ms, ended_ms, failures, hosts })
+    }
+
+    fn stage(&self, name: &str, host: &Host) -> Stage {
+        match &host.intent.turn {
+            None => {
+                let obstacles = self.plan.held_back.get(name).cloned().unwrap_or_default();
+                Stage::Waiting { obstacles }
+            }
+            Some(Turn::Patching { done: true, .. }) => Stage::Returning,
+            Some(Turn::Patching { .. }) if !host.handover_unsaved => Stage::Patching,
+            Some(Turn::Patching { .. } | Turn::Draining) => Stage::Draining,
+            Some(Turn::Patched) => Stage::Patched,
+            Some(Turn::Failed { reason }) => Stage::Failed { reason: reason.clone() },
+        }
+    }
+
+    /// Moves each host that is out to its next stage, if it has got there.
+    pub(super) fn advance_rollout(&mut self, now_ms: u64) {
+        let Some(state) = self.rollout_state().cloned() else { return };
+        let policy = self.policy();
+        for name in self.hosts_where(Host::is_out) {
+            let host = &self.hosts[&name];
+            let boot_now = host.report.as_ref().map_or("", |report| &report.boot);
+            match host.intent.turn.as_ref().expect("it is out") {
+                Turn::Draining if state == State::Aborted => self.set_turn(&name, None),
+                Turn::Draining if state == State::Running && self.is_drained(&name, host) => {
+                    let turn =
+                        Turn::Patching { boot: boot_now.into(), since_ms: now_ms, done: false };
+                    self.set_turn(&name, Some(turn));
+                    self.host_mut(&name).handover_unsaved = true;
+                }
+                Turn::Patching { boot, done: true, .. }
+                    if host.is_empty() && (boot != boot_now || !policy.reboot) =>
+                {
+                    self.set_turn(&name, Some(Turn::Patched));
+                }
+                &Turn::Patching { since_ms, done, .. }
+                    if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms =>
+                {
+                    self.patch_failed(&name, lateness(done, host.reachable).into());
+                }
+                _ => {}
+            }
+        }
+        let unfinished = |(name, host): (&String, &Host)| self.patch(name, host) != Patch::Done;
+        if !self.hosts.iter().any(unfinished) {
+            let _ =
+                self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
+        }
+    }
+
+    /// Takes out the hosts that the plan chose, puts back those that it cannot empty, and hands over what is ready.
+    pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
+        for name in std::mem::take(&mut self.plan.admitted) {
+            self.set_turn(&name, Some(Turn::Draining));
+        }
+        for name in self.hosts_where(|host| host.intent.turn == Some(Turn::Draining)) {
+            let blocked = self.plan.blocked.contains_key(&name);
+            let since = &mut self.host_mut(&name).blocked_ms;
+            *since = blocked.then(|| since.unwrap_or(now_ms));
+            if since.take_if(|since| now_ms >= *since + BLOCKED_PATIENCE_MS).is_some() {
+                self.set_turn(&name, None);
+            }
+        }
+        let mut orders = Vec::new();
+        for name in self.hosts_where(|it| it.handover_unsaved && it.changed <= self.journal.saved) {
+            let host = self.host_mut(&name);
+            host.handover_unsaved = false;
+            orders.extend(host.is_patching().then_some(Order::Patch { host: name }));
+        }
+        orders
+    }
+
+    pub(super) fn count_failure(&mut self) {
+        let _ = self.amend_rollout(|rollout| {
+            rollout.failures += 1;
+            let default = rollout.hosts.len() / HOSTS_PER_FAILURE;
+            if rollout.failures > rollout.policy.max_failures.unwrap_or(default) {
+                let reason = format!("too many failed hosts and lost VMs: {}", rollout.failures);
+                rollout.state = State::Paused { reason };
+            }
+        });
+    }
+
+    pub(super) fn patch(&self, name: &str, host: &Host) -> Patch {
+        let lists = |it: &RolloutIntent| it.ended_ms.is_none() && it.hosts.contains(name);
+        match host.intent.turn {
+            None if self.rollout.as_ref().is_some_and(lists) => Patch::Due,
+            _ if host.is_out() => Patch::Out,
+            _ => Patch::Done,
+        }
+    }
+
+    pub(super) fn limits(&self) -> Limits {
+        let Some(rollout) = self.rollout.as_ref().filter(|it| it.ended_ms.is_none()) else {
+            return Limits::default();
+        };
+        let Policy { max_out, max_out_per_rack, moves_per_host, .. } = rollout.policy;
+        Limits {
+            max_out: if rollout.state == State::Running {
+                max_out.unwrap_or(usize::MAX)
+            } else {
+                0
+            },
+            max_out_per_rack: max_out_per_rack.unwrap_or(usize::MAX),
+            moves_out: moves_per_host.unwrap_or(MOVES_OUT),
+        }
+    }
+
+    /// That of the latest rollout, without the work of telling `Blocked` from `Running`.
+    pub fn rollout_state(&self) -> Option<&State> {
+        self.rollout.as_ref().map(|rollout| &rollout.state)
+    }
+
+    /// That of the latest rollout.
+    pub fn policy(&self) -> Policy {
+        self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
+    }
+
+    fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
+        self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
+    }
+
+    fn set_turn(&mut self, name: &str, turn: Option<Turn>) {
+        self.amend(name, |intent| intent.turn = turn);
+    }
+
+    /// Changes the rollout, if it has not ended.
+    fn amend_rollout(&mut self, change: impl FnOnce(&mut RolloutIntent)) -> Result<(), Error> {
+        let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
+        let mut rollout = rollout.ok_or(Error::NoRollout)?.clone();
+        change(&mut rollout);
+        self.set_rollout(rollout);
+        Ok(())
+    }
+
+    fn set_rollout(&mut self, rollout: RolloutIntent) {
+        self.journal.record(Change::Rollout(rollout.clone()));
+        (self.rollout, self.stale) = (Some(rollout), true);
+    }
+}
+
+fn lateness(done: bool, reachable: bool) -> &'static str {
+    match (done, reachable) {
+        (false, _) => "its patching was not reported done in time",
+        (true, false) => "its agent did not come back in time",
+        (true, true) => "it did not come back empty from a reboot in time",
+    }
+}

@@ -1,0 +1,133 @@
+//! Chooses the hosts that a rollout takes out next.
+//!
+//! A host is taken only together with a booking for each of its VMs, so one that is out never waits for room.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use decant_api::controller::Obstacle;
+
+use super::rooms::{Fit, Rooms, Traveller, Trust};
+use super::snapshot::{Limits, Motion, Patch};
+
+/// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before any at the next.
+#[derive(Clone, Copy, Debug)]
+enum Price {
+    /// They go to patched hosts, and stay.
+    OneMove,
+    /// Some go to unpatched hosts, and move again.
+    TwoMoves,
+    /// Other VMs move too, to make room.
+    Evictions,
+}
+
+/// How many hosts one plan tries to make room for, in vain, while others are out. It is the costly search.
+const EVICTION_TRIES: usize = 8;
+
+impl<'a> Rooms<'a> {
+    pub(super) fn admit(&mut self, limits: Limits) -> Vec<usize> {
+        let hosts = &self.snapshot.hosts;
+        let mut out: HashMap<Option<&str>, usize> = HashMap::new();
+        for host in hosts.iter().filter(|host| host.patch == Patch::Out) {
+            *out.entry(host.rack).or_default() += 1;
+        }
+        let mut total: usize = out.values().sum();
+        let mut queue: Vec<_> = (0..hosts.len()).filter(|&host| self.is_ready(host)).collect();
+        let mut admitted = Vec::new();
+        for price in [Price::OneMove, Price::TwoMoves, Price::Evictions] {
+            self.rank(&mut queue, price);
+            let mut tries = match price {
+                Price::Evictions if total > 0 => EVICTION_TRIES,
+                _ => usize::MAX,
+            };
+            queue.retain(|&host| {
+                let in_rack = out.entry(hosts[host].rack).or_default();
+                let rack_full = hosts[host].rack.is_some() && *in_rack >= limits.max_out_per_rack;
+                if total >= limits.max_out || rack_full || tries == 0 || !self.is_ready(host) {
+                    return true;
+                }
+                let taken = self.take_out(host, price);
+                if taken {
+                    (total, *in_rack) = (total + 1, *in_rack + 1);
+                    admitted.push(host);
+                } else {
+                    tries -= 1;
+                }
+                !taken
+            });
+        }
+        admitted
+    }
+
+    fn is_ready(&self, index: usize) -> bool {
+        let host = &self.snapshot.hosts[index];
+        let free_to_go = |vm: &super::Vm| vm.motion != Motion::Held && self.bar(vm).is_none();
+        host.patch == Patch::Due
+            && host.reachable
+            && self.room(index).inbound_mib == 0
+            && host.vms.iter().all(free_to_go)
+    }
+
+    fn rank(&self, queue: &mut [usize], price: Price) {
+        let sizes = |host: usize| self.snapshot.hosts[host].vms.iter().map(|vm| vm.mib());
+        match price {
+            // Big VMs fit only on hosts fresh from patching, so they get those.
+            Price::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
+            // Small ones fit in the gaps of other hosts.
+            _ => queue.sort_by_cached_key(|&host| sizes(host).map(|mib| mib * mib).sum::<i64>()),
+        }
+    }
+
+    fn take_out(&mut self, host: usize, price: Price) -> bool {
+        self.set_open(host, false);
+        let placed = self.all_or_none(&self.waiting(host), |rooms, traveller| match price {
+            Price::OneMove => rooms.settle(traveller, |patch| patch != Patch::Due),
+            Price::TwoMoves => rooms.settle(traveller, |_| true),
+            Price::Evictions => rooms.squeeze(traveller),
+        });
+        self.set_open(host, !placed);
+        placed
+    }
+
+    fn settle(&mut self, traveller: Traveller<'a>, accept: impl Fn(Patch) -> bool) -> bool {
+        let best =
+            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, Trust::Proven).next();
+        let best = best.filter(|&host| accept(self.snapshot.hosts[host].patch));
+        best.inspect(|&host| self.send(traveller, host)).is_some()
+    }
+
+    /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to bring any.
+    pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
+        let hosts = &self.snapshot.hosts;
+        let moving = |vm: &super::Vm| matches!(vm.motion, Motion::Leaving | Motion::Arriving);
+        let stalled = admitted.is_empty()
+            && self.bookings().is_empty()
+            && !hosts.iter().any(|host| host.patch == Patch::Out)
+            && !hosts.iter().any(|host| host.reachable && host.vms.iter().any(moving));
+        let mut held_back = BTreeMap::new();
+        for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
+            let stuck = |vm: &super::Vm| vm.motion == Motion::Held || self.bar(vm).is_some();
+            let obstacles = if stalled {
+                self.obstacles_after_packing(index)
+            } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
+                self.obstacles(index, |vm| !hosts[index].reachable || stuck(vm))
+            } else {
+                continue;
+            };
+            held_back.insert(hosts[index].name.into(), obstacles);
+        }
+        held_back
+    }
+
+    /// Blames only the VMs that are left when the others have been placed.
+    fn obstacles_after_packing(&mut self, host: usize) -> Vec<Obstacle> {
+        self.set_open(host, false);
+        for traveller in self.waiting_on(&[host]) {
+            self.squeeze(traveller);
+        }
+        let obstacles = self.obstacles(host, |vm| !self.is_booked(vm));
+        self.roll_back(0);
+        self.set_open(host, true);
+        obstacles
+    }
+}

@@ -1,0 +1,68 @@
+//! A dry run.
+
+use std::collections::VecDeque;
+
+use decant_api::agent::{Attempt, Report};
+use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
+
+use super::{Rehearsal, Work};
+use crate::fleet::{Error, Intent, Order};
+
+/// A tick is about this fraction of one host's turn, which bounds both the error and the number of plans.
+const TICKS_PER_TURN: u64 = 200;
+
+/// Rehearses a rollout from the state that [`Fleet::at_rest`](crate::fleet::Fleet::at_rest) gives.
+pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
+    let DryRun { mut rollout, link_rate, patch_ms } = request;
+    if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms {
+        let advice =
+            "give a link of at least 10mbit, and a time to patch that is below the timeout";
+        return Err(Error::Invalid(advice.into()));
+    }
+    let used = |report: &Report| report.vms.iter().map(|vm| vm.spec.memory_mib << 20).sum::<u64>();
+    let drain_ms = reports.iter().map(used).max().unwrap_or(0) / (link_rate / 1000);
+    let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1);
+    rollout.policy.patch_timeout_ms = u64::MAX;
+
+    let once =
+        |vm: &decant_api::VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let mut rehearsal = Rehearsal::new(intent, reports, link_rate, once);
+    rehearsal.fleet.start_rollout(rollout, 0)?;
+    let mut forecast = Forecast::default();
+    let mut patching: VecDeque<Turn> = VecDeque::new();
+    loop {
+        let now_ms = rehearsal.now_ms();
+        while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
+            rehearsal.set_reachable(&turn.host, true);
+            rehearsal.fleet.patch_done(&turn.host)?;
+            forecast.duration_ms = turn.back_ms;
+            forecast.turns.push(turn);
+        }
+        for order in rehearsal.tick(tick_ms) {
+            match order {
+                Order::Move(outgoing) => {
+                    let Attempt { vm, source, destination, .. } = outgoing.attempt;
+                    forecast.moves.push(PlannedMove {
+                        at_ms: now_ms,
+                        vm: vm.name,
+                        source,
+                        destination,
+                    });
+                }
+                Order::Patch { host } => {
+                    rehearsal.power_off(&host);
+                    let back_ms = now_ms.saturating_add(patch_ms);
+                    patching.push_back(Turn { host, drained_ms: now_ms, back_ms });
+                }
+                Order::Repair { .. } => {}
+            }
+        }
+        let out = rehearsal.fleet.hosts_out();
+        forecast.most_out = forecast.most_out.max(out);
+        if out == 0 && !rehearsal.is_moving() && !rehearsal.fleet.is_stale() {
+            forecast.blocked = rehearsal.fleet.rollout()?.hosts;
+            forecast.blocked.retain(|member| member.stage != Stage::Patched);
+            return Ok(forecast);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A real [`Fleet`], run on a made-up clock against a model of its hosts.
+//!
+//! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad luck to it.
+
+mod forecast;
+mod hosts;
+#[cfg(test)]
+mod tests;
+
+use std::time::{Duration, Instant};
+
+use decant_api::agent::Report;
+use decant_api::{Vm, VmSpec};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::fleet::{Fleet, Intent, Order};
+pub use forecast::forecast;
+use hosts::Hosts;
+pub use hosts::Work;
+
+/// Without news, the fleet is given a step this often.
+const IDLE_STEP_MS: u64 = 5_000;
+
+/// The controller and its hosts.
+pub struct Rehearsal<'a> {
+    /// The controller. Its store never fails, and takes no time.
+    pub fleet: Fleet,
+    hosts: Hosts,
+    work: Box<dyn Fn(&VmSpec) -> Work + 'a>,
+    now_ms: u64,
+    stepped_ms: u64,
+    slowest_step: Duration,
+}
+
+impl<'a> Rehearsal<'a> {
+    /// Each report is a host that is up. `link_rate` is in bytes a second, and `work` says what a VM's move takes.
+    pub fn new(
+        intent: Intent,
+        reports: Vec<Report>,
+        link_rate: u64,
+        work: impl Fn(&VmSpec) -> Work + 'a,
+    ) -> Self {
+        let names: Vec<_> = intent.hosts.keys().cloned().collect();
+        let mut fleet = Fleet::new(intent, StdRng::seed_from_u64(0));
+        names.iter().for_each(|name| fleet.handle_silence(name));
+        let hosts = Hosts::new(reports, link_rate);
+        let mut this = Self {
+            fleet,
+            hosts,
+            work: Box::new(work),
+            now_ms: 0,
+            stepped_ms: 0,
+            slowest_step: Duration::ZERO,
+        };
+        this.deliver_reports();
+        this
+    }
+
+    /// The time since the start.
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// Lets the controller act, and then time pass. Returns its orders: moves have started, patching is the caller's.
+    pub fn tick(&mut self, ms: u64) -> Vec<Order> {
+        let mut orders = Vec::new();
+        while self.fleet.is_stale() || self.now_ms >= self.stepped_ms + IDLE_STEP_MS {
+            self.stepped_ms = self.now_ms;
+            let started = Instant::now();
+            orders.extend(self.fleet.step(self.now_ms));
+            self.slowest_step = self.slowest_step.max(started.elapsed());
+            let (_, count) = self.fleet.take_changes();
+            self.fleet.handle_saved(count);
+        }
+        for order in &orders {
+            if let Order::Move(outgoing) = order {
+                self.hosts.start(&outgoing.attempt, (self.work)(&outgoing.attempt.vm));
+            }
+        }
+        self.hosts.pass(ms);
+        self.now_ms += ms;
+        self.deliver_reports();
+        orders.iter().for_each(|order| self.fleet.finished(order, None));
+        orders
+    }
+
+    /// Cuts a host off from the controller and its peers, or mends that. Its migrations stand still meanwhile.
+    pub fn set_reachable(&mut self, host: &str, reachable: bool) {
+        self.hosts.set_reachable(host, reachable);
+        if !reachable {
+            self.fleet.handle_silence(host);
+        }
+        self.deliver_reports();
+    }
+
+    /// Fails a host's migrations that are still in precopy.
+    pub fn break_precopies(&mut self, host: &str) {
+        self.hosts.break_precopies(host);
+    }
+
+    /// Switches a host off until it is made reachable again, freshly booted. Its VMs die.
+    pub fn power_off(&mut self, host: &str) {
+        self.set_reachable(host, false);
+        self.hosts.wipe(host);
+    }
+
+    /// The longest that a step of the controller has really taken.
+    pub fn slowest_step(&self) -> Duration {
+        self.slowest_step
+    }
+
+    /// Whether any migration is under way.
+    pub fn is_moving(&self) -> bool {
+        self.hosts.is_moving()
+    }
+
+    /// Every copy on every host, whatever the controller believes.
+    pub fn copies(&self) -> impl Iterator<Item = &Vm> {
+        self.hosts.copies()
+    }
+
+    fn deliver_reports(&mut self) {
+        self.hosts.take_reports().into_iter().for_each(|report| self.fleet.handle_report(report));
+    }
+}

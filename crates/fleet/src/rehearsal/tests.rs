@@ -1,0 +1,207 @@
+//! Whole rollouts over small modelled fleets.
+
+use std::collections::BTreeSet;
+
+use decant_api::VmState;
+use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State};
+use proptest::prelude::*;
+
+use super::*;
+use crate::fleet::{Error, HostIntent};
+
+const TICK_MS: u64 = 1000;
+const LINK_RATE: u64 = 1 << 20;
+
+/// Hosts `a`, `b` and so on, in two racks by turns, each with a capacity and VMs `a0`, `a1` and so on.
+fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
+    let (mut intent, mut reports) = (Intent::default(), Vec::new());
+    for (letter, &(capacity_mib, sizes)) in ('a'..).zip(hosts) {
+        let (host, rack) = (letter.to_string(), (letter as u8 % 2).to_string());
+        let vm = |(index, &memory_mib): (usize, &u64)| {
+            let (name, (vmm, group, settings, goals)) =
+                (format!("{host}{index}"), Default::default());
+            let spec = VmSpec { name, memory_mib, vmm, group, settings, goals };
+            Vm { spec, host: host.clone(), epoch: 0, state: VmState::Running, reason: None }
+        };
+        let vms = sizes.iter().enumerate().map(vm).collect();
+        intent.hosts.insert(host.clone(), HostIntent::new(([0; 4], 0).into(), Some(rack)));
+        reports.push(Report {
+            host,
+            capacity_mib,
+            vmms: vec![String::new()],
+            vms,
+            ..Report::default()
+        });
+    }
+    (intent, reports)
+}
+
+fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> Rehearsal<'static> {
+    let once = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let mut rehearsal = Rehearsal::new(intent, reports, LINK_RATE, once);
+    rehearsal.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
+    rehearsal
+}
+
+fn one_at_a_time() -> Rehearsal<'static> {
+    let policy = Policy { max_out: Some(1), patch_timeout_ms: 60_000, ..Policy::default() };
+    start(fleet(&[(9, &[3]), (9, &[2]), (9, &[1])]), policy)
+}
+
+impl Rehearsal<'_> {
+    /// The hosts that are handed over in this many ticks.
+    fn handovers(&mut self, ticks: usize) -> Vec<String> {
+        let orders = (0..ticks).flat_map(|_| self.tick(TICK_MS));
+        orders
+            .filter_map(|order| if let Order::Patch { host } = order { Some(host) } else { None })
+            .collect()
+    }
+
+    fn patch(&mut self, host: &str) {
+        assert!(
+            self.copies().all(|copy| copy.host != host),
+            "{host} was handed over with a VM on it"
+        );
+        self.power_off(host);
+        self.set_reachable(host, true);
+        self.fleet.patch_done(host).unwrap();
+    }
+
+    /// Patches whatever is handed over, until the rollout stops running. `check` sees every tick.
+    fn play(&mut self, mut check: impl FnMut(&Self)) {
+        while self.state() == State::Running {
+            assert!(self.now_ms() < 1000 * TICK_MS, "it never ends");
+            self.handovers(1).iter().for_each(|host| self.patch(host));
+            check(self);
+        }
+    }
+
+    fn state(&self) -> State {
+        self.fleet.rollout().unwrap().state
+    }
+
+    fn stage(&self, host: &str) -> Stage {
+        self.fleet.rollout().unwrap().hosts.into_iter().find(|it| it.name == host).unwrap().stage
+    }
+
+    fn cordoned(&self) -> Vec<String> {
+        self.fleet.hosts().into_iter().filter(|it| it.cordoned).map(|it| it.name).collect()
+    }
+}
+
+#[test]
+fn a_host_returns_only_when_it_is_done_and_has_rebooted() {
+    let mut rehearsal = one_at_a_time();
+    assert_eq!(rehearsal.fleet.patch_done("a"), Err(Error::NotPatching("a".into())));
+    let [host] = &rehearsal.handovers(9)[..] else { panic!() };
+    assert_eq!(rehearsal.fleet.uncordon(host), Err(Error::InRollout(host.clone())));
+
+    rehearsal.fleet.patch_done(host).unwrap();
+    rehearsal.handovers(9);
+    assert_eq!(rehearsal.stage(host), Stage::Returning);
+    rehearsal.patch(host);
+    rehearsal.handovers(1);
+    assert_eq!(rehearsal.stage(host), Stage::Patched);
+    assert!(!rehearsal.cordoned().contains(host));
+}
+
+#[test]
+fn a_host_that_never_returns_stays_cordoned_and_pauses_the_rollout() {
+    let mut rehearsal = one_at_a_time();
+    let dead = rehearsal.handovers(9).remove(0);
+    rehearsal.power_off(&dead);
+    assert_eq!(rehearsal.handovers(99), [""; 0]);
+    assert!(matches!(rehearsal.stage(&dead), Stage::Failed { .. }));
+    assert!(matches!(rehearsal.state(), State::Paused { .. }));
+
+    rehearsal.fleet.resume_rollout().unwrap();
+    rehearsal.play(|_| ());
+    assert_eq!((rehearsal.state(), rehearsal.cordoned()), (State::Finished, vec![dead]));
+}
+
+#[test]
+fn a_pause_hands_nothing_over_and_an_abort_puts_the_host_back() {
+    let mut rehearsal = one_at_a_time();
+    rehearsal.handovers(1);
+    rehearsal.fleet.pause_rollout("why not").unwrap();
+    assert_eq!(rehearsal.handovers(99), [""; 0]);
+    assert_eq!(rehearsal.cordoned().len(), 1);
+    rehearsal.fleet.abort_rollout(0).unwrap();
+    assert_eq!((rehearsal.handovers(99), rehearsal.cordoned()), (vec![], vec![]));
+}
+
+#[test]
+fn a_host_is_handed_over_only_once_the_store_knows() {
+    let (intent, reports) = fleet(&[(9, &[])]);
+    let mut fleet = start((intent, reports), Policy::default()).fleet;
+    fleet.step(0);
+    for expected in [Stage::Draining, Stage::Patching] {
+        assert_eq!(fleet.step(0), []);
+        fleet.handle_saved(fleet.changes_made());
+        assert_eq!(fleet.step(0).len(), usize::from(expected == Stage::Patching));
+        assert_eq!(fleet.rollout().unwrap().hosts[0].stage, expected);
+    }
+}
+
+#[test]
+fn a_vm_that_cannot_move_blocks_only_its_own_host() {
+    let policy = Policy { max_out: Some(1), ..Policy::default() };
+    let mut rehearsal = start(fleet(&[(21, &[20, 1]), (9, &[2]), (9, &[1])]), policy);
+    rehearsal.play(|_| ());
+    assert_eq!(rehearsal.state(), State::Blocked);
+    assert_eq!([rehearsal.stage("b"), rehearsal.stage("c")], [Stage::Patched, Stage::Patched]);
+    let Stage::Waiting { obstacles } = rehearsal.stage("a") else { panic!() };
+    assert_eq!(obstacles.iter().map(|it| it.vm.as_deref()).collect::<Vec<_>>(), [Some("a0")]);
+}
+
+#[test]
+fn room_is_made_when_no_host_has_it() {
+    let crowded: [(u64, &[u64]); 4] = [(10, &[5, 1, 1]); 4];
+    let mut rehearsal = start(fleet(&crowded), Policy::default());
+    rehearsal.play(|_| ());
+    assert_eq!(rehearsal.state(), State::Finished);
+}
+
+#[test]
+fn a_forecast_moves_each_vm_once_if_a_host_is_spare() {
+    let (intent, reports) = fleet(&[(9, &[4, 4]), (9, &[4, 4]), (9, &[])]);
+    let request =
+        DryRun { rollout: StartRollout::default(), link_rate: LINK_RATE, patch_ms: 100_000 };
+    let forecast = forecast(intent, reports, request).unwrap();
+    assert_eq!((forecast.turns.len(), forecast.moves.len(), forecast.blocked.len()), (3, 4, 0));
+    // Three patches and two drains, one after another.
+    assert!((316_000..322_000).contains(&forecast.duration_ms), "{}", forecast.duration_ms);
+}
+
+proptest! {
+    #[test]
+    fn any_rollout_keeps_its_limits_and_ends_finished_or_explained(
+        hosts in prop::collection::vec((0..12u64, prop::collection::vec(1..9u64, 0..6)), 2..9),
+        groups in prop::collection::vec(0..10u8, 8),
+        (max_out, per_rack, moves) in (1..5usize, 1..3usize, 1..4usize),
+    ) {
+        let sized: Vec<_> =
+            hosts.iter().map(|(spare, vms)| (spare + vms.iter().sum::<u64>(), &vms[..])).collect();
+        let (intent, mut reports) = fleet(&sized);
+        for (vm, group) in reports.iter_mut().filter_map(|it| it.vms.first_mut()).zip(groups) {
+            vm.spec.group = (group < 4).then(|| (group % 2).to_string());
+        }
+        let limits = [max_out, per_rack, moves].map(Some);
+        let [max_out, max_out_per_rack, moves_per_host] = limits;
+        let policy = Policy { max_out, max_out_per_rack, moves_per_host, ..Policy::default() };
+
+        let mut rehearsal = start((intent, reports), policy);
+        rehearsal.play(|rehearsal| {
+            let out: Vec<_> = rehearsal.fleet.hosts().into_iter().filter(|it| it.cordoned).collect();
+            assert!(Some(out.len()) <= max_out);
+            assert!(out.iter().all(|a| out.iter().filter(|b| a.rack == b.rack).count() <= per_rack));
+            let leaving: Vec<_> = rehearsal.copies().filter(|it| it.state == VmState::Leaving).collect();
+            assert!(leaving.iter().all(|a| leaving.iter().filter(|b| a.host == b.host).count() <= moves));
+            let mut seen = BTreeSet::new();
+            let mut grouped = rehearsal.copies().filter(|it| it.spec.group.is_some());
+            assert!(grouped.all(|it| seen.insert((&it.host, &it.spec.group))));
+        });
+        prop_assert!(matches!(rehearsal.state(), State::Finished | State::Blocked));
+        prop_assert_eq!(rehearsal.cordoned(), [""; 0]);
+    }
+}

@@ -1,0 +1,143 @@
+//! The store for several controllers.
+//!
+//! Whoever creates the key `leader` leads, until the lease on that key runs out. The key holds the lease's id and a
+//! count of the leader's writes, and each write swaps it for the next. So a deposed leader can write nothing, and a
+//! write that timed out cannot land after a later one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::gateway::{Condition, Gateway};
+use super::{Error, LEASE, Record};
+
+const LEADER: &str = "decant/leader";
+const RECORDS: &str = "decant/records/";
+/// How often a follower looks for a vacancy, and a leader renews its lease.
+const BEAT: Duration = Duration::from_millis(250);
+/// The wait before trying the next member.
+const RETRY: Duration = Duration::from_millis(50);
+/// By default etcd takes 128 operations in one transaction.
+const BATCH: usize = 100;
+/// Given up from the end of each lease, for clocks that run at different speeds.
+const MARGIN: Duration = Duration::from_millis(100);
+
+/// The lead, while it lasts.
+#[derive(Debug)]
+pub(super) struct Lease {
+    gateway: Arc<Gateway>,
+    id: i64,
+    writes: Mutex<u64>,
+    /// The lease cannot expire before this. Closed once it is given up.
+    expiry: watch::Receiver<Instant>,
+    _renewer: AbortOnDropHandle<()>,
+}
+
+impl Lease {
+    /// Waits, for as long as it takes, until this controller leads.
+    pub async fn win(gateway: &Arc<Gateway>) -> Self {
+        let mut failing = false;
+        loop {
+            match Self::campaign(gateway).await {
+                Ok(Some(lease)) => return lease,
+                Ok(None) => failing = false,
+                Err(error) if !std::mem::replace(&mut failing, true) => tracing::warn!(%error),
+                Err(_) => {}
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn campaign(gateway: &Arc<Gateway>) -> Result<Option<Self>, Error> {
+        if !gateway.range(LEADER).await?.is_empty() {
+            return Ok(None);
+        }
+        let (renewed, expiry) = watch::channel(expiry_from_now());
+        let id = gateway.grant(LEASE).await?;
+        let renewer = tokio::spawn(keep_renewing(gateway.clone(), id, renewed));
+        let _renewer = AbortOnDropHandle::new(renewer);
+        let lease = Self { gateway: gateway.clone(), id, writes: Mutex::new(0), expiry, _renewer };
+        let mark = lease.mark(0);
+        let won =
+            lease.insist(|| gateway.swap((LEADER, Condition::Absent), (&mark, id), &[])).await?;
+        Ok(won.then_some(lease))
+    }
+
+    pub fn certain_for(&self) -> Duration {
+        self.expiry.borrow().saturating_duration_since(Instant::now())
+    }
+
+    pub async fn lost(&self) {
+        let mut expiry = self.expiry.clone();
+        while expiry.changed().await.is_ok() {}
+    }
+
+    pub async fn load(&self) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let records = self.insist(|| self.gateway.range(RECORDS)).await?;
+        Ok(records.into_iter().map(|(key, value)| (key[RECORDS.len()..].into(), value)).collect())
+    }
+
+    pub async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
+        let mut writes = self.writes.lock().await;
+        for batch in records.chunks(BATCH) {
+            // etcd refuses a transaction that names a key twice. The last value wins.
+            let latest: BTreeMap<_, _> = batch
+                .iter()
+                .map(|(key, value)| (format!("{RECORDS}{key}"), value.clone()))
+                .collect();
+            let batch: Vec<_> = latest.into_iter().collect();
+            let (old, new) = (self.mark(*writes), self.mark(*writes + 1));
+            let swap =
+                || self.gateway.swap((LEADER, Condition::Holds(&old)), (&new, self.id), &batch);
+            if !self.insist(swap).await? {
+                return Err(Error::Deposed);
+            }
+            *writes += 1;
+        }
+        Ok(())
+    }
+
+    fn mark(&self, writes: u64) -> String {
+        format!("{:x}/{writes}", self.id)
+    }
+
+    /// Repeats a call until it works, the lead is lost, or a lease's time has passed: it may be etcd that is full.
+    async fn insist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let started = Instant::now();
+        loop {
+            match call().await {
+                Err(_) if self.certain_for() > RETRY && started.elapsed() < LEASE => {
+                    sleep(RETRY).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+/// Taken before a request is sent, as etcd counts from when it gets it.
+fn expiry_from_now() -> Instant {
+    Instant::now() + LEASE - MARGIN
+}
+
+async fn keep_renewing(gateway: Arc<Gateway>, id: i64, expiry: watch::Sender<Instant>) {
+    loop {
+        let (current, next) = (*expiry.borrow(), expiry_from_now());
+        match timeout_at(current.into(), gateway.renew(id)).await {
+            Ok(Ok(true)) => {
+                expiry.send_replace(next);
+                sleep(BEAT).await;
+            }
+            Ok(Err(_)) if Instant::now() < current => sleep(RETRY).await,
+            _ => break,
+        }
+    }
+    expiry.send_replace(Instant::now());
+}

@@ -1,0 +1,151 @@
+//! The few calls to etcd that are needed, through its JSON gateway. See `journal/etcd-without-protoc.md`.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use decant_http::innermost;
+use reqwest::{Certificate, ClientBuilder, Identity, Url};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Error, Record};
+
+/// A member that takes longer is passed over. Several must fit into one lease.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Where etcd is.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdConfig {
+    /// Its members' client URLs.
+    pub endpoints: Vec<String>,
+    /// For `https`: a directory with etcd's `ca.pem`, and a client's `cert.pem` and `key.pem`.
+    pub certs: Option<PathBuf>,
+}
+
+#[derive(Debug)]
+pub(super) struct Gateway {
+    http: reqwest::Client,
+    endpoints: Vec<Url>,
+    /// Moves on whenever a call fails.
+    current: AtomicUsize,
+}
+
+/// What a transaction demands of one key.
+pub(super) enum Condition<'a> {
+    Absent,
+    Holds(&'a str),
+}
+
+impl Gateway {
+    pub fn new(config: &EtcdConfig) -> Result<Self, Error> {
+        let scheme = if config.certs.is_some() { "https" } else { "http" };
+        let parse = |text: &String| Url::parse(text).ok().filter(|url| url.scheme() == scheme);
+        let endpoints: Option<Vec<_>> = config.endpoints.iter().map(parse).collect();
+        let endpoints = endpoints.filter(|endpoints| !endpoints.is_empty()).ok_or_else(|| {
+            Error::Etcd(
+                "give `endpoints` like `http://IP:2379`; or `https://...`, with `certs`".into(),
+            )
+        })?;
+        let builder = ClientBuilder::new().no_proxy().timeout(REQUEST_TIMEOUT);
+        let builder = match &config.certs {
+            Some(dir) => with_certs(builder, dir)?,
+            None => builder.tls_certs_only([]),
+        };
+        Ok(Self {
+            http: builder.build().map_err(failure)?,
+            endpoints,
+            current: AtomicUsize::new(0),
+        })
+    }
+
+    /// Every key that starts with `prefix`. The read goes through the quorum, so a member that lags cannot mislead.
+    pub async fn range(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let range =
+            json!({ "key": encode(prefix), "range_end": encode(format!("{prefix}\u{7f}")) });
+        let answer = self.call("kv/range", range).await?;
+        let entry = |kv: &Value| {
+            Ok((String::from_utf8(decode(&kv["key"])?).map_err(failure)?, decode(&kv["value"])?))
+        };
+        answer["kvs"].as_array().into_iter().flatten().map(entry).collect()
+    }
+
+    /// If `key` meets the condition, sets it to `value` under `lease` and writes the records, all at once.
+    ///
+    /// Returns whether `key` now holds `value`, so it is safe to repeat after an error.
+    pub async fn swap(
+        &self,
+        (key, condition): (&str, Condition<'_>),
+        (value, lease): (&str, i64),
+        records: &[Record],
+    ) -> Result<bool, Error> {
+        let key = encode(key);
+        let compare = match condition {
+            Condition::Absent => json!({ "key": key, "target": "CREATE", "create_revision": 0 }),
+            Condition::Holds(old) => json!({ "key": key, "target": "VALUE", "value": encode(old) }),
+        };
+        let put = json!({ "key": key, "value": encode(value), "lease": lease.to_string() });
+        let writes = records.iter().map(|(key, value)| match value {
+            Some(value) => json!({ "request_put": { "key": encode(key), "value": encode(value) } }),
+            None => json!({ "request_delete_range": { "key": encode(key) } }),
+        });
+        let success: Vec<_> = writes.chain([json!({ "request_put": put })]).collect();
+        let failure = [json!({ "request_range": { "key": key } })];
+        let txn = json!({ "compare": [compare], "success": success, "failure": failure });
+        let answer = self.call("kv/txn", txn).await?;
+        let found = &answer["responses"][0]["response_range"]["kvs"][0]["value"];
+        Ok(answer["succeeded"] == true || *found == encode(value))
+    }
+
+    pub async fn grant(&self, life: Duration) -> Result<i64, Error> {
+        let answer = self.call("lease/grant", json!({ "TTL": life.as_secs() })).await?;
+        answer["ID"].as_str().and_then(|id| id.parse().ok()).ok_or_else(|| failure(answer))
+    }
+
+    /// Returns false if the lease has expired.
+    pub async fn renew(&self, lease: i64) -> Result<bool, Error> {
+        let answer = self.call("lease/keepalive", json!({ "ID": lease.to_string() })).await?;
+        Ok(answer["result"]["TTL"].is_string())
+    }
+
+    async fn call(&self, method: &str, request: Value) -> Result<Value, Error> {
+        let turn = self.current.load(Relaxed);
+        let mut url = self.endpoints[turn % self.endpoints.len()].clone();
+        url.set_path(&format!("v3/{method}"));
+        let answer =
+            async { self.http.post(url).json(&request).send().await?.json::<Value>().await };
+        let cause = match answer.await {
+            Ok(answer) if answer["header"].is_object() || answer["result"].is_object() => {
+                return Ok(answer);
+            }
+            Ok(answer) => answer.to_string(),
+            Err(error) => format!("{error}: {}", innermost(&error)),
+        };
+        let _ = self.current.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+        Err(Error::Etcd(cause))
+    }
+}
+
+fn with_certs(builder: ClientBuilder, dir: &Path) -> Result<ClientBuilder, Error> {
+    let read = |name| {
+        let path = dir.join(name);
+        std::fs::read(&path).map_err(|error| failure(format!("{}: {error}", path.display())))
+    };
+    let authority = Certificate::from_pem(&read("ca.pem")?).map_err(failure)?;
+    let identity = Identity::from_pem(&[read("cert.pem")?, read("key.pem")?].concat());
+    Ok(builder.tls_certs_only([authority]).identity(identity.map_err(failure)?))
+}
+
+fn encode(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+fn decode(text: &Value) -> Result<Vec<u8>, Error> {
+    BASE64_STANDARD.decode(text.as_str().unwrap_or_default()).map_err(failure)
+}
+
+fn failure(cause: impl ToString) -> Error {
+    Error::Etcd(cause.to_string())
+}

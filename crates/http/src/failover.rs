@@ -1,0 +1,93 @@
+//! Finds the leader among a fleet's controllers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use decant_api::{Problem, ProblemKind};
+use hyper::Method;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::client::{Client, Error, Watch};
+
+/// How long to wait for an election.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Failover {
+    clients: Arc<[Client]>,
+    /// The one to ask first.
+    current: Arc<AtomicUsize>,
+}
+
+impl Failover {
+    pub fn new(clients: Arc<[Client]>) -> Self {
+        assert!(!clients.is_empty(), "there must be a controller to ask");
+        Self { clients, current: Arc::default() }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
+        self.call(Method::GET, path, &()).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        self.call(Method::POST, path, body).await
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        self.ask(method.is_safe(), |client| client.call(method.clone(), path, body)).await
+    }
+
+    pub async fn watch<T>(&self, path: &[&str]) -> Result<Watch<T>, Error> {
+        self.ask(true, |client| client.watch(path)).await
+    }
+
+    /// A request that may have been carried out is put to the next controller only if it is `harmless`.
+    async fn ask<'a, T, F>(
+        &'a self,
+        harmless: bool,
+        ask: impl Fn(&'a Client) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let started = Instant::now();
+        loop {
+            let (first, count) = (self.current.load(Relaxed), self.clients.len());
+            let (mut follower, mut silent) = (None, None);
+            for index in (first..first + count).map(|index| index % count) {
+                let outcome = ask(&self.clients[index]).await;
+                match &outcome {
+                    Err(Error::Refused(Problem { kind: ProblemKind::NotLeader, .. })) => {
+                        follower = Some(outcome);
+                    }
+                    Err(Error::Unanswered { sent, .. }) => {
+                        self.current.store(index + 1, Relaxed);
+                        if *sent && !harmless {
+                            return outcome;
+                        }
+                        silent = Some(outcome);
+                    }
+                    _ => {
+                        self.current.store(index, Relaxed);
+                        return outcome;
+                    }
+                }
+            }
+            if follower.is_none() || started.elapsed() > PATIENCE {
+                return follower.or(silent).expect("there is a controller");
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+}
