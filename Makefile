@@ -42,6 +42,7 @@ packages:
 	@scripts/install-packages build-essential ca-certificates iproute2 nftables
 
 test-packages: packages
+	@scripts/install-packages etcd-server
 	@$(SUDO) scripts/install-qemu
 
 rust:

@@ -14,7 +14,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Method, Request, header::CONTENT_TYPE};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::connect::Connector;
@@ -23,6 +23,7 @@ use crate::{PING_INTERVAL, PING_TIMEOUT};
 
 /// For a server that answers pings but not the request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Why a call gave no result.
@@ -113,10 +114,8 @@ impl Client {
         path: &[&str],
         body: &impl Serialize,
     ) -> Result<Incoming, Error> {
-        let path: String = path
-            .iter()
-            .map(|part| format!("/{}", utf8_percent_encode(part, NON_ALPHANUMERIC)))
-            .collect();
+        let path: String =
+            path.iter().map(|part| format!("/{}", utf8_percent_encode(part, ESCAPED))).collect();
         let mut body = json(body);
         if body == "null" {
             body.clear();

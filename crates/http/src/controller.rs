@@ -27,6 +27,11 @@ impl ControllerClient {
         Self(Failover::new(addresses.iter().map(client).collect()))
     }
 
+    /// The index of the address that it will ask first: after a call that worked, the leader's.
+    pub fn leader(&self) -> usize {
+        self.0.current()
+    }
+
     /// Every host.
     pub async fn hosts(&self) -> Result<Vec<Host>, Error> {
         self.0.get(&["hosts"]).await

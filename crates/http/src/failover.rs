@@ -27,6 +27,10 @@ impl Failover {
         Self { clients, current: Arc::default() }
     }
 
+    pub fn current(&self) -> usize {
+        self.current.load(Relaxed) % self.clients.len()
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
         self.call(Method::GET, path, &()).await
     }

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
+use decant_api::rollout::Rollout;
 use decant_api::{Migration, MigrationId, Milestone, Phase, Vm, VmState};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -24,6 +25,8 @@ pub struct History {
     pub reports: BTreeMap<String, Report>,
     /// What the controller last said of each host that it drains.
     pub drains: BTreeMap<String, Drain>,
+    /// What it last said of its rollout.
+    pub rollout: Option<Rollout>,
     /// When the first drain was asked for.
     pub drain_started: Option<Seconds>,
     /// When the controller first called each host drained.

@@ -12,6 +12,7 @@ pub mod guest;
 pub mod history;
 pub mod night;
 pub mod qemu;
+pub mod rollout;
 pub mod run;
 pub mod sandbox;
 pub mod testbed;

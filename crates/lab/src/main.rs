@@ -14,7 +14,7 @@ use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, night, qemu, up};
+use decant_lab::{bench, chaos, guest, night, qemu, rollout, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
@@ -125,6 +125,20 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Patch many small hosts with a real rollout, while the leader, etcd and agents are killed
+    Rollout {
+        /// How many hosts, of twelve guests each
+        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=1000))]
+        hosts: u32,
+        /// The seed of every draw
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Print the `drain_s` that the night's model expects of a fleet file, to compare with `run`
     Predict {
         /// A fleet file with links of one rate, and no faults or `patch_s`
@@ -207,6 +221,10 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Run { file, json, cold, show_cli, testbed } => {
             let manner = Manner { cold, show_cli, attend: false };
             let report = run(Fleet::read(&file)?, testbed.options()?, manner)?;
+            print(&report, report.ok, json)
+        }
+        Command::Rollout { hosts, seed, json, testbed } => {
+            let report = rollout::run(hosts as usize, seed, testbed.options()?)?;
             print(&report, report.ok, json)
         }
         Command::Up { file, testbed } => match up::up(Fleet::read(&file)?, testbed.options()?)? {},

@@ -33,7 +33,7 @@ pub(super) struct Leader {
     unsaved: Notify,
     /// Signals that what operators are shown may have changed.
     news: watch::Sender<()>,
-    /// A term above ours that an agent has seen.
+    /// The term of a leader that an agent has obeyed, and the store does not know of.
     pub outranked: SetOnce<u64>,
     /// Ends all that was started in this term.
     pub over: CancellationToken,
@@ -58,7 +58,7 @@ impl Leader {
             over: CancellationToken::new(),
         });
         for (name, host) in hosts {
-            leader.connect(&name, host.address);
+            leader.connect(&name, host.address, true);
         }
         leader
     }
@@ -70,8 +70,19 @@ impl Leader {
             never = self.keep_planning() => never,
             error = self.keep_saving() => Err(error),
             () = self.tenure.lost() => Err(store::Error::Deposed),
-            term = self.outranked.wait() => Ok(*term),
+            term = self.give_way() => Ok(term),
         }
+    }
+
+    /// If this controller can still save after an agent has shown a later term, the store was restored from an old
+    /// copy. Hosts that it believes to be in service may then be rebooting.
+    async fn give_way(&self) -> u64 {
+        let term = *self.outranked.wait().await;
+        let reason =
+            "the store is older than what agents remember; check which hosts are being patched";
+        let _ = self.update(|fleet| fleet.pause_rollout(reason));
+        let _ = self.saved().await;
+        term
     }
 
     async fn keep_planning(self: &Arc<Self>) -> ! {
@@ -148,7 +159,9 @@ impl Leader {
     }
 
     /// Starts to follow a host's agent, unless that is being done at this address.
-    pub fn connect(self: &Arc<Self>, host: &str, address: SocketAddr) -> Arc<Link> {
+    ///
+    /// `first` says that the agent cannot have heard of this term yet.
+    pub fn connect(self: &Arc<Self>, host: &str, address: SocketAddr, first: bool) -> Arc<Link> {
         if let Some(link) = self.link(host).filter(|link| link.address == address) {
             return link;
         }
@@ -157,9 +170,9 @@ impl Leader {
             earlier.closed.cancel();
         }
         let (leader, follower) = (self.clone(), link.clone());
-        self.spawn(
-            async move { follower.closed.run_until_cancelled(follower.follow(&leader)).await },
-        );
+        self.spawn(async move {
+            follower.closed.run_until_cancelled(follower.follow(&leader, first)).await
+        });
         link
     }
 

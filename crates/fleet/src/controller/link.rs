@@ -70,11 +70,14 @@ impl Link {
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
-    pub async fn follow(&self, leader: &Leader) {
+    pub async fn follow(&self, leader: &Leader, mut first: bool) {
         let mut retry = FIRST_RETRY;
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
+                if std::mem::take(&mut first) {
+                    self.check_term(leader).await?;
+                }
                 let mut watch = timeout(SILENCE, self.fenced(leader).watch()).await??;
                 loop {
                     self.deliver(leader, &contact, timeout(SILENCE, watch.next()).await??)?;
@@ -87,6 +90,16 @@ impl Link {
             tokio::time::sleep(retry).await;
             retry = SLOWEST_RETRY.min(retry * 2);
         }
+    }
+
+    /// Asks without a fence, since once it has seen ours, the agent cannot tell whether it knew that term before.
+    async fn check_term(&self, leader: &Leader) -> Result<(), Silence> {
+        let term = timeout(SILENCE, self.client.report()).await??.stamp.term;
+        if term >= leader.tenure.term() {
+            let _ = leader.outranked.set(term);
+            std::future::pending().await
+        }
+        Ok(())
     }
 
     /// Afterwards the fleet knows all that the host had done before this call, or holds it to be unreachable.

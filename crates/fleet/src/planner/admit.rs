@@ -22,7 +22,7 @@ enum Price {
 }
 
 /// How many hosts one plan tries to make room for, in vain, while others are out. It is the costly search.
-const EVICTION_TRIES: usize = 8;
+const EVICTION_TRIES: usize = 32;
 
 impl<'a> Rooms<'a> {
     pub(super) fn admit(&mut self, limits: Limits) -> Vec<usize> {
@@ -36,14 +36,13 @@ impl<'a> Rooms<'a> {
         let mut admitted = Vec::new();
         for price in [Price::OneMove, Price::TwoMoves, Price::Evictions] {
             self.rank(&mut queue, price);
-            let mut tries = match price {
-                Price::Evictions if total > 0 => EVICTION_TRIES,
-                _ => usize::MAX,
-            };
+            let mut in_vain = 0;
             queue.retain(|&host| {
                 let in_rack = out.entry(hosts[host].rack).or_default();
                 let rack_full = hosts[host].rack.is_some() && *in_rack >= limits.max_out_per_rack;
-                if total >= limits.max_out || rack_full || tries == 0 || !self.is_ready(host) {
+                let tired =
+                    matches!(price, Price::Evictions) && total > 0 && in_vain >= EVICTION_TRIES;
+                if total >= limits.max_out || rack_full || tired || !self.is_ready(host) {
                     return true;
                 }
                 let taken = self.take_out(host, price);
@@ -51,7 +50,7 @@ impl<'a> Rooms<'a> {
                     (total, *in_rack) = (total + 1, *in_rack + 1);
                     admitted.push(host);
                 } else {
-                    tries -= 1;
+                    in_vain += 1;
                 }
                 !taken
             });

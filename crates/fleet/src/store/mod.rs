@@ -10,7 +10,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::rollout::State;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::fleet::{Change, Intent};
@@ -22,8 +21,6 @@ use gateway::Gateway;
 const TERM: &str = "term";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
-const RESTORED: &str =
-    "the store is older than what agents remember; check which hosts are being patched";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -85,15 +82,8 @@ impl Store {
                 (lease.load().await?, Backend::Etcd(lease))
             }
         };
-        let (last_term, mut intent) = decode(records)?;
+        let (last_term, intent) = decode(records)?;
         let tenure = Tenure { term: last_term.max(floor).saturating_add(1), backend };
-        // Agents have obeyed a leader that this store never heard of: it was restored from an old copy.
-        if floor > last_term
-            && let Some(rollout) = intent.rollout.as_mut().filter(|it| it.ended_ms.is_none())
-        {
-            rollout.state = State::Paused { reason: RESTORED.into() };
-            tenure.save(vec![Change::Rollout(rollout.clone())]).await?;
-        }
         tenure.write(vec![(TERM.into(), Some(encode(&tenure.term)))]).await?;
         Ok((tenure, intent))
     }

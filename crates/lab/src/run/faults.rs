@@ -181,8 +181,11 @@ impl<'a> Saboteur<'a> {
                 Ok(instant(migration.is_some_and(|it| self.steer(it.id))))
             }
             Kind::ControllerCrash => {
-                let controller = &self.testbed.controller;
-                Ok(Blow { acted: controller.kill()?, heal: Box::new(|| controller.start()) })
+                let control = &self.testbed.control;
+                Ok(Blow {
+                    acted: control.kill_controllers()?,
+                    heal: Box::new(|| control.start_controllers()),
+                })
             }
         }
     }

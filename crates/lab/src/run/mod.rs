@@ -3,6 +3,7 @@
 mod drain;
 mod faults;
 mod operator;
+mod patch;
 mod reserve;
 mod sampler;
 
@@ -12,6 +13,7 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use rustix::process::{Pid, Signal, kill_process};
 
+pub use drain::Drainer;
 pub use faults::Faults;
 pub(crate) use reserve::Reserve;
 
@@ -23,7 +25,6 @@ use crate::sandbox::DIRECTORY;
 use crate::testbed::{Options, Testbed};
 use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
 use crate::workload::Fleet;
-use drain::Drainer;
 use sampler::Sampler;
 
 /// How long the API may lag behind the truth once nothing moves.
@@ -96,7 +97,9 @@ pub fn progress(news: impl std::fmt::Display) {
 fn drain(testbed: &Testbed, manner: Manner, violations: &mut Vec<Violation>) -> Result<Ending> {
     let mut drainer = Drainer::new(testbed)?;
     let timeout = format!("{}s", testbed.fleet.deadline_s.ceil());
-    for host in testbed.fleet.drain.iter().filter(|_| manner.show_cli) {
+    for host in
+        testbed.fleet.drain.iter().filter(|_| manner.show_cli && testbed.fleet.patch_s == 0.0)
+    {
         testbed.cli()?.args(["host", "drain", host, "--timeout", &timeout]).status()?;
     }
     drainer.drive(|| Ok(manner.attend && operator::attend(testbed, violations)?))
@@ -140,7 +143,7 @@ pub fn settle(testbed: &Testbed, deadline: Seconds) -> Result<Vec<Violation>> {
 /// The final check. No drained host is left to help, and no controller starts another move.
 fn check_pages(testbed: &Testbed) -> Result<()> {
     progress("checking every page");
-    testbed.controller.kill()?;
+    testbed.control.kill_controllers()?;
     let history = testbed.log.read().clone();
     for host in &testbed.hosts {
         if testbed.fleet.patch_s == 0.0 && history.drained.contains_key(&host.name) {

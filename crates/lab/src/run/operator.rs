@@ -84,8 +84,12 @@ pub fn move_again(testbed: &Testbed, deadline: Seconds) -> Result<()> {
 
 /// Calls off a drain that is late, so that its VMs can be checked at rest.
 pub fn call_off(testbed: &Testbed) -> Result<()> {
-    for host in &testbed.fleet.drain {
-        testbed.insist(async |api| api.uncordon(host).await)?;
+    if testbed.fleet.patch_s > 0.0 {
+        testbed.insist(async |api| api.abort_rollout().await)?;
+    } else {
+        for host in &testbed.fleet.drain {
+            testbed.insist(async |api| api.uncordon(host).await)?;
+        }
     }
     for migration in testbed.insist(async |api| api.migrations().await)? {
         // One that is committed or over cannot be cancelled, and ends by itself.

@@ -1,4 +1,4 @@
-//! An agent or the controller, as a process: starting it, killing it and keeping its accounts.
+//! An agent, a controller or a member of etcd, as a process: starting it, killing it and keeping its accounts.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -12,6 +12,8 @@ use crate::clock::Seconds;
 /// One daemon, through all its restarts.
 pub struct Daemon {
     command: Mutex<Command>,
+    /// What to do if it cannot be started.
+    advice: &'static str,
     log: PathBuf,
     state: Mutex<State>,
 }
@@ -34,9 +36,14 @@ impl Daemon {
     ) -> Result<Self> {
         fs::write(&config, contents.to_string())?;
         let mut command = Command::new(decant);
-        command.args([role, "--config"]).arg(config).stdin(Stdio::null()).stdout(Stdio::null());
-        command.stderr(File::create(&log)?);
-        Ok(Self { command: command.into(), log, state: Mutex::default() })
+        command.args([role, "--config"]).arg(config);
+        Self::of(command, "build it with `cargo build --workspace`", log)
+    }
+
+    /// Any other program. This starts nothing either.
+    pub(super) fn of(mut command: Command, advice: &'static str, log: PathBuf) -> Result<Self> {
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?);
+        Ok(Self { command: command.into(), advice, log, state: Mutex::default() })
     }
 
     /// Starts it in the calling thread's network namespace, unless it runs.
@@ -44,10 +51,15 @@ impl Daemon {
         let (mut state, mut command) = (self.state.lock(), self.command.lock());
         if state.child.is_none() {
             let program = Path::new(command.get_program()).display().to_string();
-            let advice = || format!("starting {program}: build it with `cargo build --workspace`");
+            let advice = || format!("starting {program}: {}", self.advice);
             state.child = Some(command.spawn().with_context(advice)?);
         }
         Ok(())
+    }
+
+    /// Adds to its command line, from its next start.
+    pub fn add_arguments(&self, arguments: &[&str]) {
+        self.command.lock().args(arguments);
     }
 
     /// Kills it, and returns whether it ran.

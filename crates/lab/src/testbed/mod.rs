@@ -2,6 +2,7 @@
 //!
 //! A testbed lives in a [sandbox](crate::sandbox), one in each, and is taken down with it.
 
+mod control;
 mod daemon;
 mod detour;
 mod host;
@@ -23,9 +24,9 @@ use decant_api::controller::{AddHost, StartVm};
 use decant_api::{Goals, Problem, ProblemKind, VmSpec};
 use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
-use decant_trust::Principal;
 use tokio::runtime::Runtime;
 
+pub use control::{Control, Store};
 pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
@@ -60,6 +61,10 @@ pub struct Options {
     pub unthrottled: bool,
     /// How often each guest's heartbeat reads a page.
     pub heartbeat_us: NonZeroU64,
+    /// Where the controllers keep their intent.
+    pub store: Store,
+    /// Their `patch_hook`.
+    pub patch_hook: Vec<String>,
     /// The `[vmm.qemu]` table of each host that has one.
     pub qemu: BTreeMap<String, toml::Table>,
 }
@@ -74,6 +79,8 @@ impl Options {
             plaintext: false,
             unthrottled: false,
             heartbeat_us: guest::Settings::default().heartbeat_us,
+            store: Store::default(),
+            patch_hook: Vec::new(),
             qemu: BTreeMap::new(),
         }
     }
@@ -91,9 +98,9 @@ pub struct Testbed {
     pub options: Options,
     /// Its hosts, in the fleet's order.
     pub hosts: Vec<Host>,
-    /// Its controller's process.
-    pub controller: Daemon,
-    /// Its controller, for an operator.
+    /// Its controllers, and their store.
+    pub control: Control,
+    /// The leading controller, for an operator.
     pub api: ControllerClient,
     /// Its certificates.
     pub trust: Trust,
@@ -105,8 +112,8 @@ pub struct Testbed {
 }
 
 impl Testbed {
-    /// The controller's API, for threads that the testbed's starter starts.
-    pub const CONTROLLER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(link::ROUTER), 7300);
+    /// The first controller's API, for threads that the testbed's starter starts.
+    pub const CONTROLLER: SocketAddr = Control::address(0);
 
     /// Starts the hosts and the controller, with no VM yet. The calling thread joins their network.
     pub fn start(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
@@ -123,9 +130,10 @@ impl Testbed {
             observers::watch_agent(&host, agent, log.clone())?;
             hosts.push(host);
         }
+        let control = Control::start(&options, &trust)?;
         let testbed = Arc::new(Self {
-            controller: start_controller(&options, &trust)?,
-            api: ControllerClient::new(Self::CONTROLLER, operator.as_ref()),
+            api: ControllerClient::any_of(&control.addresses(), operator.as_ref()),
+            control,
             runtime: tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(2)
                 .enable_all()
@@ -208,7 +216,9 @@ impl Testbed {
     /// The `decant` command, pointed at this testbed's controller.
     pub fn cli(&self) -> Result<std::process::Command> {
         let mut command = std::process::Command::new(&self.options.decant);
-        command.env("DECANT_CONTROLLER", Self::CONTROLLER.to_string());
+        let addresses: Vec<_> =
+            self.control.addresses().iter().map(SocketAddr::to_string).collect();
+        command.env("DECANT_CONTROLLER", addresses.join(","));
         match self.trust.directory(&Trust::operator())? {
             Some(certs) => command.env("DECANT_CERTS", certs).env_remove("DECANT_PLAINTEXT"),
             None => command.env("DECANT_PLAINTEXT", "true").env_remove("DECANT_CERTS"),
@@ -243,7 +253,11 @@ impl Testbed {
         loop {
             match self.runtime.block_on(call(&self.api)) {
                 Err(
-                    Unanswered { .. } | Refused(Problem { kind: ProblemKind::Unavailable, .. }),
+                    Unanswered { .. }
+                    | Refused(Problem {
+                        kind: ProblemKind::Unavailable | ProblemKind::NotLeader,
+                        ..
+                    }),
                 ) if clock::now() < deadline => {
                     if let Some(mishap) = self.log.read().mishaps.first() {
                         bail!(mishap.clone());
@@ -263,6 +277,10 @@ impl Testbed {
             let add = AddHost { address: host.address, rack: None };
             self.insist(async |api| api.add_host(&host.name, &add).await)?;
         }
+        if self.fleet.patch_s > 0.0 {
+            self.runtime.spawn(observers::watch_rollout(self.api.clone(), self.log.clone()));
+            return Ok(());
+        }
         for name in &self.fleet.drain {
             self.runtime.spawn(observers::watch_drain(
                 name.clone(),
@@ -276,7 +294,7 @@ impl Testbed {
     fn supervise(&self) {
         let agents =
             self.hosts.iter().map(|host| (format!("the agent of {}", host.name), &host.agent));
-        let daemons: Vec<_> = agents.chain([("the controller".into(), &self.controller)]).collect();
+        let daemons: Vec<_> = agents.chain(self.control.daemons()).collect();
         loop {
             for (name, daemon) in &daemons {
                 if let Some(how) = daemon.supervise() {
@@ -291,17 +309,4 @@ impl Testbed {
         let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
         clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
     }
-}
-
-fn start_controller(options: &Options, trust: &Trust) -> Result<Daemon> {
-    let mut config = toml::toml! {
-        listen = (Testbed::CONTROLLER.to_string())
-        store = (format!("{DIRECTORY}/controller.store"))
-    };
-    trust.configure(&mut config, &Principal::controller())?;
-    let config = (Path::new(DIRECTORY).join("controller.toml"), config);
-    let daemon =
-        Daemon::new(&options.decant, "controller", config, options.log_file("_controller"))?;
-    daemon.start()?;
-    Ok(daemon)
 }

@@ -1,7 +1,8 @@
 //! Listens to guests, agents and the controller, and writes what they say in the history.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader};
+use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
@@ -10,14 +11,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use decant_api::controller::Drain;
+use decant_api::rollout::{Member, Stage};
 use decant_http::{AgentClient, ControllerClient};
 use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::Host;
 use crate::clock::{self, Seconds};
 use crate::guest;
 use crate::guest::wire::{self, Command, Event, Hello};
-use crate::history::{Copy, Log};
+use crate::history::{Copy, History, Log};
 use crate::sandbox::DIRECTORY;
 
 const RECONNECT: Duration = Duration::from_millis(10);
@@ -34,12 +37,16 @@ impl Switchboard {
         let listener = UnixListener::bind(guest::socket(Path::new(DIRECTORY)))?;
         let switchboard = Arc::new(Self { sockets: Mutex::default(), log });
         let accepting = switchboard.clone();
-        thread::spawn(move || {
-            for socket in listener.incoming().flatten() {
-                let switchboard = accepting.clone();
-                thread::spawn(move || switchboard.listen(socket));
+        listener.set_nonblocking(true)?;
+        // One thread for all, since there may be thousands of guests.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener) })?;
+        let accept = async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(accepting.clone().listen(socket));
             }
-        });
+        };
+        thread::spawn(move || runtime.block_on(accept));
         Ok(switchboard)
     }
 
@@ -49,9 +56,10 @@ impl Switchboard {
         socket.map(|socket| wire::send(&socket, &command));
     }
 
-    fn listen(&self, socket: UnixStream) -> io::Result<()> {
-        let mut reader = BufReader::new(socket.try_clone()?);
-        let Some(hello) = wire::receive::<Hello>(&mut reader).next() else { return Ok(()) };
+    async fn listen(self: Arc<Self>, socket: tokio::net::UnixStream) -> io::Result<()> {
+        let mut lines = BufReader::new(socket).lines();
+        let Some(hello) = parse::<Hello>(lines.next_line().await) else { return Ok(()) };
+        let socket = UnixStream::from(lines.get_ref().get_ref().as_fd().try_clone_to_owned()?);
         let (vm, pid) = (hello.vm.clone(), hello.pid);
         self.sockets.lock().insert(pid, socket.into());
         let index = self.log.write(|history| {
@@ -64,13 +72,14 @@ impl Switchboard {
                 change(&mut history.vms.get_mut(&vm).expect("it said hello").copies[index]);
             });
         };
-        for (at, event) in wire::receive::<(Seconds, Event)>(&mut reader) {
+        while let Some((at, event)) = parse::<(Seconds, Event)>(lines.next_line().await) {
             record(&|copy| copy.events.push((at, event.clone())));
             if let Event::Reached(step) = event {
-                let hold = (vm.clone(), step);
-                self.log.wait_until(f64::INFINITY, |history| {
-                    history.holds.values().all(|pending| *pending != hold)
-                });
+                let (log, hold) = (self.log.clone(), (vm.clone(), step));
+                let released =
+                    move |history: &History| history.holds.values().all(|it| *it != hold);
+                tokio::task::spawn_blocking(move || log.wait_until(f64::INFINITY, released))
+                    .await?;
                 self.command(pid, Command::Proceed);
             }
         }
@@ -78,6 +87,10 @@ impl Switchboard {
         self.sockets.lock().remove(&pid);
         Ok(())
     }
+}
+
+fn parse<T: serde::de::DeserializeOwned>(line: io::Result<Option<String>>) -> Option<T> {
+    serde_json::from_str(&line.ok()??).ok()
 }
 
 /// Watches an agent from inside its host, so that no queue delays the news and no cut hides it.
@@ -115,6 +128,36 @@ pub(super) async fn watch_drain(name: String, controller: ControllerClient, log:
                 });
             }
             log.write(|history| history.drains.remove(&name));
+        }
+        tokio::time::sleep(RECONNECT).await;
+    }
+}
+
+/// Watches the rollout, and notes what it says of each host as a drain's watch would.
+pub(super) async fn watch_rollout(controller: ControllerClient, log: Arc<Log>) {
+    loop {
+        if let Ok(mut states) = controller.watch_rollout().await {
+            while let Ok(rollout) = states.next().await {
+                let now = clock::now();
+                log.write(|history| {
+                    history.drain_started.get_or_insert(now);
+                    for Member { name, stage } in &rollout.hosts {
+                        let drain = match stage {
+                            Stage::Waiting { obstacles } if !obstacles.is_empty() => {
+                                Drain::Blocked { obstacles: obstacles.clone() }
+                            }
+                            Stage::Waiting { .. } | Stage::Draining => Drain::Draining,
+                            _ => {
+                                history.drained.entry(name.clone()).or_insert(now);
+                                Drain::Drained
+                            }
+                        };
+                        history.drains.insert(name.clone(), drain);
+                    }
+                    history.rollout = Some(rollout);
+                });
+            }
+            log.write(|history| history.rollout = None);
         }
         tokio::time::sleep(RECONNECT).await;
     }

@@ -29,7 +29,7 @@ fn holdings(testbed: &Testbed) -> Vec<(String, u64, u64)> {
             (format!("KiB of heap of {name}"), heap.unwrap(), ALLOCATOR_KIB),
         ]);
     };
-    of_daemon("the controller", &testbed.controller);
+    of_daemon("the controller", &testbed.control.controllers[0]);
     testbed.hosts.iter().for_each(|host| of_daemon(&host.name, &host.agent));
     for host in &testbed.hosts {
         let (name, state) = (&host.name, host.state_dir.display());

@@ -7,6 +7,8 @@ mod leaks;
 mod links;
 mod promises;
 mod qemu;
+mod rollout;
 mod sabotage;
+mod stores;
 mod support;
 mod workloads;

@@ -97,8 +97,9 @@ async fn add_host(
     Json(request): Json<AddHost>,
 ) -> Reply<Host> {
     let address = request.address;
-    let link = leader
-        .update(|fleet| fleet.add_host(&name, request).map(|()| leader.connect(&name, address)))?;
+    let link = leader.update(|fleet| {
+        fleet.add_host(&name, request).map(|()| leader.connect(&name, address, false))
+    })?;
     leader.saved().await?;
     leader.over.run_until_cancelled(link.closed.run_until_cancelled(link.tried.wait())).await;
     host(Leading(leader), Path(name)).await

@@ -14,8 +14,8 @@ use crate::controller::leader::now_ms;
 use crate::fleet::{Error, Fleet};
 use crate::rehearsal::forecast;
 
-/// A rollout's view covers every host, so it is not rebuilt for each host's report.
-const WATCH_PACE: Duration = Duration::from_millis(50);
+/// A rollout's view covers every host, and every host reports. So the more hosts, the less often it is rebuilt.
+const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);
 
 pub(super) fn router() -> Router<Seat> {
     let pause = |fleet: &mut Fleet| fleet.pause_rollout("an operator paused it");
@@ -34,7 +34,8 @@ async fn status(Leading(leader): Leading) -> Reply<Rollout> {
 }
 
 async fn watch_rollout(Leading(leader): Leading) -> Result<Response, Refusal> {
-    watch(leader, WATCH_PACE, Fleet::rollout)
+    let hosts = leader.read(Fleet::rollout)?.hosts.len();
+    watch(leader, WATCH_PACE_PER_HOST * hosts as u32, Fleet::rollout)
 }
 
 async fn start(at: Leading, Json(request): Json<StartRollout>) -> Reply<Rollout> {

@@ -1,0 +1,169 @@
+//! A testbed's controllers and their store. They run beside the router.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use decant_trust::Principal;
+use serde_json::{Value, json};
+
+use super::link::ROUTER;
+use super::{Daemon, Options, PATIENCE, Testbed, Trust};
+use crate::clock;
+use crate::sandbox::DIRECTORY;
+
+const REPLICAS: u16 = 3;
+const FIRST_PORT: u16 = 7300;
+
+/// Where the controllers keep their intent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Store {
+    /// One controller, with a file.
+    #[default]
+    Embedded,
+    /// Three controllers, on three members of etcd.
+    Etcd,
+}
+
+/// The control plane.
+pub struct Control {
+    /// The controllers.
+    pub controllers: Vec<Daemon>,
+    /// The members of etcd, if that is the store.
+    pub etcd: Vec<Daemon>,
+}
+
+impl Control {
+    pub(super) fn start(options: &Options, trust: &Trust) -> Result<Self> {
+        let (controllers, members) = match options.store {
+            Store::Embedded => (1, 0),
+            Store::Etcd => (REPLICAS, REPLICAS),
+        };
+        std::fs::create_dir_all(Self::disks())?;
+        let control = Self {
+            etcd: (0..members).map(|index| member(index, options)).collect::<Result<_>>()?,
+            controllers: (0..controllers)
+                .map(|index| controller(index, options, trust))
+                .collect::<Result<_>>()?,
+        };
+        control.daemons().try_for_each(|(_, daemon)| daemon.start())?;
+        Ok(control)
+    }
+
+    /// A controller's API, for threads that the testbed's starter starts.
+    pub const fn address(index: u16) -> SocketAddr {
+        SocketAddr::new(IpAddr::V4(ROUTER), FIRST_PORT + index)
+    }
+
+    /// Every controller's API.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        (0..).zip(&self.controllers).map(|(index, _)| Self::address(index)).collect()
+    }
+
+    /// Holds all that the store keeps: the file `embedded`, or a directory `mN` for each member.
+    pub fn disks() -> PathBuf {
+        Path::new(DIRECTORY).join("store")
+    }
+
+    /// Where a member of etcd takes clients.
+    fn client_url(index: u16) -> String {
+        format!("http://127.0.0.1:{}", 2379 + 10 * index)
+    }
+
+    /// Where it takes its peers.
+    pub fn peer_url(index: u16) -> String {
+        format!("http://127.0.0.1:{}", 2380 + 10 * index)
+    }
+
+    /// Every process, with what to call it.
+    pub fn daemons(&self) -> impl Iterator<Item = (String, &Daemon)> {
+        let named = |kind: &'static str| move |(index, daemon)| (format!("{kind} {index}"), daemon);
+        let etcd = self.etcd.iter().enumerate().map(named("etcd member"));
+        etcd.chain(self.controllers.iter().enumerate().map(named("controller")))
+    }
+
+    /// Kills every controller, and returns whether any ran.
+    pub fn kill_controllers(&self) -> Result<bool> {
+        self.controllers.iter().try_fold(false, |any, daemon| Ok(daemon.kill()? || any))
+    }
+
+    /// Starts the controllers that do not run.
+    pub fn start_controllers(&self) -> Result<()> {
+        self.controllers.iter().try_for_each(Daemon::start)
+    }
+}
+
+impl Testbed {
+    /// Waits until a controller leads, and returns its index.
+    pub fn leader(&self) -> Result<usize> {
+        self.insist(async |api| api.hosts().await)?;
+        Ok(self.api.leader())
+    }
+
+    /// Waits until a member leads etcd, and returns its index.
+    pub fn etcd_leader(&self) -> Result<usize> {
+        let leads = |&index: &u16| {
+            let status = self.ask_etcd(index, "maintenance/status", json!({})).unwrap_or_default();
+            status["leader"].is_string() && status["leader"] == status["header"]["member_id"]
+        };
+        let deadline = clock::now() + PATIENCE;
+        loop {
+            if let Some(index) = (0..REPLICAS).find(leads) {
+                return Ok(index.into());
+            }
+            ensure!(clock::now() < deadline, "no member leads etcd");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Calls one member's JSON gateway.
+    pub fn ask_etcd(&self, index: u16, method: &str, request: Value) -> Result<Value> {
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
+        let request =
+            client.post(format!("{}/v3/{method}", Control::client_url(index))).json(&request);
+        self.runtime.block_on(async {
+            Ok(request
+                .timeout(Duration::from_secs(2))
+                .send()
+                .await?
+                .error_for_status()?
+                .json()
+                .await?)
+        })
+    }
+}
+
+fn controller(index: u16, options: &Options, trust: &Trust) -> Result<Daemon> {
+    let endpoints: Vec<_> = (0..REPLICAS).map(Control::client_url).collect();
+    let mut config = match options.store {
+        Store::Embedded => {
+            toml::toml! { store = (format!("{}/embedded", Control::disks().display())) }
+        }
+        Store::Etcd => toml::toml! { etcd.endpoints = endpoints },
+    };
+    config.insert("listen".into(), Control::address(index).to_string().into());
+    config.insert("patch_hook".into(), options.patch_hook.clone().into());
+    trust.configure(&mut config, &Principal::controller())?;
+    let config = (Path::new(DIRECTORY).join(format!("controller{index}.toml")), config);
+    Daemon::new(
+        &options.decant,
+        "controller",
+        config,
+        options.log_file(&format!("_controller{index}")),
+    )
+}
+
+fn member(index: u16, options: &Options) -> Result<Daemon> {
+    let cluster: Vec<_> =
+        (0..REPLICAS).map(|it| format!("m{it}={}", Control::peer_url(it))).collect();
+    let (clients, peers) = (Control::client_url(index), Control::peer_url(index));
+    let mut command = Command::new("etcd");
+    command.args(["--name", &format!("m{index}"), "--initial-cluster", &cluster.join(",")]);
+    command.arg("--data-dir").arg(Control::disks().join(format!("m{index}")));
+    command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+    command.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
+    command.env("GOMAXPROCS", "2");
+    Daemon::of(command, "install etcd-server", options.log_file(&format!("_etcd{index}")))
+}

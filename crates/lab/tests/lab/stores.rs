@@ -1,0 +1,312 @@
+//! The controller's promises, with real agents: one suite on both stores, and what only etcd can suffer.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use decant_api::agent::Fence;
+use decant_api::controller::{Drain, MigrateVm};
+use decant_api::rollout::{Stage, StartRollout, State};
+use decant_api::{Phase, ProblemKind};
+use decant_http::{AgentClient, ControllerClient, Error};
+use decant_lab::history::Harm;
+use decant_lab::sandbox::DIRECTORY;
+use decant_lab::testbed::{Control, Daemon, Options, Store, Testbed, Trust};
+use decant_lab::verdict::violations;
+use decant_lab::{clock, run};
+use decant_trust::Principal;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::support::{BUSY, PATIENCE, eventually, fleet, migrate, options, sandboxed, two_hosts};
+
+macro_rules! on_both_stores {
+    ($($test:ident),* $(,)?) => {
+        mod embedded {
+            $(#[test] fn $test() { super::sandboxed(|| super::$test(super::Store::Embedded)) })*
+        }
+        mod etcd {
+            $(#[test] fn $test() { super::sandboxed(|| super::$test(super::Store::Etcd)) })*
+        }
+    };
+}
+
+on_both_stores!(
+    an_acknowledged_drain_outlives_a_power_cut,
+    losing_the_leader_disturbs_no_migration,
+    agents_refuse_an_earlier_leader,
+    a_hook_runs_once_even_if_its_leader_dies,
+    a_failing_hook_pauses_the_rollout,
+    a_store_from_an_old_disk_pauses_the_rollout_and_regains_command,
+    the_cli_forecasts_runs_and_aborts_a_rollout,
+);
+
+/// Two hosts, and `vm` on `a`.
+fn start(store: Store, link_gbit: f64, hook: &str) -> Arc<Testbed> {
+    let patch_hook = ["sh", "-c", hook].map(String::from).into_iter().filter(|_| !hook.is_empty());
+    let options = Options { store, patch_hook: patch_hook.collect(), ..options() };
+    let testbed = Testbed::start(fleet(&two_hosts(link_gbit, BUSY)), options).unwrap();
+    testbed.boot().unwrap();
+    testbed
+}
+
+fn call<T>(testbed: &Testbed, call: impl AsyncFn(&ControllerClient) -> Result<T, Error>) -> T {
+    testbed.insist(call).unwrap()
+}
+
+/// A lone controller is started again, and one of three stays dead.
+fn kill_leader(testbed: &Testbed) {
+    let leader = &testbed.control.controllers[testbed.leader().unwrap()];
+    leader.kill().unwrap();
+    if testbed.options.store == Store::Embedded {
+        leader.start().unwrap();
+    }
+}
+
+/// Kills the controllers and the store, does something to their disks, and starts them again.
+fn power_cut(testbed: &Testbed, meanwhile: impl FnOnce()) {
+    let daemons: Vec<_> = testbed.control.daemons().map(|(_, daemon)| daemon).collect();
+    daemons.iter().for_each(|daemon| assert!(daemon.kill().unwrap()));
+    meanwhile();
+    daemons.iter().for_each(|daemon| daemon.start().unwrap());
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn signal(daemon: &Daemon, signal: Signal) {
+    kill_process(Pid::from_raw(daemon.pid().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns once every thread has stopped, which is some time after the signal.
+fn freeze(daemon: &Daemon) {
+    signal(daemon, Signal::STOP);
+    eventually("it to stop", || {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", daemon.pid().unwrap())).unwrap();
+        threads.all(|it| {
+            fs::read_to_string(it.unwrap().path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        })
+    });
+}
+
+fn reboot(testbed: &Testbed, host: &str) {
+    (testbed.host(host).power_off(Harm::SwitchedOff, None).unwrap().heal)().unwrap();
+}
+
+fn stage(testbed: &Testbed, host: &str) -> Stage {
+    let hosts = call(testbed, async |api| api.rollout().await).hosts;
+    hosts.into_iter().find(|member| member.name == host).unwrap().stage
+}
+
+fn await_drained(testbed: &Testbed) {
+    eventually("the drain", || {
+        call(testbed, async |api| api.host("a").await).drain == Some(Drain::Drained)
+    });
+}
+
+/// Checks every page and promise, and returns how many attempts were made to move the VM.
+fn attempts(testbed: &Testbed) -> usize {
+    assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
+    testbed.check_pages();
+    let history = testbed.log.read();
+    assert_eq!(violations(&testbed.fleet, &history), []);
+    history.vms["vm"].attempts.len()
+}
+
+fn an_acknowledged_drain_outlives_a_power_cut(store: Store) {
+    let testbed = start(store, 5.0, "");
+    call(&testbed, async |api| api.cordon("b").await);
+    call(&testbed, async |api| api.drain("a").await);
+    power_cut(&testbed, || ());
+    assert!(call(&testbed, async |api| api.host("b").await).cordoned);
+    call(&testbed, async |api| api.uncordon("b").await);
+    await_drained(&testbed);
+    assert_eq!(attempts(&testbed), 1);
+}
+
+fn losing_the_leader_disturbs_no_migration(store: Store) {
+    let testbed = start(store, 0.05, "");
+    let phases = || -> Vec<_> {
+        call(&testbed, async |api| api.migrations().await).iter().map(|it| it.phase).collect()
+    };
+    call(&testbed, async |api| api.drain("a").await);
+    eventually("precopy", || phases() == [Phase::Active]);
+    kill_leader(&testbed);
+    await_drained(&testbed);
+    assert_eq!((phases(), attempts(&testbed)), (vec![Phase::Completed], 1));
+}
+
+fn agents_refuse_an_earlier_leader(store: Store) {
+    let testbed = start(store, 5.0, "");
+    let identity = testbed.trust.identity(&Principal::controller()).unwrap();
+    let agent = AgentClient::new("a", testbed.host("a").address, identity.as_ref());
+    let report = testbed.runtime.block_on(agent.report()).unwrap();
+    let fence = Fence { term: report.stamp.term, boot: report.boot, until_us: u64::MAX };
+    let stop = |vm| testbed.runtime.block_on(agent.fenced(&fence).stop_vm(vm));
+    stop("another").unwrap();
+
+    kill_leader(&testbed);
+    testbed.leader().unwrap();
+    assert!(stop("vm").unwrap_err().to_string().contains("taken over"));
+    assert_eq!(attempts(&testbed), 0);
+}
+
+fn a_hook_runs_once_even_if_its_leader_dies(store: Store) {
+    let runs = || fs::read_to_string(format!("{DIRECTORY}/runs")).unwrap_or_default();
+    // The empty host goes first, and its hook never ends.
+    let hook = format!("echo $DECANT_HOST >> {DIRECTORY}/runs; [ $DECANT_HOST = a ] || sleep 999");
+    let testbed = start(store, 5.0, &hook);
+    call(&testbed, async |api| api.start_rollout(&StartRollout::default()).await);
+    eventually("b's hook", || runs() == "b\n");
+    kill_leader(&testbed);
+    assert!(call(&testbed, async |api| api.host("b").await).cordoned);
+    reboot(&testbed, "b");
+
+    eventually("a's hook to end", || stage(&testbed, "a") == Stage::Returning);
+    reboot(&testbed, "a");
+    eventually("the end", || {
+        call(&testbed, async |api| api.rollout().await).state == State::Finished
+    });
+    assert_eq!((&*runs(), attempts(&testbed)), ("b\na\n", 1));
+}
+
+fn a_failing_hook_pauses_the_rollout(store: Store) {
+    let testbed = start(store, 5.0, "exit 7");
+    call(&testbed, async |api| api.start_rollout(&StartRollout::default()).await);
+    eventually("the pause", || {
+        call(&testbed, async |api| api.rollout().await).state != State::Running
+    });
+    let reason = "the patch hook ended with exit status: 7".into();
+    assert_eq!(stage(&testbed, "b"), Stage::Failed { reason });
+    assert!(matches!(call(&testbed, async |api| api.rollout().await).state, State::Paused { .. }));
+    assert_eq!(attempts(&testbed), 0);
+}
+
+fn a_store_from_an_old_disk_pauses_the_rollout_and_regains_command(store: Store) {
+    let (testbed, backup) = (start(store, 5.0, ""), Path::new(DIRECTORY).join("backup"));
+    call(&testbed, async |api| api.start_rollout(&StartRollout::default()).await);
+    eventually("b's handover", || stage(&testbed, "b") == Stage::Patching);
+    power_cut(&testbed, || copy(&Control::disks(), &backup));
+    testbed.leader().unwrap();
+    power_cut(&testbed, || copy(&backup, &Control::disks()));
+
+    let rollout = call(&testbed, async |api| api.rollout().await);
+    assert!(
+        matches!(&rollout.state, State::Paused { reason } if reason.contains("older")),
+        "{rollout:?}"
+    );
+    call(&testbed, async |api| api.patch_done("b").await);
+    reboot(&testbed, "b");
+    eventually("b's return", || stage(&testbed, "b") == Stage::Patched);
+    migrate(&testbed, &MigrateVm::default());
+}
+
+fn the_cli_forecasts_runs_and_aborts_a_rollout(store: Store) {
+    let testbed = start(store, 5.0, "true");
+    let expect = |line: &str, code: i32, words: &str| {
+        let output = testbed.cli().unwrap().args(line.split(' ')).output().unwrap();
+        let text = crate::support::text(&output);
+        assert!(output.status.code() == Some(code) && text.contains(words), "{line}: {text}");
+    };
+    expect("rollout start --dry-run --patch-time 10m", 0, "2 hosts in about 20 min, with 1 moves");
+    expect("rollout status", 2, "no rollout");
+    expect("rollout start --no-reboot", 0, "finished: 2 of 2 hosts patched");
+    expect("host cordon a", 0, "cordoned");
+    expect("rollout start b --timeout 1s", 124, "goes on");
+    expect("rollout status", 0, "vm cannot leave: no other host is open");
+    expect("rollout start", 3, "still at work");
+    expect("rollout abort", 0, "aborted");
+    assert_eq!(attempts(&testbed), 1);
+}
+
+/// Asks one controller only.
+fn client_of(testbed: &Testbed, controller: usize) -> ControllerClient {
+    let operator = testbed.trust.identity(&Trust::operator()).unwrap();
+    ControllerClient::new(testbed.control.addresses()[controller], operator.as_ref())
+}
+
+#[test]
+fn a_leader_that_was_frozen_commands_nothing() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        let frozen = testbed.leader().unwrap();
+        let client = client_of(&testbed, frozen);
+        freeze(&testbed.control.controllers[frozen]);
+        assert_ne!(testbed.leader().unwrap(), frozen);
+        call(&testbed, async |api| api.cordon("b").await);
+
+        // To the frozen one, `b` is still open. The request waits for it in its socket.
+        let request = testbed
+            .runtime
+            .spawn(async move { client.migrate_vm("vm", &MigrateVm::default()).await });
+        signal(&testbed.control.controllers[frozen], Signal::CONT);
+        let outcome = testbed.runtime.block_on(request).unwrap();
+        assert!(
+            matches!(&outcome, Err(Error::Refused(it)) if it.kind == ProblemKind::NotLeader),
+            "{outcome:?}"
+        );
+        assert_eq!(attempts(&testbed), 0);
+    });
+}
+
+#[test]
+fn without_a_quorum_nothing_starts_and_nothing_breaks() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        testbed.control.etcd[..2].iter().for_each(|member| assert!(member.kill().unwrap()));
+        assert!(testbed.runtime.block_on(testbed.api.drain("a")).is_err());
+        assert!(
+            testbed.runtime.block_on(testbed.api.migrate_vm("vm", &MigrateVm::default())).is_err()
+        );
+        assert_eq!(testbed.log.read().vms["vm"].attempts.len(), 0);
+
+        testbed.control.etcd[0].start().unwrap();
+        call(&testbed, async |api| api.drain("a").await);
+        await_drained(&testbed);
+        assert_eq!(attempts(&testbed), 1);
+    });
+}
+
+/// With member 1 dead too, there is no quorum without member 0, which missed the cordon.
+fn expect_cordon_with_member_0(testbed: &Testbed) {
+    testbed.control.etcd[1].kill().unwrap();
+    testbed.control.kill_controllers().unwrap();
+    testbed.control.start_controllers().unwrap();
+    assert!(call(testbed, async |api| api.host("b").await).cordoned);
+}
+
+#[test]
+fn a_member_that_returns_with_an_old_disk_catches_up() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        testbed.control.etcd[0].kill().unwrap();
+        call(&testbed, async |api| api.cordon("b").await);
+        testbed.control.etcd[0].start().unwrap();
+        expect_cordon_with_member_0(&testbed);
+    });
+}
+
+/// etcd does not let a member that has forgotten its votes return as itself. It must join afresh.
+#[test]
+fn a_member_that_rejoins_with_an_empty_disk_catches_up() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        let ask = |member, method: &str, request: serde_json::Value| {
+            eventually(method, || testbed.ask_etcd(member, method, request.clone()).is_ok());
+        };
+        let status = testbed.ask_etcd(0, "maintenance/status", json!({})).unwrap();
+        testbed.control.etcd[0].kill().unwrap();
+        fs::remove_dir_all(Control::disks().join("m0")).unwrap();
+        call(&testbed, async |api| api.cordon("b").await);
+
+        ask(2, "cluster/member/remove", json!({ "ID": status["header"]["member_id"] }));
+        ask(2, "cluster/member/add", json!({ "peerURLs": [Control::peer_url(0)] }));
+        testbed.control.etcd[0].add_arguments(&["--initial-cluster-state", "existing"]);
+        testbed.control.etcd[0].start().unwrap();
+        ask(0, "kv/range", json!({ "key": "AA==" }));
+        expect_cordon_with_member_0(&testbed);
+    });
+}
