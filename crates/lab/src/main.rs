@@ -235,7 +235,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             print(&summary, summary.ok, json)
         }
         Command::Qemu { moves, guest, memory_mib, json, testbed } => {
-            let rig = qemu::Rig::start(&[("a", &[]), ("b", &[])], 25.0, testbed.options()?)?;
+            let rig =
+                qemu::Rig::start(&[("a", &[]), ("b", &[])], guest.gbit(), testbed.options()?)?;
             let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
             print(&report, report.ok, json)
         }

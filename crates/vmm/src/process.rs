@@ -149,9 +149,9 @@ impl Process {
         }
     }
 
-    /// Tells a process that is dying, whose sockets close a moment before it ends, from a live one.
+    /// Tells a dying process from a live one: it stops answering some time before it is gone.
     pub(crate) fn blame(&self, action: &'static str, error: io::Error) -> Error {
-        if !self.is_alive() || self.exits_within(Duration::from_millis(100)) {
+        if self.all_threads_are_exiting() || self.exits_within(Duration::from_millis(100)) {
             return Error::Exited;
         }
         Error::failed(action, error)

@@ -21,6 +21,16 @@ pub enum Guest {
     Metal,
 }
 
+impl Guest {
+    /// The rate of its links. An emulated guest needs a slow one to meet many missing pages.
+    pub fn gbit(self) -> f64 {
+        match self {
+            Self::Linux => 2.0,
+            Self::Metal => 25.0,
+        }
+    }
+}
+
 /// How the moves went.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {

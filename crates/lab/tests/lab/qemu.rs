@@ -3,22 +3,24 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use decant_api::controller::{Drain, StartVm};
 use decant_api::{Fate, Migration, MigrationId, Milestone, Phase, Postcopy, VmState};
+use decant_lab::clock;
 use decant_lab::history::Harm;
 use decant_lab::qemu::linux::Linux;
 use decant_lab::qemu::metal::{self, Work};
 use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
 use decant_lab::testbed::{Host, Options};
 
-use crate::support::{BUSY, fleet, options, sandboxed_on, two_hosts};
+use crate::support::{BUSY, PATIENCE, fleet, options, sandboxed_on, two_hosts};
 
 const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 
-/// Slow enough for precopy and postcopy to last seconds each.
-const SLOW_GBIT: f64 = 1.0;
+/// Slow enough for each phase to last over a second, though the guest's pages compress well.
+const SLOW_GBIT: f64 = 0.4;
 
 fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
     sandboxed_on(4, || test(options()).unwrap());
@@ -71,7 +73,12 @@ fn has_kvm(rig: &Rig) -> bool {
 #[test]
 fn linux_moves_to_and_fro() {
     in_sandbox(|options| {
-        let report = to_and_fro(&Rig::start(TWO_HOSTS, 10.0, options)?, Guest::Linux, 1024, 4);
+        let report = to_and_fro(
+            &Rig::start(TWO_HOSTS, Guest::Linux.gbit(), options)?,
+            Guest::Linux,
+            1024,
+            4,
+        );
         assert!(report.ok && report.remote_faults > 0, "{report}");
         Ok(())
     });
@@ -157,6 +164,32 @@ fn postcopy_outlives_a_restart_of_either_agent() {
             (blow.heal)()?;
             assert_eq!(outcome(&rig, id)?, (Phase::Completed, None));
             assert_runs_on(&rig, &mut linux, to)?;
+        }
+        assert_unharmed(&rig, linux)
+    });
+}
+
+/// The handover takes about 20 ms, in which QEMU saves, gives up its locks, loads and resumes.
+#[test]
+fn linux_outlives_an_agent_killed_at_any_moment_of_the_handover() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options)?;
+        let (mut linux, mut here) = (Linux::boot(&rig, 512)?, String::from("a"));
+        for delay_ms in 0..24 {
+            let there = if here == "a" { "b" } else { "a" };
+            let id = rig.send(there, Postcopy::Force)?;
+            assert!(rig.testbed.log.wait_until(clock::now() + PATIENCE, |history| {
+                let mut attempts = history.vms.values().flat_map(|vm| &vm.attempts);
+                attempts.any(|it| it.id() == id && it.at(Milestone::Paused).is_some())
+            }));
+            std::thread::sleep(Duration::from_millis(delay_ms));
+            let victim = [here.as_str(), there][delay_ms as usize % 2];
+            (rig.testbed.host(victim).kill_agent()?.heal)()?;
+            match outcome(&rig, id)? {
+                (Phase::Completed, None) => here = there.into(),
+                other => assert_eq!(other, (Phase::Failed, Some(Fate::Stayed))),
+            }
+            assert_runs_on(&rig, &mut linux, &here)?;
         }
         assert_unharmed(&rig, linux)
     });
