@@ -1,0 +1,159 @@
+//! The examples in `docs/wire-format.md` are the bytes that the code writes and reads.
+//!
+//! If one of these fails, peers of two releases would no longer understand each other.
+
+use std::fmt::Debug;
+
+use decant_protocol::compression::Codec;
+use decant_protocol::frame::{Header, Kind, Label};
+use decant_protocol::handover::{destination, source};
+use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
+use decant_protocol::message::{self, Fetch, Reason, ToDestination, ToSource};
+use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Pages, Run};
+use decant_protocol::{BatchId, PageSet, Round, Span, StreamId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const DOCUMENT: &str = include_str!("../../../docs/wire-format.md");
+const LABEL: Label = Label { migration: 0x1122_3344_5566_7788, epoch: 7 };
+
+/// The lines of the block that opens with `title`.
+fn block(title: &str) -> impl Iterator<Item = &'static str> + use<> {
+    let (_, rest) = DOCUMENT.split_once(&format!("```{title}\n")).expect(title);
+    rest.lines().take_while(|&line| line != "```")
+}
+
+fn hex(line: &str) -> Vec<u8> {
+    let words = line.split('#').next().unwrap().split_whitespace();
+    let bytes = words.flat_map(|word| {
+        let (byte, times) = word.split_once('*').unwrap_or((word, "1"));
+        vec![u8::from_str_radix(byte, 16).unwrap(); times.parse().unwrap()]
+    });
+    bytes.collect()
+}
+
+fn bytes(name: &str) -> Vec<u8> {
+    block(&format!("hex {name}")).flat_map(hex).collect()
+}
+
+fn open(frame: &[u8]) -> (Header, &[u8]) {
+    let (header, body) = frame.split_first_chunk().unwrap();
+    let expected = Header::open(*header, &Kind::ALL).unwrap();
+    expected.verify(body).unwrap();
+    (expected.header, body)
+}
+
+fn assert_frame(golden: &[u8], header: Header, body: &[u8]) {
+    assert_eq!([&header.seal(body), body].concat(), golden);
+    assert_eq!(open(golden), (header, body));
+}
+
+fn assert_messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(name: &str, all: &[T]) {
+    let golden: Vec<_> = block(&format!("hex {name}")).map(hex).collect();
+    assert_eq!(all.iter().map(message::encode).collect::<Vec<_>>(), golden);
+    assert_eq!(golden.iter().map(|it| message::decode(it).unwrap()).collect::<Vec<T>>(), all);
+}
+
+fn assert_greetings<T: Serialize + DeserializeOwned + PartialEq + Debug>(name: &str, all: &[T]) {
+    let golden: Vec<_> = block(&format!("json {name}")).collect();
+    let encode = |greeting| String::from_utf8(handshake::encode(greeting)).unwrap();
+    let decode = |line: &&str| handshake::decode(line.as_bytes()).unwrap();
+    assert_eq!(all.iter().map(encode).collect::<Vec<_>>(), golden);
+    assert_eq!(golden.iter().map(decode).collect::<Vec<T>>(), all);
+}
+
+fn assert_says(words: &str) {
+    assert!(DOCUMENT.contains(words), "docs/wire-format.md should say: {words}");
+}
+
+#[test]
+fn a_frame() {
+    let body = message::encode(&ToDestination::Ping);
+    assert_frame(&bytes("ping"), Header::plain(Kind::Message, LABEL), &body);
+}
+
+#[test]
+fn the_handshake() {
+    let format = Format::ours(ZeroPages::Markers);
+    let ticket = "000102030405060708090a0b0c0d0e0f".into();
+    let hello =
+        Hello { format: format.clone(), ticket, pages: 1024, session: 1, lane: Lane::Control };
+    let header = Header::plain(Kind::Handshake, LABEL).seal(&handshake::encode(&hello));
+    assert_greetings("hello", &[hello]);
+    assert_eq!(header[..], bytes("hello-header"));
+    assert_greetings("lanes", &[[Lane::Control, Lane::Urgent, Lane::Bulk(StreamId(3))]]);
+    assert_greetings("accepted", &[Reply::Ok(format)]);
+    let refusals = [
+        Refusal::Unknown,
+        Refusal::Format { ours: "in words".into(), theirs: "in words".into() },
+        Refusal::Size { ours: 512, theirs: 1024 },
+        Refusal::Session,
+    ];
+    assert_greetings("refusals", &refusals.map(Reply::Err));
+}
+
+#[test]
+fn messages() {
+    let reason = |cancelled| Some(Reason { cancelled, text: "no".into() });
+    let to_destination = [
+        ToDestination::Ping,
+        ToDestination::Step(source::Step::Committed, None),
+        ToDestination::Step(source::Step::Stayed, reason(true)),
+        ToDestination::Allocate(vec![Span::new(0, 5), Span::new(512, 812)]),
+        ToDestination::Retire(StreamId(17)),
+        ToDestination::State(vec![1, 2, 3]),
+    ];
+    assert_messages("to-destination", &to_destination);
+
+    let finals = vec![0xff, 2];
+    let set = PageSet::of(66, [Span::new(0, 8), Span::page(65)]);
+    assert_eq!(PageSet::from_words(66, finals.clone()), Some(set));
+    let to_source = [
+        ToSource::Pong { has_arrivals: true },
+        ToSource::Step(destination::Step::Loaded, None),
+        ToSource::Step(destination::Step::Renounced, reason(false)),
+        ToSource::Placed(BatchId(300)),
+        ToSource::StreamLost(StreamId(17)),
+        ToSource::Finals(finals),
+    ];
+    assert_messages("to-source", &to_source);
+    assert_messages("fetch", &[Fetch(1000)]);
+}
+
+#[test]
+fn pages_plain_and_packed() {
+    let mut builder = Builder::default();
+    for (page, byte) in [(4, 0xab), (5, 0), (6, 0)] {
+        builder.page(Span::page(page), true, |contents| contents.fill(byte));
+    }
+    builder.mark(Run { span: Span::new(512, 812), fill: Fill::Keep });
+    let body = builder.finish();
+    let header = Header { kind: Kind::Pages, label: LABEL, round: Round::FINAL, batch: BatchId(9) };
+    assert_frame(&bytes("pages"), header, body);
+    let pages = Pages::parse(body, header.round, 1024).unwrap();
+    let fills: Vec<_> = pages.runs().map(|(run, _)| run.fill).collect();
+    assert_eq!(fills, [Fill::Data, Fill::Zero, Fill::Keep]);
+
+    // Compressors are free to differ, so only reading is fixed.
+    let golden = bytes("packed");
+    let (packed_header, packed) = open(&golden);
+    assert_eq!(packed_header, Header { kind: Kind::PackedPages, ..header });
+    assert_eq!(Codec::default().unpack(packed), Ok(body));
+}
+
+#[test]
+fn the_numbers_in_its_tables() {
+    for (ours, theirs) in source::Step::ALL.into_iter().zip(destination::Step::ALL) {
+        assert_eq!(message::encode(&ours), message::encode(&theirs));
+        assert_says(&format!("| {} | `{ours:?}` | `{theirs:?}` |", message::encode(&ours)[0]));
+    }
+    for kind in Kind::ALL {
+        let row = DOCUMENT.lines().find(|row| row.starts_with(&format!("| {} | [", kind as u8)));
+        assert!(row.unwrap().ends_with(&format!("| {} |", kind.max_bytes())), "{kind:?}");
+    }
+    for feature in Format::ours(ZeroPages::Literal).features() {
+        assert_says(&format!("| `{feature}` |"));
+    }
+    assert_says(&format!("At most {MAX_DATA_PAGES} pages are data"));
+    assert_says(&format!("Rounds {} to {} are precopy", Round::FIRST.0, Round::LAST.0));
+}
