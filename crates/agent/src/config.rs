@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use decant_api::Bandwidth;
 use decant_engine::ZeroPages;
+use decant_trust::{Identity, Principal};
 use decant_vmm::Launcher;
 use serde::Deserialize;
 
@@ -14,30 +15,49 @@ use crate::Error;
 /// A socket's path has at most 107 bytes, and the rest is needed for the part under `state_dir`.
 const MAX_STATE_DIR_BYTES: usize = 75;
 
+/// What `decant agent --config` reads.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The host's name, as in its certificate.
     pub name: String,
+    /// Where it serves its API.
     pub listen: SocketAddr,
+    /// Where it takes migration streams, at the same address.
     pub stream_port: u16,
+    /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
+    /// For guests' RAM, on a huge-page tmpfs.
     pub memory_dir: PathBuf,
+    /// For records and sockets, on an ordinary tmpfs.
     pub state_dir: PathBuf,
+    /// Its certificate directory.
     pub certs: Option<PathBuf>,
     #[serde(default)]
     plaintext: bool,
+    /// A cap on all that its migrations send.
     pub bandwidth: Option<Bandwidth>,
+    /// How it sends empty pages.
     #[serde(default)]
     pub zero_pages: ZeroPages,
+    /// The VMMs that it may launch.
     #[serde(default)]
     pub vmm: BTreeMap<String, Launcher>,
 }
 
 impl Config {
+    /// Reads a TOML file.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| format!("{error}; give `--config` a file that this user may read"));
         text.and_then(|text| Self::parse(&text))
             .map_err(|cause| Error::Config { path: path.into(), cause })
+    }
+
+    /// Its certificate, unless it does without TLS.
+    pub fn identity(&self) -> Result<Option<Identity>, Error> {
+        let load = |dir| Identity::load(dir)?.require(&Principal::Host(self.name.clone()));
+        Ok(self.certs.as_ref().map(load).transpose()?)
     }
 
     fn parse(text: &str) -> Result<Self, String> {

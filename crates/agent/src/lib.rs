@@ -20,13 +20,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use decant_engine::{Engine, Settings};
-use decant_trust::Identity;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::commands::Agent;
-use crate::config::Config;
+pub use crate::config::Config;
 use crate::store::Store;
 
 /// Why an agent cannot start.
@@ -86,7 +85,11 @@ pub enum Error {
 /// Runs the agent that the file `config` describes. Returns only if it cannot start.
 pub async fn run(config: &Path) -> Result<(), Error> {
     let config = Config::load(config)?;
-    let identity = config.certs.as_deref().map(Identity::load).transpose()?;
+    let identity = config.identity()?;
+    // Time alone must not keep an agent from starting: a paused guest may be waiting for it.
+    if let Some(Err(error)) = identity.as_ref().map(decant_trust::Identity::expiry) {
+        tracing::error!(%error, "no peer will accept this host");
+    }
     decant_memory::check_kernel(&config.memory_dir)?;
     raise_descriptor_limit();
     let store = Store::open(&config.state_dir, &config.memory_dir)?;

@@ -3,16 +3,16 @@
 use std::io;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use decant_trust::{Identity, Principal};
+use decant_trust::{Flaw, Identity, Principal};
 use futures_util::future::BoxFuture;
 use hyper::Uri;
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream, rustls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -39,8 +39,41 @@ impl Connector {
         let socket = TcpStream::connect(self.address).await?;
         socket.set_nodelay(true)?;
         let Some(identity) = self.identity else { return Ok(Box::new(socket)) };
-        let tls = TlsConnector::from(identity.client_config());
-        Ok(Box::new(tls.connect(self.server.server_name(), socket).await?))
+        Ok(Box::new(secure(socket, &self.server, &identity).await?))
+    }
+}
+
+/// When the certificate of the `server` at `address` expires.
+pub async fn certificate_expiry(
+    address: SocketAddr,
+    server: &Principal,
+    identity: &Identity,
+) -> io::Result<SystemTime> {
+    let connecting = async { secure(TcpStream::connect(address).await?, server, identity).await };
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
+    let chain = stream.get_ref().1.peer_certificates().expect("the server has been verified");
+    identity.expiry_of(&chain[0]).map_err(io::Error::other)
+}
+
+async fn secure(
+    socket: TcpStream,
+    server: &Principal,
+    identity: &Identity,
+) -> io::Result<TlsStream<TcpStream>> {
+    // The server would refuse it only after the handshake, and without a useful word.
+    identity.expiry().map_err(|error| io::Error::other(error.to_string()))?;
+    let tls = TlsConnector::from(identity.client_config());
+    tls.connect(server.server_name(), socket).await.map_err(explain)
+}
+
+fn explain(error: io::Error) -> io::Error {
+    let Some(cause) = error.get_ref().and_then(|it| it.downcast_ref()) else { return error };
+    match (Flaw::of(cause), cause) {
+        (Some(flaw), _) => io::Error::other(format!("its certificate {flaw}")),
+        (None, rustls::Error::InvalidMessage(_)) => {
+            io::Error::other("it does not speak TLS; if it has `plaintext = true`, so must callers")
+        }
+        (None, _) => error,
     }
 }
 

@@ -58,7 +58,10 @@ impl Caller {
         match self {
             Self::Verified(principal) if !allowed(principal) => Err(Refusal::new(
                 ProblemKind::Forbidden,
-                format!("the certificate of {principal} does not allow this request"),
+                format!(
+                    "the certificate of {principal} does not allow this request; \
+                     operators command the controller, and it commands the agents"
+                ),
             )),
             _ => Ok(()),
         }

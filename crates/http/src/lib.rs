@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub use agent::AgentClient;
 pub use client::{Error, Watch, innermost};
+pub use connect::certificate_expiry;
 pub use controller::ControllerClient;
 pub use gate::Gate;
 pub use handler::{Caller, Json, Path, Refusal, Reply, lines};

@@ -30,7 +30,6 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 ///
 /// A handler runs to its end even if its caller hangs up.
 pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Router) -> ! {
-    let tls = identity.map(|identity| TlsAcceptor::from(identity.server_config()));
     let router = router.fallback(no_route).method_not_allowed_fallback(no_route);
     let mut lobby = Lobby::<oneshot::Sender<()>>::new(GREETING_ROOM);
     loop {
@@ -39,7 +38,7 @@ pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Ro
                 let (place, crowded_out) = oneshot::channel();
                 lobby.retain(|place| !place.is_closed());
                 drop(lobby.enter(from.ip(), place));
-                tokio::spawn(attend(socket, tls.clone(), router.clone(), crowded_out));
+                tokio::spawn(attend(socket, identity.clone(), router.clone(), crowded_out));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -55,7 +54,7 @@ async fn no_route(method: Method, uri: Uri) -> Refusal {
 
 async fn attend(
     socket: TcpStream,
-    tls: Option<TlsAcceptor>,
+    identity: Option<Identity>,
     router: Router,
     crowded_out: oneshot::Receiver<()>,
 ) {
@@ -68,7 +67,7 @@ async fn attend(
     };
     tokio::select! {
         () = stayed_silent => {}
-        outcome = converse(socket, tls, router, greeted.clone()) => {
+        outcome = converse(socket, identity, router, greeted.clone()) => {
             if let Err(error) = outcome {
                 tracing::debug!(%error, "a connection failed");
             }
@@ -78,15 +77,15 @@ async fn attend(
 
 async fn converse(
     socket: TcpStream,
-    tls: Option<TlsAcceptor>,
+    identity: Option<Identity>,
     router: Router,
     greeted: Arc<AtomicBool>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     socket.set_nodelay(true)?;
-    let (stream, caller): (Box<dyn Transport>, _) = match tls {
+    let (stream, caller): (Box<dyn Transport>, _) = match identity {
         None => (Box::new(socket), Caller::Anyone),
-        Some(tls) => {
-            let stream = tls.accept(socket).await?;
+        Some(identity) => {
+            let stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
             let principal = Principal::of(chain.first().ok_or("no certificate")?)?;
             (Box::new(stream), Caller::Verified(principal))

@@ -23,6 +23,7 @@ const SECRET: u32 = 0o600;
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate_pem: String,
+    life: Duration,
 }
 
 impl Authority {
@@ -41,13 +42,19 @@ impl Authority {
         Ok(Self {
             issuer: Issuer::new(authority_params(), key),
             certificate_pem: read(&dir.join(CA))?,
+            life: CERTIFICATE_LIFE,
         })
+    }
+
+    /// Makes its certificates valid for this long instead of two years, but for ten at most.
+    pub fn lasting(self, life: std::time::Duration) -> Self {
+        Self { life: life.try_into().unwrap_or(Duration::MAX).min(AUTHORITY_LIFE), ..self }
     }
 
     /// Makes a directory that [`Identity::load`](crate::Identity::load) accepts, with a fresh key.
     pub fn issue(&self, principal: &Principal, dir: impl AsRef<Path>) -> Result<(), Error> {
         let name = principal.dns_name()?;
-        let mut params = params(name.as_ref(), CERTIFICATE_LIFE);
+        let mut params = params(name.as_ref(), self.life);
         params.subject_alt_names = vec![rcgen::SanType::DnsName(name.as_ref().try_into()?)];
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];

@@ -1,85 +1,113 @@
-//! A certificate directory, loaded as settings for mutual TLS.
+//! A certificate directory, followed through its renewals.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig, client::Resumption, version::TLS13};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, ServerConfig};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CA, CERT, Error, KEY, Principal};
+use crate::credentials::Credentials;
+use crate::{CA, CERT, Error, Flaw, KEY, Principal};
 
 /// A certificate with its key, and the authority that peers must come from. Cheap to clone.
+///
+/// Ask it for settings anew for each connection: if the files have been renewed, it takes them up. Connections that
+/// are open carry on as they are.
 #[derive(Clone, Debug)]
-pub struct Identity {
+pub struct Identity(Arc<Directory>);
+
+#[derive(Debug)]
+struct Directory {
+    path: PathBuf,
     principal: Principal,
-    server: Arc<ServerConfig>,
-    client: Arc<ClientConfig>,
+    /// The files as last seen, and the last that were any good.
+    latest: Mutex<(Fingerprint, Arc<Credentials>)>,
 }
 
+type Fingerprint = [Option<u64>; 3];
+
 impl Identity {
-    /// Loads `ca.pem`, `cert.pem` and `key.pem` from a directory.
+    /// Loads `ca.pem`, `cert.pem` and `key.pem` from a directory. They may have expired: see [`Self::expiry`].
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, Error> {
-        let dir = dir.as_ref();
-        let certificate = read(&dir.join(CERT))?;
-        let principal = Principal::of(&certificate)?;
-        Self::new(principal, read(&dir.join(CA))?, certificate, read(&dir.join(KEY))?)
-            .map_err(|cause| Error::unusable(dir, cause))
-    }
-
-    fn new(
-        principal: Principal,
-        authority: CertificateDer<'static>,
-        certificate: CertificateDer<'static>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Self, rustls::Error> {
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
-
-        let clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .expect("there is a root, and no revocation list to parse");
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(clients)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
-        // Without resumption, every connection shows a certificate that is valid now.
-        server.send_tls13_tickets = 0;
-
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
-        client.resumption = Resumption::disabled();
-
-        Ok(Self { principal, server: Arc::new(server), client: Arc::new(client) })
+        let path = dir.as_ref().to_owned();
+        let (seen, credentials) = (fingerprint(&path), Credentials::load(&path)?);
+        let principal = credentials.principal.clone();
+        Ok(Self(Directory { path, principal, latest: (seen, credentials.into()).into() }.into()))
     }
 
     /// Whom the certificate names.
     pub fn principal(&self) -> &Principal {
-        &self.principal
+        &self.0.principal
+    }
+
+    /// Fails unless it names `wanted`.
+    pub fn require(self, wanted: &Principal) -> Result<Self, Error> {
+        let (dir, found) = (self.0.path.clone(), self.principal().clone());
+        (found == *wanted).then_some(self).ok_or(Error::Holder {
+            dir,
+            found,
+            wanted: wanted.clone(),
+        })
+    }
+
+    /// When its own certificate expires, or why peers would refuse it now.
+    pub fn expiry(&self) -> Result<SystemTime, Error> {
+        self.0.judge(&self.current())
+    }
+
+    /// The same for a peer's certificate.
+    pub fn expiry_of(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, Flaw> {
+        self.current().judge(certificate)
     }
 
     /// Settings that admit any client of the same authority. The server must then check its [`Principal`].
     pub fn server_config(&self) -> Arc<ServerConfig> {
-        self.server.clone()
+        self.current().server.clone()
     }
 
     /// Settings for connecting to a [`Principal::server_name`].
     pub fn client_config(&self) -> Arc<ClientConfig> {
-        self.client.clone()
+        self.current().client.clone()
+    }
+
+    fn current(&self) -> Arc<Credentials> {
+        let (seen, credentials) = &mut *self.0.latest.lock();
+        let now = fingerprint(&self.0.path);
+        if std::mem::replace(seen, now) != now {
+            match self.0.renewal() {
+                Ok(renewed) => {
+                    tracing::info!(dir = %self.0.path.display(), "took up a new certificate");
+                    *credentials = renewed.into();
+                }
+                // The files may be half copied. They are tried again when they next change.
+                Err(error) => tracing::warn!(%error, "keeping the certificate in use"),
+            }
+        }
+        credentials.clone()
     }
 }
 
-/// Every page of a guest passes through the cipher, so the cheapest comes first.
-fn provider() -> CryptoProvider {
-    use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
-    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
-    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
+impl Directory {
+    fn renewal(&self) -> Result<Credentials, Error> {
+        let renewed = Credentials::load(&self.path)?;
+        if renewed.principal != self.principal {
+            let (found, wanted) = (renewed.principal, self.principal.clone());
+            return Err(Error::Holder { dir: self.path.clone(), found, wanted });
+        }
+        self.judge(&renewed).map(|_| renewed)
+    }
+
+    fn judge(&self, credentials: &Credentials) -> Result<SystemTime, Error> {
+        let verdict = credentials.judge(&credentials.certificate);
+        verdict.map_err(|flaw| Error::Flawed { dir: self.path.clone(), flaw })
+    }
 }
 
-fn read<T: PemObject>(path: &Path) -> Result<T, Error> {
-    T::from_pem_file(path).map_err(|cause| Error::unusable(path, cause))
+/// Of the contents, since a copy may keep its dates, and a file may become readable without changing.
+fn fingerprint(dir: &Path) -> Fingerprint {
+    [CA, CERT, KEY].map(|name| fs::read(dir.join(name)).ok().map(|bytes| xxh3_64(&bytes)))
 }

@@ -4,6 +4,8 @@
 //! that is what both ends of a connection verify: addresses prove nothing.
 
 mod authority;
+mod credentials;
+mod flaw;
 mod identity;
 mod lobby;
 mod principal;
@@ -11,6 +13,7 @@ mod principal;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
+pub use flaw::Flaw;
 pub use identity::Identity;
 pub use lobby::Lobby;
 pub use principal::Principal;
@@ -23,15 +26,35 @@ const KEY: &str = "key.pem";
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// A file is missing, or does not hold what it should.
-    #[error("cannot use {path}: {cause}; give a directory that `decant certs` made")]
+    #[error(
+        "cannot use {path}: {cause}; give a directory that `decant certs` made, and that this user may read"
+    )]
     Unusable {
         /// The file or its directory.
         path: PathBuf,
         /// What is wrong with it.
         cause: String,
     },
+    /// Peers would refuse the certificate.
+    #[error("the certificate in {dir} {flaw}")]
+    Flawed {
+        /// Its directory.
+        dir: PathBuf,
+        /// Why.
+        flaw: Flaw,
+    },
+    /// The certificate is someone else's.
+    #[error("the certificate in {dir} is that of {found}; put the one for {wanted} there")]
+    Holder {
+        /// Its directory.
+        dir: PathBuf,
+        /// Whom it names.
+        found: Principal,
+        /// Whom it should.
+        wanted: Principal,
+    },
     /// A file could not be written.
-    #[error("cannot write {path}: {cause}")]
+    #[error("cannot write {path}: {cause}; choose a directory that this user may write to")]
     Write {
         /// The file.
         path: PathBuf,

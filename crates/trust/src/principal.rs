@@ -51,7 +51,7 @@ impl Principal {
             .map_err(|_| Error::BadName(self.name().into()))
     }
 
-    fn from_dns_name(dns_name: &str) -> Option<Self> {
+    pub(crate) fn from_dns_name(dns_name: &str) -> Option<Self> {
         match dns_name.strip_suffix(".decant")?.rsplit_once('.')? {
             (name, "operator") => Some(Self::Operator(name.into())),
             (name, "controller") => Some(Self::Controller(name.into())),

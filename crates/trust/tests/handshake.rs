@@ -1,8 +1,9 @@
 //! Real handshakes, in memory.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, SystemTime};
 
-use decant_trust::{Authority, Error, Identity, Principal};
+use decant_trust::{Authority, Error, Flaw, Identity, Principal};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::{TempDir, tempdir};
 
@@ -91,4 +92,36 @@ fn keys_are_private() {
     for key in ["ca-key.pem", "a/key.pem"] {
         assert_eq!(ca.path().join(key).metadata().unwrap().permissions().mode() & 0o077, 0);
     }
+}
+
+#[test]
+fn a_renewal_is_taken_up_once_it_is_whole_and_only_if_it_is_good() {
+    let [ca, dir, new] = [(); 3].map(|()| tempdir().unwrap());
+    let authority = |life| Authority::open_or_create(&ca).unwrap().lasting(life);
+    let (hour, client) = (Duration::from_secs(3600), identity(&ca, &host("a")));
+    authority(hour).issue(&host("b"), &dir).unwrap();
+    let server = Identity::load(&dir).unwrap();
+    let hours_left = || {
+        assert_eq!(handshake(&client, &host("b"), &server), Ok(host("a")));
+        let left = server.expiry().unwrap().duration_since(SystemTime::now()).unwrap();
+        left.div_duration_f64(hour).round()
+    };
+
+    authority(5 * hour).issue(&host("c"), &dir).unwrap();
+    assert_eq!(hours_left(), 1.0, "another host's certificate was taken up");
+    authority(9 * hour).issue(&host("b"), &new).unwrap();
+    let copy = |name| std::fs::copy(new.path().join(name), dir.path().join(name)).unwrap();
+    copy("cert.pem");
+    assert_eq!(hours_left(), 1.0, "a certificate was taken up without its key");
+    copy("key.pem");
+    assert_eq!(hours_left(), 9.0);
+}
+
+#[test]
+fn a_refusal_is_told_by_its_cause() {
+    let (ca, foreign) = (tempdir().unwrap(), tempdir().unwrap());
+    let client = identity(&ca, &host("a"));
+    let flaw = |server| Flaw::of(&handshake(&client, &host("b"), &server).unwrap_err());
+    assert_eq!(flaw(identity(&ca, &host("c"))), Some(Flaw::Misnamed(host("c"))));
+    assert_eq!(flaw(identity(&foreign, &host("b"))), Some(Flaw::Foreign));
 }

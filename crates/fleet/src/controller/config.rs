@@ -45,16 +45,12 @@ impl Config {
         }
     }
 
-    pub(super) fn identity(&self) -> Result<Option<Identity>, Error> {
-        let identity = match (&self.certs, self.plaintext) {
-            (Some(dir), false) => Identity::load(dir)?,
-            (None, true) => return Ok(None),
-            _ => return Err(Error::Config("give either `certs` or `plaintext = true`".into())),
-        };
-        if *identity.principal() != Principal::controller() {
-            let holder = identity.principal();
-            return Err(Error::Config(format!("`certs` is for {holder}, not for the controller")));
+    /// Its certificate, unless it does without TLS.
+    pub fn identity(&self) -> Result<Option<Identity>, Error> {
+        match (&self.certs, self.plaintext) {
+            (Some(dir), false) => Ok(Some(Identity::load(dir)?.require(&Principal::controller())?)),
+            (None, true) => Ok(None),
+            _ => Err(Error::Config("give either `certs` or `plaintext = true`".into())),
         }
-        Ok(Some(identity))
     }
 }

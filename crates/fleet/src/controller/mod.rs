@@ -29,7 +29,7 @@ pub enum Error {
     #[error(transparent)]
     Certificates(#[from] decant_trust::Error),
     /// Its address is taken, or not this machine's.
-    #[error("cannot listen on {0}: {1}")]
+    #[error("cannot listen on {0}: {1}; set `listen` to a free port of this machine")]
     Listen(SocketAddr, std::io::Error),
     /// Its store failed.
     #[error(transparent)]

@@ -32,7 +32,10 @@ type Record = (String, Option<Vec<u8>>);
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The embedded store's file failed.
-    #[error("cannot use the store's file: {0}")]
+    #[error(
+        "cannot use the store's file ({0}); `store` must be in a directory that this user may \
+         write to, and only one controller may use it"
+    )]
     File(#[from] redb::Error),
     /// etcd is not configured rightly, does not answer, or has no quorum.
     #[error("cannot use etcd: {0}")]

@@ -1,0 +1,88 @@
+//! What a certificate directory holds at one moment, as settings for mutual TLS.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
+use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{client::Resumption, version::TLS13};
+
+use crate::{CA, CERT, Error, Flaw, KEY, Principal};
+
+/// The last second that a certificate can name, in the year 9999.
+const END_OF_TIME: Duration = Duration::from_secs(253_402_300_799);
+
+#[derive(Debug)]
+pub struct Credentials {
+    pub principal: Principal,
+    pub certificate: CertificateDer<'static>,
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl Credentials {
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        let certificate = read(&dir.join(CERT))?;
+        let principal = Principal::of(&certificate)?;
+        Self::new(principal, read(&dir.join(CA))?, certificate, read(&dir.join(KEY))?)
+            .map_err(|cause| Error::unusable(dir, cause))
+    }
+
+    fn new(
+        principal: Principal,
+        authority: CertificateDer<'static>,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .expect("there is a root, and no revocation list to parse");
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        // Without resumption, every connection shows a certificate that is valid now.
+        server.send_tls13_tickets = 0;
+
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate.clone()], key)?;
+        client.resumption = Resumption::disabled();
+
+        Ok(Self { principal, certificate, server: server.into(), client: client.into(), verifier })
+    }
+
+    /// Judges a certificate as a handshake would now, and says when it expires.
+    pub fn judge(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, Flaw> {
+        let at = |time| {
+            let verdict = self.verifier.verify_client_cert(certificate, &[], time);
+            verdict.map_err(|error| Flaw::of(&error).unwrap_or(Flaw::Foreign))
+        };
+        at(UnixTime::now())?;
+        // The verifier tells the date only of a certificate that has passed it.
+        match at(UnixTime::since_unix_epoch(END_OF_TIME)) {
+            Err(Flaw::Expired(date)) => Ok(date),
+            _ => Ok(UNIX_EPOCH + END_OF_TIME),
+        }
+    }
+}
+
+/// Every page of a guest passes through the cipher, so the cheapest comes first.
+fn provider() -> CryptoProvider {
+    use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
+}
+
+fn read<T: PemObject>(path: &Path) -> Result<T, Error> {
+    T::from_pem_file(path).map_err(|cause| Error::unusable(path, cause))
+}
