@@ -7,6 +7,7 @@
 //! | `PUT /v1/hosts/{name}` | [`AddHost`] | [`Host`] |
 //! | `DELETE /v1/hosts/{name}` | | |
 //! | `POST /v1/hosts/{name}/cordon`, `/uncordon`, `/drain` | | [`Host`] |
+//! | `GET /v1/hosts/{name}/drain` | | [`DrainPlan`] |
 //! | `GET /v1/hosts/{name}/watch` | | a [`Host`] a line: at once and on every change |
 //! | `GET /v1/hosts/{name}/migrations` | | the [`Migration`](crate::Migration)s that its agent remembers |
 //! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
@@ -36,6 +37,8 @@ pub struct Host {
     pub rack: Option<String>,
     /// Whether its agent answers.
     pub reachable: bool,
+    /// If not, why not.
+    pub silence: Option<String>,
     /// Whether it is closed to further VMs.
     pub cordoned: bool,
     /// The limit on the sum of its VMs' memory.
@@ -61,6 +64,28 @@ pub enum Drain {
     },
     /// No VM runs here or needs a page from here. The host may be rebooted.
     Drained,
+}
+
+/// What a drain would do if it were asked for now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainPlan {
+    /// The moves still to start, those that only make room on other hosts included.
+    pub moves: Vec<DrainMove>,
+    /// What would be left.
+    pub obstacles: Vec<Obstacle>,
+}
+
+/// One move of a [`DrainPlan`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainMove {
+    /// The VM.
+    pub vm: String,
+    /// The size of its RAM.
+    pub memory_mib: u64,
+    /// The host that it leaves.
+    pub source: String,
+    /// The host that it goes to.
+    pub destination: String,
 }
 
 /// Why a VM cannot leave.

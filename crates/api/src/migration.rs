@@ -54,11 +54,20 @@ pub struct Goals {
     pub grace_ms: Option<u64>,
     /// Bulk streams, from 1 to 64.
     pub streams: u8,
+    /// A cap on the bytes a second that it sends, before compression. It is lifted at the pause.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bandwidth: Option<u64>,
 }
 
 impl Default for Goals {
     fn default() -> Self {
-        Self { postcopy: Postcopy::Auto, max_pause_ms: 50, grace_ms: Some(30_000), streams: 16 }
+        Self {
+            postcopy: Postcopy::Auto,
+            max_pause_ms: 50,
+            grace_ms: Some(30_000),
+            streams: 16,
+            bandwidth: None,
+        }
     }
 }
 
@@ -217,8 +226,21 @@ pub struct Figures {
     pub postcopy_us: Option<u64>,
     /// Destination: pages fetched on demand.
     pub remote_faults: u64,
+    /// Destination: from hearing of such a fault until its fetch was answered and published.
+    pub fault_latency: Option<Latency>,
     /// Destination: copies of pages dropped because a newer or final one was there.
     pub stale_pages: u64,
+}
+
+/// How long something took, over many times, to within 1%.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latency {
+    /// The median.
+    pub p50_us: u64,
+    /// The 99th percentile.
+    pub p99_us: u64,
+    /// The longest.
+    pub max_us: u64,
 }
 
 /// One round of precopy.

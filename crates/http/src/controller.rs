@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_api::{Console, Migration, MigrationId, Vm};
 use decant_trust::{Identity, Principal};
@@ -70,6 +70,11 @@ impl ControllerClient {
     /// Cordons a host and starts to empty it.
     pub async fn drain(&self, name: &str) -> Result<Host, Error> {
         self.0.post(&["hosts", name, "drain"], &()).await
+    }
+
+    /// What a drain would do.
+    pub async fn drain_plan(&self, name: &str) -> Result<DrainPlan, Error> {
+        self.0.get(&["hosts", name, "drain"]).await
     }
 
     /// The copy that counts of every VM.

@@ -94,6 +94,9 @@ pub struct GoalArgs {
     /// How many connections carry its pages
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
+    /// A cap on its precopy, such as 10gbit; it is lifted at the pause
+    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
+    bandwidth: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -106,6 +109,7 @@ impl GoalArgs {
             max_pause_ms: self.max_pause.unwrap_or(goals.max_pause_ms),
             grace_ms: self.grace.map_or(goals.grace_ms, |grace| grace.0),
             streams: self.streams.unwrap_or(goals.streams),
+            bandwidth: self.bandwidth.or(goals.bandwidth),
         }
     }
 }

@@ -13,6 +13,7 @@ use decant_protocol::{CHUNK_PAGES, Page, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
+use super::latency::Waits;
 use super::memory::GuestMemory;
 use super::session::Session;
 use super::stage::{self, Stage};
@@ -40,6 +41,7 @@ pub struct Arrival {
     pub ear: Ear,
     pub session: Mutex<Option<Arc<Session>>>,
     pub link: Link,
+    pub waits: Mutex<Waits>,
     inbox: Inbox,
     /// Chores where the guest is likely to need them first.
     soon: Queue,
@@ -57,9 +59,9 @@ impl Arrival {
         ear: Ear,
     ) -> (Arc<Self>, Vec<JoinHandle<()>>) {
         let (soon, later) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
-        let (session, closed) = (None.into(), false.into());
+        let (session, waits, closed) = (None.into(), Waits::new().into(), false.into());
         let arrival =
-            Arc::new(Self { this, stage, ear, session, link, inbox, soon, later, closed });
+            Arc::new(Self { this, stage, ear, session, link, waits, inbox, soon, later, closed });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
             let arrival = arrival.clone();
             crate::spawn(name, move || {
@@ -131,6 +133,7 @@ impl Arrival {
     pub fn answer(&self, page: Page) -> Result<bool, decant_memory::Error> {
         let answered = self.with_room(is_full, || self.stage.answer(page))?;
         if answered {
+            self.waits.lock().end(page, Instant::now());
             _ = self.soon.0.send(Chore::Publish(page));
         }
         Ok(answered)
@@ -191,6 +194,7 @@ impl Arrival {
                 if self.answer(page)? {
                     continue;
                 }
+                self.waits.lock().begin(page, Instant::now());
                 // Without a connection the thread waits, and faults again when there is one.
                 let session = self.session.lock().clone();
                 if let Some(urgent) = session.and_then(|session| session.urgent()) {

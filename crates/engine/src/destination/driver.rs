@@ -167,7 +167,10 @@ impl Driver {
             if let Err(error) = arrival.stage.memory().view.release() {
                 return self.suffer(Event::Failed, error.into());
             }
+            arrival.waits.lock().end_all(Instant::now());
         }
+        let latency = arrival.waits.lock().latency();
+        self.this.figures(|figures| figures.fault_latency = latency);
         if let Some(resumed_at) = self.resumed_at.filter(|_| self.released) {
             let postcopy = resumed_at.elapsed().as_micros() as u64;
             self.this.figures(|figures| figures.postcopy_us = Some(postcopy));

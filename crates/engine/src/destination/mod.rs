@@ -10,6 +10,7 @@
 
 mod arrival;
 mod driver;
+mod latency;
 mod listener;
 mod memory;
 mod session;

@@ -50,8 +50,9 @@ impl Link {
         Self(Arc::new(Mutex::new(State { scheduler, blocked: BTreeMap::new() })))
     }
 
-    pub fn flow(&self, to: IpAddr) -> Flow {
-        let id = self.change(|scheduler, now| scheduler.open(to, now));
+    /// `cap` is a limit for this flow alone, which holds until it is urgent.
+    pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
+        let id = self.change(|scheduler, now| scheduler.open(to, cap, now));
         Flow { link: self.clone(), id, turn: Arc::default() }
     }
 

@@ -44,6 +44,16 @@ struct Flow {
     /// A guest is arriving at its destination.
     asked_to_hurry: bool,
     yielded: bool,
+    /// Its own limit, in bytes a second, and the clock that keeps it.
+    cap: Option<u64>,
+    clock: Clock,
+}
+
+impl Flow {
+    /// A guest that waits for its pages is not held to a limit.
+    fn cap(&self) -> Option<f64> {
+        self.cap.filter(|_| !self.urgent).map(|cap| cap.max(1) as f64)
+    }
 }
 
 #[derive(Debug)]
@@ -77,7 +87,7 @@ impl Scheduler {
         }
     }
 
-    pub fn open(&mut self, to: IpAddr, now: Instant) -> FlowId {
+    pub fn open(&mut self, to: IpAddr, cap: Option<u64>, now: Instant) -> FlowId {
         if self.flows.is_empty() && self.paths.values().all(Path::is_idle) {
             // What was learnt in an earlier drain may no longer hold.
             self.paths.clear();
@@ -85,7 +95,15 @@ impl Scheduler {
         }
         self.paths.entry(to).or_insert_with(|| Path::new(now));
         self.last_flow.0 += 1;
-        let flow = Flow { to, busy: false, urgent: false, asked_to_hurry: false, yielded: false };
+        let flow = Flow {
+            to,
+            busy: false,
+            urgent: false,
+            asked_to_hurry: false,
+            yielded: false,
+            cap,
+            clock: Clock::new(now),
+        };
         self.flows.insert(self.last_flow, flow);
         self.last_flow
     }
@@ -119,10 +137,12 @@ impl Scheduler {
         let path = self.path_of(id);
         let may_pass =
             |ahead: &Flow| self.paths[&ahead.to].is_full() && path.latest_queue() < SATURATED;
+        let flow = &self.flows[&id];
+        let next = self.clock.next().max(flow.cap().map_or(now, |_| flow.clock.next()));
         if path.is_full() || !self.ahead_of(id).all(may_pass) {
             Turn::Blocked
-        } else if self.clock.next() > now {
-            Turn::At(self.clock.next())
+        } else if next > now {
+            Turn::At(next)
         } else {
             Turn::Now
         }
@@ -136,7 +156,11 @@ impl Scheduler {
             self.capacity.spoil();
             self.throughput.spoil();
         }
-        let to = self.flows[&id].to;
+        let flow = self.flow(id);
+        if let Some(cap) = flow.cap() {
+            flow.clock.charge(bytes, cap, now);
+        }
+        let to = flow.to;
         self.path(to).sent(bytes);
         to
     }
@@ -218,7 +242,8 @@ impl Scheduler {
         let rank = |id: FlowId, flow: &Flow| (!flow.urgent, id);
         let own = rank(id, &self.flows[&id]);
         let ahead = self.flows.iter().filter(move |&(&id, flow)| flow.busy && rank(id, flow) < own);
-        ahead.map(|(_, flow)| flow)
+        // A capped flow cannot fill the link, so nobody waits for it.
+        ahead.map(|(_, flow)| flow).filter(|flow| flow.cap().is_none())
     }
 
     fn flow(&mut self, id: FlowId) -> &mut Flow {
@@ -231,5 +256,23 @@ impl Scheduler {
 
     fn path_of(&self, id: FlowId) -> &Path {
         &self.paths[&self.flows[&id].to]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {
+        let (now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
+        let mut scheduler = Scheduler::new(None, now);
+        let (capped, younger) =
+            (scheduler.open(to, Some(1000), now), scheduler.open(to, None, now));
+        scheduler.sent(capped, 2000, now);
+        assert_eq!(scheduler.ask(capped, now), Turn::At(now + Duration::from_secs(2)));
+        assert_eq!(scheduler.ask(younger, now), Turn::Now);
+        scheduler.set_urgent(capped, true);
+        assert_eq!(scheduler.ask(capped, now), Turn::Now);
     }
 }

@@ -52,7 +52,7 @@ impl Dialer {
         // It need only differ from the sessions of this attempt's earlier agents.
         let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let address = this.address().expect("a source has its destination's address");
-        let flow = host.link.flow(address.ip());
+        let flow = host.link.flow(address.ip(), this.attempt().goals.bandwidth);
         Self { this, flow, host, address, inbox, ear, session: first.into(), streams: 0.into() }
     }
 

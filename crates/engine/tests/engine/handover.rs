@@ -50,7 +50,7 @@ fn loading_device_state_may_read_a_missing_page() {
         Ok(())
     }));
     let (_, into) = pair.moved(&pair.start(|_| Fate::Pass));
-    assert!(into.figures.remote_faults >= 1);
+    assert!(into.figures.remote_faults >= 1 && into.figures.fault_latency.is_some());
 }
 
 #[test]

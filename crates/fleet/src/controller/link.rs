@@ -39,7 +39,7 @@ enum Silence {
     Call(#[from] decant_http::Error),
     #[error("no report came for {SILENCE:?}")]
     Timeout(#[from] tokio::time::error::Elapsed),
-    #[error("the agent at its address is `{0}`")]
+    #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
 }
 
@@ -150,6 +150,7 @@ impl Link {
             }
             std::mem::take(&mut *self.contact.lock()).cancel();
             fleet.handle_silence(&self.host);
+            fleet.explain_silence(&self.host, cause.to_string());
         });
         let _ = self.tried.set(());
     }

@@ -19,6 +19,8 @@ pub(super) struct Host {
     /// Since when its drain has been blocked.
     pub blocked_ms: Option<u64>,
     pub reachable: bool,
+    /// Why its agent last failed to answer.
+    pub silence: Option<String>,
     /// The latest, however old. Its migrations are kept in [`Moves`](super::moves::Moves).
     pub report: Option<Report>,
     /// The migrations that its agent still remembers.
@@ -40,6 +42,7 @@ impl Host {
             handover_unsaved: false,
             blocked_ms: None,
             reachable: false,
+            silence: None,
             report,
             listed,
             casualties,

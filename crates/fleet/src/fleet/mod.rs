@@ -102,6 +102,13 @@ impl Fleet {
         }
     }
 
+    /// Notes why, for operators.
+    pub fn explain_silence(&mut self, name: &str, cause: String) {
+        if let Some(host) = self.hosts.get_mut(name) {
+            host.silence = Some(cause);
+        }
+    }
+
     /// Whether every host has been heard from, or found silent, since the start.
     pub fn has_caught_up(&self) -> bool {
         self.unheard.is_empty()

@@ -32,8 +32,15 @@ impl Move {
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
-            let Figures { postcopy_us, remote_faults, stale_pages, .. } = destination.figures;
-            merged.figures = Figures { postcopy_us, remote_faults, stale_pages, ..merged.figures };
+            let Figures { postcopy_us, remote_faults, fault_latency, stale_pages, .. } =
+                destination.figures;
+            merged.figures = Figures {
+                postcopy_us,
+                remote_faults,
+                fault_latency,
+                stale_pages,
+                ..merged.figures
+            };
             for mark in &destination.timeline {
                 if merged.timeline.iter().all(|known| known.milestone != mark.milestone) {
                     merged.timeline.push(*mark);

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use decant_api::agent::{Report, Stamp};
-use decant_api::controller::{self, Drain};
+use decant_api::controller::{self, Drain, DrainPlan};
 use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
 use super::moves::Move;
 use super::{Error, Fleet, Host, Intent};
-use crate::planner::Service;
+use crate::planner::{self, Service};
 
 impl Fleet {
     /// Every host, by name.
@@ -19,6 +19,12 @@ impl Fleet {
     /// One host.
     pub fn host(&self, name: &str) -> Result<controller::Host, Error> {
         Ok(self.describe(name, self.known(name)?))
+    }
+
+    /// What a drain of one host would do.
+    pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
+        self.known(name)?;
+        Ok(planner::preview(self.snapshot(now_ms), &self.plan.bookings, name))
     }
 
     /// The host of a VM's copy that counts.
@@ -105,6 +111,7 @@ impl Fleet {
             address: host.intent.address,
             rack: host.intent.rack.clone(),
             reachable: host.reachable,
+            silence: host.silence.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             capacity_mib: host.capacity_mib(),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),

@@ -16,7 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, HashSet};
 
 use decant_api::VmSpec;
-use decant_api::controller::Obstacle;
+use decant_api::controller::{DrainMove, DrainPlan, Obstacle};
 
 use rooms::{Booked, Fit, Misfit, Rooms, Traveller, Trust};
 pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
@@ -55,20 +55,35 @@ pub struct Plan {
 /// Plans every drain, and then takes as many more hosts out as a rollout may.
 pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
     let mut rooms = Rooms::new(snapshot);
-    let draining: Vec<usize> = (0..snapshot.hosts.len())
-        .filter(|&host| snapshot.hosts[host].service == Service::Draining)
-        .collect();
-    rooms.keep(earlier);
-    let (out, asked): (Vec<_>, Vec<_>) =
-        draining.iter().partition(|&&host| snapshot.hosts[host].patch == Patch::Out);
-    rooms.empty(&asked);
-    rooms.rebook(&out);
+    let draining = rooms.book_drains(earlier);
     let blocked = rooms.blocked(&draining);
     let admitted = rooms.admit(snapshot.limits);
     let held_back = rooms.held_back(&admitted);
     let (starts, bookings) = rooms.schedule();
     let admitted = admitted.into_iter().map(|host| snapshot.hosts[host].name.into()).collect();
     Plan { starts, bookings, blocked, admitted, held_back }
+}
+
+/// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs' failures.
+pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> DrainPlan {
+    let host = snapshot.find(host).expect("the host is known");
+    snapshot.hosts[host].service = Service::Draining;
+    snapshot.hosts[host].vms.iter_mut().for_each(|vm| vm.setbacks = &[]);
+    let mut rooms = Rooms::new(&snapshot);
+    rooms.book_drains(earlier);
+
+    let booked: Vec<_> = rooms.bookings().iter().filter(|it| it.purpose == host).collect();
+    let stuck = |vm: &Vm| match vm.motion {
+        Motion::Still => booked.iter().all(|it| it.vm.spec.name != vm.spec.name),
+        motion => motion == Motion::Held,
+    };
+    let named = |booked: &&Booked| DrainMove {
+        vm: booked.vm.spec.name.clone(),
+        memory_mib: booked.vm.spec.memory_mib,
+        source: snapshot.hosts[booked.source].name.into(),
+        destination: snapshot.hosts[booked.destination].name.into(),
+    };
+    DrainPlan { moves: booked.iter().map(named).collect(), obstacles: rooms.obstacles(host, stuck) }
 }
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
@@ -97,6 +112,19 @@ pub fn choose<'a>(
 }
 
 impl<'a> Rooms<'a> {
+    /// Books what it can for every draining host, and gives those hosts.
+    fn book_drains(&mut self, earlier: &[Booking]) -> Vec<usize> {
+        let hosts = &self.snapshot.hosts;
+        let draining: Vec<usize> =
+            (0..hosts.len()).filter(|&host| hosts[host].service == Service::Draining).collect();
+        self.keep(earlier);
+        let (out, asked): (Vec<_>, Vec<_>) =
+            draining.iter().partition(|&&host| hosts[host].patch == Patch::Out);
+        self.empty(&asked);
+        self.rebook(&out);
+        draining
+    }
+
     /// Renews bookings in their order, so that a VM which makes room comes before the one that needs it.
     fn keep(&mut self, earlier: &[Booking]) {
         for booking in earlier {

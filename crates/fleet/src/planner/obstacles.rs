@@ -49,7 +49,7 @@ impl<'a> Rooms<'a> {
         match (&examples[..], traveller.vm.setbacks.last()) {
             ([], None) => none_open.into(),
             ([], Some(last)) => format!("{none_open} (its last move failed: {})", last.reason),
-            _ => format!("no host can take it: {}", examples.join("; ")),
+            _ => format!("no host can take it: {}. Make room, or add a host", examples.join("; ")),
         }
     }
 

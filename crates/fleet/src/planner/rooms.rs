@@ -44,13 +44,13 @@ pub(super) enum Trust {
 /// Why a host cannot take a VM, room aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Misfit<'a> {
-    #[error("does not answer")]
+    #[error("does not answer (`decant host list` says why)")]
     Unreachable,
-    #[error("is cordoned")]
+    #[error("is cordoned (`decant host uncordon` opens it)")]
     Cordoned,
     #[error("has a copy of it already")]
     HasCopy,
-    #[error("has no VMM called `{0}`")]
+    #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
     NoVmm(&'a str),
     #[error("has `{0}`, which is in the same anti-affinity group")]
     SameGroup(&'a str),

@@ -138,7 +138,10 @@ fn room_is_made_by_the_fewest_moves() {
 fn what_fits_leaves_and_the_rest_is_explained() {
     let (moves, plan) = Room::new(&[(99, &[8, 2]), (6, &[])]).play();
     assert_eq!(routes(&moves), ["a1>b"]);
-    assert_eq!(reason(&plan), "no host can take it: host `b` has room for 4 MiB, not 8 MiB");
+    assert_eq!(
+        reason(&plan),
+        "no host can take it: host `b` has room for 4 MiB, not 8 MiB. Make room, or add a host"
+    );
 }
 
 #[test]

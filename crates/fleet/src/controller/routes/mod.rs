@@ -10,7 +10,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
-use decant_api::controller::{AddHost, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
 use decant_api::{Console, Migration, MigrationId, ProblemKind, Vm};
 use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
 use decant_trust::Principal;
@@ -18,7 +18,7 @@ use futures_util::stream;
 use serde::Serialize;
 use tokio::sync::watch;
 
-use super::leader::Leader;
+use super::leader::{Leader, now_ms};
 use crate::fleet::{self, Fleet};
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
@@ -31,7 +31,10 @@ pub(super) fn router(seat: Seat) -> Router {
         .route("/v1/hosts/{name}/migrations", get(host_migrations))
         .route("/v1/hosts/{name}/cordon", post(|at, name| amend(at, name, Fleet::cordon)))
         .route("/v1/hosts/{name}/uncordon", post(|at, name| amend(at, name, Fleet::uncordon)))
-        .route("/v1/hosts/{name}/drain", post(|at, name| amend(at, name, Fleet::drain)))
+        .route(
+            "/v1/hosts/{name}/drain",
+            get(drain_plan).post(|at, name| amend(at, name, Fleet::drain)),
+        )
         .route("/v1/vms", get(vms).post(start_vm))
         .route("/v1/vms/{name}", delete(stop_vm))
         .route("/v1/vms/{name}/console/{from}", get(console))
@@ -89,6 +92,10 @@ async fn host_migrations(
     Path(name): Path<String>,
 ) -> Reply<Vec<Migration>> {
     Ok(Json(leader.read(|fleet| fleet.host_migrations(&name))?))
+}
+
+async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
+    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, now_ms()))?))
 }
 
 async fn add_host(
