@@ -147,6 +147,11 @@ impl Backlog {
         self.hollow.remove(span);
     }
 
+    /// How many pages are to be read for each batch.
+    pub fn batch_limit(&self) -> u32 {
+        self.batch_limit
+    }
+
     /// Sets how many pages are to be read for each batch cut from now on.
     pub fn limit_batches(&mut self, pages: u32) {
         assert!((1..=MAX_DATA_PAGES).contains(&pages));
@@ -264,6 +269,7 @@ mod tests {
     const STREAM: StreamId = StreamId(0);
 
     fn launch_all(backlog: &mut Backlog) -> Vec<BatchId> {
+        backlog.limit_batches(64);
         backlog.cut(ALL);
         std::iter::from_fn(|| backlog.take().map(|batch| backlog.launch(STREAM, batch))).collect()
     }
@@ -275,6 +281,7 @@ mod tests {
     #[test]
     fn holes_take_no_room_in_a_batch_until_they_are_written() {
         let mut backlog = Backlog::new(PageSet::of(200, [Span::new(63, 200)]));
+        backlog.limit_batches(64);
         backlog.written(Span::page(100));
         backlog.cut(ALL);
         let batch = backlog.take().unwrap();

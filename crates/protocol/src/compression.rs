@@ -16,7 +16,7 @@ pub struct Codec {
 impl Codec {
     /// `body` as an LZ4 block, if that is worth while.
     ///
-    /// It tries one page's worth first, so memory that does not compress costs a sixty-fourth of a try.
+    /// It tries one page's worth first, so memory that does not compress costs next to nothing.
     pub fn pack(&mut self, body: &[u8]) -> Option<&[u8]> {
         let sample = body.get(body.len() / 2..)?.get(..PAGE_BYTES)?;
         self.shrink(sample)?;

@@ -14,7 +14,7 @@ use crate::frame::Malformed;
 use crate::{PAGE_BYTES, Round, Span};
 
 /// The most pages whose contents one frame carries.
-pub const MAX_DATA_PAGES: u32 = 64;
+pub const MAX_DATA_PAGES: u32 = 128;
 
 /// The most pages that one frame speaks of.
 pub const MAX_PAGES: u32 = 1 << 15;

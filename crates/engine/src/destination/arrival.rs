@@ -9,10 +9,11 @@ use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::frame::Header;
 use decant_protocol::message::Fetch;
 use decant_protocol::pages::Pages;
-use decant_protocol::{CHUNK_PAGES, Page, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
+use super::forecast::Forecast;
 use super::latency::Waits;
 use super::memory::GuestMemory;
 use super::session::Session;
@@ -46,6 +47,7 @@ pub struct Arrival {
     /// Chores where the guest is likely to need them first.
     soon: Queue,
     later: Queue,
+    forecast: Mutex<Forecast>,
     closed: AtomicBool,
 }
 
@@ -60,8 +62,19 @@ impl Arrival {
     ) -> (Arc<Self>, Vec<JoinHandle<()>>) {
         let (soon, later) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
         let (session, waits, closed) = (None.into(), Waits::new().into(), false.into());
-        let arrival =
-            Arc::new(Self { this, stage, ear, session, link, waits, inbox, soon, later, closed });
+        let arrival = Arc::new(Self {
+            this,
+            stage,
+            ear,
+            session,
+            link,
+            waits,
+            inbox,
+            soon,
+            later,
+            forecast: Mutex::default(),
+            closed,
+        });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
             let arrival = arrival.clone();
             crate::spawn(name, move || {
@@ -101,6 +114,7 @@ impl Arrival {
         if self.stage.is_whole() {
             self.report(Input::Whole);
         }
+        self.keep_ahead((body.len() / PAGE_BYTES) as u32);
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
             // A chunk that was kept only in part is one that the guest has been writing.
             let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
@@ -121,12 +135,15 @@ impl Arrival {
 
     /// The source says that these stretches hold data.
     pub fn allocate_ahead(&self, stretches: &[Span]) {
-        let stretches = stretches.iter().map(|stretch| stretch.within(self.stage.all()));
-        let chunks = stretches.flat_map(|stretch| stretch.split(CHUNK_PAGES));
-        // An honest source names each chunk about once. The streams allocate whatever is left out.
-        let room = (self.stage.all().len().div_ceil(CHUNK_PAGES) as usize)
-            .saturating_sub(self.later.0.len());
-        chunks.take(room).for_each(|chunk| _ = self.later.0.send(Chore::Allocate(chunk.start)));
+        *self.forecast.lock() = Forecast::new(stretches, self.stage.all());
+        self.keep_ahead(0);
+    }
+
+    fn keep_ahead(&self, arrived: u32) {
+        self.forecast
+            .lock()
+            .advance(arrived)
+            .for_each(|page| _ = self.later.0.send(Chore::Allocate(page)));
     }
 
     /// Answers a fault if its page is final, and says whether it was. Its neighbours follow.

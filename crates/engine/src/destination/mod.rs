@@ -10,6 +10,7 @@
 
 mod arrival;
 mod driver;
+mod forecast;
 mod latency;
 mod listener;
 mod memory;

@@ -39,6 +39,10 @@ impl Meter {
         (self.since, self.bytes, self.spoilt) = (now, 0, false);
     }
 
+    pub fn is_warm(&self) -> bool {
+        self.samples.len() == SAMPLES
+    }
+
     pub fn best(&self) -> Option<f64> {
         self.samples.iter().copied().reduce(f64::max)
     }

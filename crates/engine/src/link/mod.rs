@@ -131,7 +131,7 @@ impl Flow {
 
     /// The most bytes that a frame should have.
     pub fn frame_bytes(&self) -> usize {
-        self.link.0.lock().scheduler.frame_bytes()
+        self.link.0.lock().scheduler.frame_bytes(self.id)
     }
 
     /// Whether the link holds it back, so that fewer bytes would be worth some work.
@@ -161,9 +161,10 @@ impl Permit {
         }
     }
 
-    /// The frame was acknowledged.
-    pub fn delivered(mut self) {
+    /// The frame was acknowledged. Gives how long that took.
+    pub fn delivered(mut self) -> Duration {
         self.delivered = true;
+        self.since.elapsed()
     }
 }
 

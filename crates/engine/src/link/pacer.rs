@@ -3,13 +3,16 @@
 use std::time::{Duration, Instant};
 
 /// A sender that woke late may catch up on this much.
-const CREDIT: Duration = Duration::from_micros(250);
+const CREDIT: Duration = Duration::from_micros(300);
 
 /// How far under the link's capacity the rate drops when a queue has formed.
-const RETREAT: f64 = 0.06;
+const RETREAT: f64 = 0.05;
 
 /// How long it then takes to come back, if round trips are short.
-const RETURN: Duration = Duration::from_millis(120);
+const RETURN: Duration = Duration::from_millis(80);
+
+/// How many times longer it takes if the link has never been seen to carry more.
+const CAUTION: u32 = 5;
 
 /// When the next frame may go.
 #[derive(Debug)]
@@ -54,24 +57,34 @@ pub struct Pace {
     capacity: f64,
     since: Instant,
     period: Duration,
-    /// Delay that slowing down does not cure is not ours, and must not stop the migration.
-    floor: f64,
+    /// What the link delivered when it was full.
+    measured: f64,
 }
 
 impl Pace {
     pub fn new(capacity: f64, round_trip: Duration, now: Instant) -> Self {
-        Self { capacity, since: now, period: RETURN.max(30 * round_trip), floor: capacity / 4.0 }
+        Self { capacity, since: now, period: RETURN.max(30 * round_trip), measured: capacity }
     }
 
     /// Bytes a second.
     pub fn rate(&self, now: Instant) -> f64 {
-        let progress = (now - self.since).div_duration_f64(self.period) - 1.0;
+        let period =
+            if self.capacity < self.measured { self.period } else { CAUTION * self.period };
+        let progress = (now - self.since).div_duration_f64(period) - 1.0;
         self.capacity * (1.0 + RETREAT * progress.powi(3))
     }
 
-    /// A queue has formed. The link lately `delivered` this many bytes a second, if that is known.
+    /// Pings have been a little slow. That may be threads that woke late, which slowing down would
+    /// not cure, so it never takes the rate further under what was measured.
+    pub fn hesitate(&mut self, now: Instant) {
+        let floor = self.capacity.min(self.measured);
+        (self.capacity, self.since) = (self.rate(now).max(floor), now);
+    }
+
+    /// A real queue has formed. The link lately `delivered` this many bytes a second, if that is known.
     pub fn retreat(&mut self, delivered: Option<f64>, now: Instant) {
         let rate = self.rate(now).min(delivered.unwrap_or(f64::INFINITY));
-        (self.capacity, self.since) = (rate.max(self.floor), now);
+        // However the delay comes about, it must not stop the migration.
+        (self.capacity, self.since) = (rate.max(self.measured / 4.0), now);
     }
 }

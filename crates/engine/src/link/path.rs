@@ -4,11 +4,14 @@ use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 
-/// The least window: a few frames, so that one can be read while others are sent and placed.
-const LEAST_WINDOW_BYTES: usize = 1 << 20;
+/// The least window: enough small frames that some are read while others are sent and placed.
+const LEAST_WINDOW_BYTES: usize = 512 << 10;
 
 /// How much more than the path holds is kept in flight, to ride out a thread that is late.
-const SLACK: Duration = Duration::from_millis(3);
+const SLACK: Duration = Duration::from_micros(2500);
+
+/// A queue this long is not a thread that woke late.
+pub const SATURATED: Duration = Duration::from_micros(500);
 
 #[derive(Debug)]
 pub struct Path {
@@ -21,7 +24,7 @@ pub struct Path {
     /// The quickest ping, of those that none of this host's own traffic can have delayed.
     idle_trip: Option<Duration>,
     /// The last few pings, the latest first.
-    trips: [Duration; 3],
+    trips: [Duration; 8],
 }
 
 impl Path {
@@ -40,11 +43,28 @@ impl Path {
         self.in_flight == 0
     }
 
+    /// Bytes a second, as far as is known.
+    pub fn rate(&self) -> f64 {
+        self.rate.best().unwrap_or(0.0)
+    }
+
     /// The window is twice what the path was seen to hold, so it grows until the rate stops growing.
     pub fn is_full(&self) -> bool {
         let time = 2 * self.latency.unwrap_or_default() + SLACK;
-        let window = self.rate.best().unwrap_or(0.0) * time.as_secs_f64();
-        self.in_flight >= LEAST_WINDOW_BYTES.max(window as usize)
+        let window = self.rate() * time.as_secs_f64();
+        // With no queue it is the hosts that are slow, and more frames keep more of their cores at work.
+        let boost = if self.is_saturated() { 1 } else { 2 };
+        self.in_flight >= boost * LEAST_WINDOW_BYTES.max(window as usize)
+    }
+
+    /// Whether the network plainly has room. A full one's queue can be empty for a moment.
+    pub fn is_clear(&self) -> bool {
+        self.trips[..3].iter().all(|trip| trip.saturating_sub(self.idle_trip()) < SATURATED)
+    }
+
+    /// Whether the network is the bottleneck.
+    pub fn is_saturated(&self) -> bool {
+        self.latest_queue() >= SATURATED
     }
 
     /// How long a rate must be watched to be believed.
@@ -94,6 +114,8 @@ impl Path {
 
     pub fn delivered(&mut self, bytes: usize, latency: Duration, now: Instant) {
         self.latency = Some(self.latency.map_or(latency, |least| least.min(latency)));
-        self.rate.count(bytes, self.interval(), now);
+        // At first a rough rate will do, to open the window.
+        let interval = if self.rate.is_warm() { self.interval() } else { self.interval() / 5 };
+        self.rate.count(bytes, interval, now);
     }
 }

@@ -14,16 +14,14 @@ use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 use super::pacer::{Clock, Pace};
-use super::path::Path;
-
-/// A queue above this shows that the network is the bottleneck.
-const SATURATED: Duration = Duration::from_micros(500);
+use super::path::{Path, SATURATED};
 
 /// The queue at which pacing retreats, if round trips are short.
 const TOLERATED: Duration = Duration::from_micros(150);
 
-/// While frames are paced, each takes the link for about this long, which a fault may have to wait.
-const FRAME_TIME: Duration = Duration::from_micros(100);
+/// How long a frame takes the link. Long frames cost less, but a fault may have to wait for one.
+const FRAME_TIME: Duration = Duration::from_micros(400);
+const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(u64);
@@ -135,8 +133,7 @@ impl Scheduler {
 
     pub fn turn(&self, id: FlowId, now: Instant) -> Turn {
         let path = self.path_of(id);
-        let may_pass =
-            |ahead: &Flow| self.paths[&ahead.to].is_full() && path.latest_queue() < SATURATED;
+        let may_pass = |ahead: &Flow| self.paths[&ahead.to].is_full() && path.is_clear();
         let flow = &self.flows[&id];
         let next = self.clock.next().max(flow.cap().map_or(now, |_| flow.clock.next()));
         if path.is_full() || !self.ahead_of(id).all(may_pass) {
@@ -177,7 +174,7 @@ impl Scheduler {
         path.release(bytes);
         if let Some(sent_at) = sent_at {
             path.delivered(bytes, now - sent_at, now);
-            let (interval, saturated) = (4 * path.interval(), path.latest_queue() >= SATURATED);
+            let (interval, saturated) = (4 * path.interval(), path.is_saturated());
             if !saturated {
                 self.capacity.spoil();
             }
@@ -195,7 +192,11 @@ impl Scheduler {
         if let Some(pace) = self.pace.as_mut().filter(|_| steers)
             && path.queue() > TOLERATED.max(path.idle_trip() / 2)
         {
-            pace.retreat(self.throughput.best(), now);
+            if path.queue() > SATURATED.max(path.idle_trip() / 2) {
+                pace.retreat(self.throughput.best(), now);
+            } else {
+                pace.hesitate(now);
+            }
             self.clock.drain(path.queue(), now);
             path.forget_queue();
         }
@@ -210,23 +211,23 @@ impl Scheduler {
             let path = &self.paths[&to];
             self.pace = Some(Pace::new(capacity, path.idle_trip(), now));
             if !self.is_idle() {
-                self.clock.drain(path.queue(), now);
+                self.clock.drain(path.latest_queue().min(path.interval()), now);
             }
             self.paths.values_mut().for_each(Path::forget_queue);
         }
     }
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
-        Duration::from_micros(if self.is_hurried(&self.flows[&id]) { 400 } else { 4000 })
+        Duration::from_micros(if self.is_hurried(&self.flows[&id]) { 300 } else { 4000 })
     }
 
-    pub fn frame_bytes(&self) -> usize {
-        let capacity = self.pace.as_ref().and(self.capacity.median());
-        capacity.map_or(usize::MAX, |capacity| (capacity * FRAME_TIME.as_secs_f64()) as usize)
+    pub fn frame_bytes(&self, id: FlowId) -> usize {
+        let time = if self.pace.is_some() { PACED_FRAME_TIME } else { FRAME_TIME };
+        (self.path_of(id).rate() * time.as_secs_f64()) as usize
     }
 
     pub fn is_link_bound(&self, id: FlowId) -> bool {
-        self.pace.is_some() || self.cap.is_finite() || self.path_of(id).latest_queue() >= SATURATED
+        self.pace.is_some() || self.cap.is_finite() || self.path_of(id).is_saturated()
     }
 
     fn is_hurried(&self, flow: &Flow) -> bool {

@@ -25,6 +25,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 /// What the source's other threads tell the driver.
 pub enum Input {
+    /// The destination has accepted this host, and the other connections are being opened.
+    Accepted(Sender),
     /// A session has begun, with this control connection.
     Connected(Sender),
     /// A session has ended, or could not begin.
@@ -118,8 +120,12 @@ impl Driver {
             Input::Connected(control) => {
                 (self.control, self.last_trouble) = (Some(control), None);
                 self.tell();
-                self.start_precopy();
+                if self.step == Step::Precopy {
+                    self.this.set_phase(Phase::Active);
+                    self.this.mark(Milestone::Copying);
+                }
             }
+            Input::Accepted(control) => self.start_precopy(control),
             Input::Disconnected(error) => self.disconnected(error),
             Input::Heard(peer, reason) => {
                 self.loaded |= peer == Peer::Loaded;
@@ -206,11 +212,9 @@ impl Driver {
         self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
     }
 
-    fn start_precopy(&mut self) {
+    fn start_precopy(&mut self, control: Sender) {
         if self.step == Step::Precopy && self.precopy.is_none() {
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
-            let control = self.control.clone().expect("just connected");
-            self.this.set_phase(Phase::Active);
             self.precopy = Some(crate::spawn("precopy", move || {
                 let outcome = precopy::run(&dialer.this, &outbox, &dialer.flow, &control);
                 dialer.report(Input::Precopied(outcome));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use decant_protocol::backlog::{Backlog, Batch};
 use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
-use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
+use decant_protocol::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
 use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -17,8 +17,8 @@ use super::reader::Reader;
 use crate::Error;
 use crate::silence::TICK;
 
-/// Pages to cut at a time in precopy. Each time may mean a wait for the guest's devices.
-const REFILL_PAGES: u32 = 8 * CHUNK_PAGES;
+/// Batches to cut at a time in precopy. Each time may mean a wait for the guest's devices.
+const REFILL_BATCHES: u32 = 32;
 
 pub struct Outbox {
     pub reader: Reader,
@@ -304,7 +304,7 @@ impl Outbox {
 
     fn cut_planned(&self, backlog: &mut Backlog, plan: &mut Vec<Span>) -> Result<(), Error> {
         let (mut protected, mut queued) = (false, 0);
-        while queued < REFILL_PAGES
+        while queued < REFILL_BATCHES * backlog.batch_limit()
             && let Some(chunk) = plan.pop()
         {
             for span in self.reader.tracker.take_written(chunk)? {

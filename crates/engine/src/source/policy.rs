@@ -1,8 +1,8 @@
 //! When to stop precopy, from measured rates.
 //!
-//! Precopy pays while most of what it sends stays sent. Once the guest makes pages stale at half
-//! the rate at which they are sent, each second saved from postcopy costs more than a second of the
-//! link, and it only gets worse. That can be in the middle of a round.
+//! Precopy pays while what it sends stays sent. Once the guest makes pages stale at a third of the
+//! rate at which they are sent, each second saved from postcopy costs half a second of the link, and
+//! it only gets worse. That can be in the middle of a round.
 
 use std::time::Duration;
 
@@ -90,13 +90,13 @@ impl Policy {
             missing => Duration::from_secs_f64(missing as f64 / self.rates.transfer.max(1.0)),
         };
         let wasteful =
-            self.rates.fair && !outlook.cold_left && 2.0 * self.rates.dirty > self.rates.transfer;
+            self.rates.fair && !outlook.cold_left && 3.0 * self.rates.dirty > self.rates.transfer;
         let switch =
             |why: &str| Decision::SwitchOver(format!("{why}, with {rest:.1?} of sending left"));
         match self.goals.postcopy {
             Postcopy::Force if outlook.round_over || wasteful => switch("postcopy was forced"),
             Postcopy::Auto if outlook.round_over && rest <= BRIEF => switch("it converged"),
-            Postcopy::Auto if wasteful => switch("the guest rewrote most of what was sent"),
+            Postcopy::Auto if wasteful => switch("the guest rewrote too much of what was sent"),
             Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
             Postcopy::Never if outlook.round_over => {
                 if rest <= Duration::from_millis(self.goals.max_pause_ms) && !outlook.straggling {
@@ -158,8 +158,8 @@ mod tests {
     }
 
     #[test]
-    fn stops_in_mid_round_when_most_of_what_it_sends_goes_stale() {
-        let slowing = [9000, 8200, 7600, 7200];
+    fn stops_in_mid_round_when_much_of_what_it_sends_goes_stale() {
+        let slowing = [9000, 8100, 7400, 6800];
         assert_eq!(first_stop(Postcopy::Auto, Outlook::default(), &slowing), Some(3));
         assert_eq!(first_stop(Postcopy::Never, Outlook::default(), &slowing), None);
     }

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use decant_api::{Milestone, Postcopy};
+use decant_api::Postcopy;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
@@ -38,7 +38,6 @@ pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Resul
     let policy =
         Policy::new(this.attempt().goals, data.iter().map(|span| u64::from(span.len())).sum());
     control.tell(&ToDestination::Allocate(data));
-    this.mark(Milestone::Copying);
 
     let began = Instant::now();
     let mut precopy = Precopy { this, outbox, flow, policy, began, round_began: (began, 0) };

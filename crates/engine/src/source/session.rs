@@ -122,6 +122,7 @@ impl Dialer {
         if !self.catch_up(&mut receiver, outbox)? {
             return Ok(());
         }
+        self.report(Input::Accepted(control.clone()));
         let urgent = self.dial(Lane::Urgent)?.0.with_patience(None).eager();
         let streams = Streams::new(self, outbox, control.clone());
         let connections = streams.dial_all()?;
@@ -131,11 +132,20 @@ impl Dialer {
         thread::scope(|scope| {
             let (pong, pongs) = crossbeam_channel::bounded(1);
             let (urgent_sender, streams, control) = (urgent.sender.clone(), &streams, &control);
-            crate::spawn_scoped(scope, "ping", move || self.keep_pinging(control, &pongs, streams));
+            crate::spawn_scoped(scope, "ping", move || {
+                // The first finds the round trip of a path that has none of this session's pages on it.
+                self.ping(control, &pongs);
+                crate::spawn_scoped(scope, "dispatch", || streams.dispatch());
+                while !streams.is_over()
+                    && let Some(took) = self.ping(control, &pongs)
+                {
+                    streams.retire_stalled();
+                    thread::sleep(self.flow.ping_interval().saturating_sub(took));
+                }
+            });
             for connection in connections {
                 crate::spawn_scoped(scope, "stream", move || streams.run(connection));
             }
-            crate::spawn_scoped(scope, "dispatch", || streams.dispatch());
             crate::spawn_scoped(scope, "urgent", move || {
                 if let Err(error) = self.serve_fetches(urgent, outbox, streams) {
                     tracing::debug!(%error, "the urgent connection ended");
@@ -152,21 +162,18 @@ impl Dialer {
         Ok(())
     }
 
-    /// Measures the path's queue, one ping at a time, and looks for stalled streams.
-    fn keep_pinging(
+    /// Measures the path's queue, and gives the round trip. `None` means that the session has ended.
+    fn ping(
         &self,
         control: &Sender,
         pongs: &crossbeam_channel::Receiver<Pong>,
-        streams: &Streams,
-    ) {
-        while !streams.is_over() {
-            let sent = Instant::now();
-            control.tell(&ToDestination::Ping);
-            let Ok(Pong { heard, has_arrivals }) = pongs.recv() else { break };
-            self.flow.pinged(heard.saturating_duration_since(sent), has_arrivals);
-            streams.retire_stalled();
-            thread::sleep(self.flow.ping_interval().saturating_sub(sent.elapsed()));
-        }
+    ) -> Option<Duration> {
+        let sent = Instant::now();
+        control.tell(&ToDestination::Ping);
+        let Pong { heard, has_arrivals } = pongs.recv().ok()?;
+        let round_trip = heard.saturating_duration_since(sent);
+        self.flow.pinged(round_trip, has_arrivals);
+        Some(round_trip)
     }
 
     /// Hears where the destination stands, and says whether there is anything left to send it.

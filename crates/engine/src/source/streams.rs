@@ -63,6 +63,14 @@ struct Live {
     jobs: crossbeam_channel::Sender<Job>,
     in_flight: usize,
     last_batch: BatchId,
+    /// It was slow, so until then it gets work only if all the others are slow too.
+    resting_until: Instant,
+}
+
+impl Live {
+    fn load(&self, now: Instant) -> (bool, usize) {
+        (now < self.resting_until, self.in_flight)
+    }
 }
 
 impl Drop for Live {
@@ -99,6 +107,7 @@ impl<'a> Streams<'a> {
             jobs: give,
             in_flight: 0,
             last_batch: BatchId::default(),
+            resting_until: Instant::now(),
         };
         let mut state = self.state.lock();
         if !state.closed {
@@ -116,6 +125,8 @@ impl<'a> Streams<'a> {
 
     /// Hands out work for as long as the session lasts.
     pub fn dispatch(&self) {
+        // By default a sleep may run 50 µs over, which is most of the gap between two paced frames.
+        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
         let flow = &self.dialer.flow;
         while !self.is_over() {
             let work = self.outbox.work(flow.frame_bytes(), Duration::ZERO).or_else(|| {
@@ -135,7 +146,8 @@ impl<'a> Streams<'a> {
 
     fn launch(&self, permit: Permit) {
         let mut state = self.state.lock();
-        let idlest = state.live.iter().min_by_key(|(_, live)| (live.in_flight, live.last_batch));
+        let now = Instant::now();
+        let idlest = state.live.iter().min_by_key(|(_, live)| (live.load(now), live.last_batch));
         let Some((&stream, live)) = idlest else {
             drop((state, permit));
             return thread::sleep(TICK);
@@ -147,9 +159,9 @@ impl<'a> Streams<'a> {
     }
 
     fn start_scan(&self) {
-        let state = self.state.lock();
-        let least = state.live.values().map(|live| live.in_flight).min();
-        for live in state.live.values().filter(|live| Some(live.in_flight) == least) {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let least = state.live.values().map(|live| live.load(now)).min();
+        for live in state.live.values().filter(|live| Some(live.load(now)) == least) {
             _ = live.jobs.send(Job::Scan);
         }
         drop(state);
@@ -229,9 +241,11 @@ impl<'a> Streams<'a> {
     pub fn placed(&self, id: BatchId) {
         let mut state = self.state.lock();
         let Some((stream, permit)) = state.in_flight.remove(&id) else { return };
-        state.live.entry(stream).and_modify(|live| live.in_flight -= 1);
-        drop(state);
-        permit.delivered();
+        let rest = state.watchdog.rest_after(permit.delivered());
+        if let Some(live) = state.live.get_mut(&stream) {
+            live.in_flight -= 1;
+            live.resting_until = live.resting_until.max(Instant::now() + rest);
+        }
     }
 
     /// Makes a stream stop. Its thread then replaces it.

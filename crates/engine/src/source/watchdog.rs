@@ -1,4 +1,4 @@
-//! Notices a stream that has stalled.
+//! Notices a stream that is slow, or has stalled.
 
 use std::time::{Duration, Instant};
 
@@ -8,15 +8,29 @@ use decant_protocol::BatchId;
 const LEAST_PATIENCE: Duration = Duration::from_millis(300);
 const MOST_PATIENCE: Duration = Duration::from_secs(20);
 
-/// Watches the oldest batch in flight.
+/// No batch that takes less than this is slow.
+const PROMPT: Duration = Duration::from_millis(20);
+
+/// Watches how long batches take.
 pub struct Watchdog {
     oldest: Option<(BatchId, Instant)>,
     patience: Duration,
+    /// What a batch usually takes.
+    usual: Duration,
 }
 
 impl Watchdog {
     pub fn new() -> Self {
-        Self { oldest: None, patience: LEAST_PATIENCE }
+        Self { oldest: None, patience: LEAST_PATIENCE, usual: PROMPT / 4 }
+    }
+
+    /// How long to spare a stream whose batch `took` this long. A slow stream that kept getting
+    /// work would hold up the end of every round.
+    pub fn rest_after(&mut self, took: Duration) -> Duration {
+        let is_slow = took > PROMPT.max(4 * self.usual);
+        // Steps of one size up and down find the median, whatever the stragglers take.
+        self.usual = self.usual.mul_f64(if took > self.usual { 1.1 } else { 1.0 / 1.1 });
+        if is_slow { 20 * took } else { Duration::ZERO }
     }
 
     /// Whether `oldest` has been the oldest for too long.
@@ -38,6 +52,14 @@ impl Watchdog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rests_a_stream_that_is_slower_than_the_rest_but_not_all_on_a_slow_path() {
+        let (mut watchdog, slow) = (Watchdog::new(), Duration::from_millis(100));
+        assert_eq!(watchdog.rest_after(Duration::from_millis(3)), Duration::ZERO);
+        assert!(watchdog.rest_after(slow) > slow);
+        assert_eq!((0..30).map(|_| watchdog.rest_after(slow)).last(), Some(Duration::ZERO));
+    }
 
     #[test]
     fn barks_at_a_stuck_batch_and_then_grows_more_patient() {
