@@ -1,14 +1,19 @@
 //! What is known of the way to one destination, and how much may be on it.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 
 /// The least window: enough small frames that some are read while others are sent and placed.
-const LEAST_WINDOW_BYTES: usize = 512 << 10;
+const LEAST_WINDOW_BYTES: usize = 1 << 20;
 
-/// How much more than the path holds is kept in flight, to ride out a thread that is late.
-const SLACK: Duration = Duration::from_micros(2500);
+/// How much more than the path holds is kept in flight. It covers the hosts' own work on each frame,
+/// which depends on their processors, so it is steered: up until a queue forms, and down again.
+const SLACK: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(12);
+
+/// The queue that keeps the link busy when a thread is late.
+const WANTED_QUEUE: Duration = Duration::from_millis(2);
 
 /// A queue this long is not a thread that woke late.
 pub const SATURATED: Duration = Duration::from_micros(500);
@@ -19,6 +24,7 @@ pub struct Path {
     /// Whether the last frame filled the window. If so, an empty path is not for want of frames.
     was_full: bool,
     rate: Meter,
+    slack: Duration,
     /// The quickest that a frame was acknowledged.
     latency: Option<Duration>,
     /// The quickest ping, of those that none of this host's own traffic can have delayed.
@@ -33,6 +39,7 @@ impl Path {
             in_flight: 0,
             was_full: false,
             rate: Meter::new(now),
+            slack: *SLACK.end() / 2,
             latency: None,
             idle_trip: None,
             trips: Default::default(),
@@ -50,11 +57,9 @@ impl Path {
 
     /// The window is twice what the path was seen to hold, so it grows until the rate stops growing.
     pub fn is_full(&self) -> bool {
-        let time = 2 * self.latency.unwrap_or_default() + SLACK;
+        let time = 2 * self.latency.unwrap_or_default() + self.slack;
         let window = self.rate() * time.as_secs_f64();
-        // With no queue it is the hosts that are slow, and more frames keep more of their cores at work.
-        let boost = if self.is_saturated() { 1 } else { 2 };
-        self.in_flight >= boost * LEAST_WINDOW_BYTES.max(window as usize)
+        self.in_flight >= LEAST_WINDOW_BYTES.max(window as usize)
     }
 
     /// Whether the network plainly has room. A full one's queue can be empty for a moment.
@@ -92,6 +97,9 @@ impl Path {
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }
+        let queue = self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip());
+        let slack = (self.slack + WANTED_QUEUE / 4).saturating_sub(queue / 4);
+        self.slack = slack.clamp(*SLACK.start(), *SLACK.end());
     }
 
     /// The queue has been acted on, and only new pings can show that it is still there.

@@ -8,10 +8,15 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use nix::sys::socket::setsockopt;
+use nix::{libc, setsockopt_impl, sockopt_impl};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt;
 use rustls::pki_types::CertificateDer;
+
+/// The most that one TLS record carries.
+const RECORD_BYTES: usize = 16 << 10;
 
 /// How long to wait for the socket.
 #[derive(Clone, Copy, Debug)]
@@ -135,23 +140,40 @@ pub struct Reader {
     socket: BufReader<Socket>,
 }
 
-struct Socket(Arc<Transport>);
+struct Socket {
+    transport: Arc<Transport>,
+    /// How many bytes must have come before a `poll` returns.
+    low_water: usize,
+    /// How many more bytes the reader is sure to get.
+    expected: usize,
+}
+
+sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 
 impl Read for Socket {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        (&self.0.socket).read(into)
+        let read = (&self.transport.socket).read(into);
+        // Sleep until the frame is here, instead of waking for each packet of it.
+        if read.is_err() && self.low_water != self.expected {
+            setsockopt(&self.transport.socket, LowWater, &self.expected)?;
+            self.low_water = self.expected;
+        }
+        read
     }
 }
 
 impl Reader {
     pub fn new(transport: Arc<Transport>) -> Self {
         let capacity = if transport.tls.is_some() { 64 << 10 } else { 4 << 10 };
-        Self { socket: BufReader::with_capacity(capacity, Socket(transport.clone())), transport }
+        let socket = Socket { transport: transport.clone(), low_water: 1, expected: 1 };
+        Self { socket: BufReader::with_capacity(capacity, socket), transport }
     }
 
     pub fn read_exact(&mut self, mut into: &mut [u8], wait: Wait) -> io::Result<()> {
         let Self { transport, socket } = self;
         while !into.is_empty() {
+            // TLS may already hold all but a byte of one record.
+            socket.get_mut().expected = into.len().saturating_sub(RECORD_BYTES).max(1);
             let read = transport.retry(PollFlags::IN, wait, || match &transport.tls {
                 None => socket.read(into),
                 Some(tls) => decrypt(&mut tls.lock(), socket, into),
