@@ -85,12 +85,12 @@ pub enum Error {
 /// Runs the agent that the file `config` describes. Returns only if it cannot start.
 pub async fn run(config: &Path) -> Result<(), Error> {
     let config = Config::load(config)?;
+    decant_memory::check_kernel(&config.memory_dir)?;
     let identity = config.identity()?;
     // Time alone must not keep an agent from starting: a paused guest may be waiting for it.
     if let Some(Err(error)) = identity.as_ref().map(decant_trust::Identity::expiry) {
         tracing::error!(%error, "no peer will accept this host");
     }
-    decant_memory::check_kernel(&config.memory_dir)?;
     raise_descriptor_limit();
     let store = Store::open(&config.state_dir, &config.memory_dir)?;
     let listener = TcpListener::bind(config.listen)

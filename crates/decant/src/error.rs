@@ -27,6 +27,10 @@ pub enum Error {
     Controller(#[from] controller::Error),
     #[error("{0}{hint}", hint = hint(.0))]
     Call(#[from] decant_http::Error),
+    #[error("{0}\nBring the controller back: {1}")]
+    LostTouch(decant_http::Error, String),
+    #[error("{0}")]
+    Silent(String),
     #[error("{0}")]
     Failed(String),
     #[error("{0}")]
@@ -44,7 +48,7 @@ impl Error {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
             Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
             Self::Blocked(_) => 3,
-            Self::Call(Unanswered { .. }) => 4,
+            Self::Call(Unanswered { .. }) | Self::LostTouch(..) | Self::Silent(_) => 4,
             Self::Call(Refused(problem)) => match problem.kind {
                 ProblemKind::Internal => 1,
                 ProblemKind::Invalid | ProblemKind::Forbidden | ProblemKind::NotFound => 2,
@@ -61,7 +65,7 @@ fn hint(error: &decant_http::Error) -> &'static str {
     match error {
         decant_http::Error::Refused(_) => "",
         decant_http::Error::Unanswered { .. } => {
-            "\nCheck that it runs, and that --controller and --certs or --plaintext match its configuration."
+            "\nCheck that it runs (`systemctl status decant-controller`), and that --controller and --certs or --plaintext match its configuration."
         }
     }
 }

@@ -1,7 +1,9 @@
 //! The one production binary: the agent, the controller and the operator's commands.
 
 mod commands;
+mod doctor;
 mod error;
+mod manual;
 mod session;
 mod show;
 mod units;
@@ -17,9 +19,17 @@ use commands::{certs, host, migration, rollout, vm};
 use error::Error;
 use session::SessionArgs;
 
+const EXAMPLES: &str = "\
+Examples:
+  decant host list
+  decant host drain a --dry-run
+  decant host drain a
+  decant migration show web
+  decant host uncordon a";
+
 /// Empties hosts of their running VMs, quickly, with every page right.
 #[derive(Parser)]
-#[command(version, after_help = error::EXIT_CODES)]
+#[command(version, after_help = format!("{EXAMPLES}\n\n{}", error::EXIT_CODES))]
 struct Cli {
     #[command(flatten)]
     session: SessionArgs,
@@ -41,20 +51,30 @@ enum Command {
     /// Patch a fleet, host by host
     #[command(subcommand)]
     Rollout(rollout::Command),
-    /// Make a certificate authority, or add certificates to one
+    /// Check this machine and the fleet, and say how to mend what is wrong
+    Doctor(doctor::Args),
+    /// Make a certificate authority and its certificates, or renew them
     Certs(certs::Args),
     /// Run a host's agent
+    #[command(after_help = "Example:\n  sudo decant agent --config /etc/decant/agent.toml")]
     Agent {
         /// Its configuration, in TOML
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
     /// Run the controller
+    #[command(after_help = "Example:\n  decant controller --config /etc/decant/controller.toml")]
     Controller {
         /// Its configuration, in TOML
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  decant completions bash >/etc/bash_completion.d/decant")]
+    Completions { shell: clap_complete::Shell },
+    /// Write the man pages to a directory
+    #[command(hide = true)]
+    Man { dir: PathBuf },
 }
 
 /// The control plane waits far more than it works, and threads are better spent on pages.
@@ -75,6 +95,9 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Vm(command) => command.run(&session.open()?).await,
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
+        Command::Doctor(args) => args.run(&session).await,
+        Command::Completions { shell } => manual::print_completions(shell),
+        Command::Man { dir } => manual::write_pages(&dir),
         Command::Certs(args) => args.run(session.output()),
         Command::Agent { config } => {
             log_to_stderr();

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
-use decant_http::ControllerClient;
+use decant_http::{ControllerClient, Error::Unanswered};
 use decant_trust::Identity;
 
-use crate::Error;
 use crate::show::Output;
+use crate::{Error, units};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for every command")]
@@ -19,10 +19,11 @@ pub struct SessionArgs {
         long,
         global = true,
         env = "DECANT_CONTROLLER",
-        value_name = "IP:PORT",
-        value_delimiter = ','
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        value_parser = units::parse_address
     )]
-    controller: Vec<SocketAddr>,
+    pub controller: Vec<SocketAddr>,
     /// An operator's certificate directory, made by `decant certs`
     #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
@@ -45,44 +46,56 @@ impl SessionArgs {
     }
 
     pub fn open(&self) -> Result<Session, Error> {
-        let nowhere = "say where the controller is: --controller IP:PORT, or DECANT_CONTROLLER";
+        let nowhere = "say where the controller is: --controller HOST:PORT, or DECANT_CONTROLLER";
         if self.controller.is_empty() {
             return Err(Error::Usage(nowhere));
         }
-        let identity = match (&self.certs, self.plaintext) {
-            (Some(dir), false) => Some(Identity::load(dir)?),
-            (None, true) => None,
-            _ => {
-                return Err(Error::Usage(
-                    "give exactly one of --certs DIR (DECANT_CERTS) and --plaintext (DECANT_PLAINTEXT)",
-                ));
-            }
-        };
-        let controller = ControllerClient::any_of(&self.controller, identity.as_ref());
+        let controller = ControllerClient::any_of(&self.controller, self.identity()?.as_ref());
         Ok(Session { controller, output: self.output() })
+    }
+
+    /// The operator's certificate, which is valid now; or none, for plain TCP.
+    pub fn identity(&self) -> Result<Option<Identity>, Error> {
+        match (&self.certs, self.plaintext) {
+            (Some(dir), false) => {
+                let identity = Identity::load(dir)?;
+                identity.expiry()?;
+                Ok(Some(identity))
+            }
+            (None, true) => Ok(None),
+            _ => Err(Error::Usage(
+                "give exactly one of --certs DIR (DECANT_CERTS) and --plaintext (DECANT_PLAINTEXT)",
+            )),
+        }
     }
 }
 
 /// For commands that start work which outlives them.
 #[derive(clap::Args)]
 pub struct Wait {
+    /// Wait until the work has ended, which is the default
+    #[arg(long, overrides_with = "no_wait")]
+    wait: bool,
     /// Return once the work has been accepted
     #[arg(long, conflicts_with = "timeout")]
     pub no_wait: bool,
     /// Stop waiting after this long, such as 10m; the work goes on
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_time)]
     timeout: Option<Duration>,
 }
 
 impl Wait {
-    /// Waits for `work`. If the operator stops waiting first, `goes_on` tells them what that leaves running.
+    /// Waits for `work`. If the waiting ends first, `goes_on` tells them what that leaves running.
     pub async fn on<T>(
         &self,
         work: impl Future<Output = Result<T, Error>>,
         goes_on: String,
     ) -> Result<T, Error> {
         tokio::select! {
-            outcome = work => outcome,
+            outcome = work => outcome.map_err(|error| match error {
+                Error::Call(cause @ Unanswered { .. }) => Error::LostTouch(cause, goes_on),
+                error => error,
+            }),
             () = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX)) => Err(Error::TimedOut(goes_on)),
             Ok(()) = tokio::signal::ctrl_c() => Err(Error::Interrupted(goes_on)),
         }

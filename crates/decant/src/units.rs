@@ -1,5 +1,6 @@
 //! Values with units, read and written.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 /// Reads a size of memory as MiB. As everywhere that RAM is sold, `G` and `GB` mean GiB.
@@ -17,11 +18,21 @@ pub fn parse_mib(text: &str) -> Result<u64, String> {
     }
 }
 
+pub fn parse_time(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|_| "give a time with its unit, such as 50ms or 30s".into())
+}
+
 /// Reads a time, such as `50ms`, as milliseconds.
 pub fn parse_ms(text: &str) -> Result<u64, String> {
-    let time = humantime::parse_duration(text);
-    let time = time.map_err(|_| "give a time with its unit, such as 50ms or 30s")?;
-    u64::try_from(time.as_millis()).map_err(|_| "that is too long".into())
+    u64::try_from(parse_time(text)?.as_millis()).map_err(|_| "that is too long".into())
+}
+
+/// Reads `IP:PORT`, or looks up `NAME:PORT`, preferring IPv4.
+pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    let advice = "give an address with its port, such as 192.0.2.1:7400";
+    let found = text.to_socket_addrs().map_err(|error| format!("{error}; {advice}"))?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or(advice.into())
 }
 
 /// Reads a rate, such as `25gbit`, as bytes a second.
@@ -51,6 +62,7 @@ pub fn rate(bytes_per_second: u64) -> String {
 
 pub fn time(time: Duration) -> String {
     match time.as_secs() {
+        0 if time < Duration::from_millis(1) => format!("{} us", time.as_micros()),
         0 => format!("{:.1} ms", time.as_secs_f64() * 1e3),
         1..120 => format!("{:.1} s", time.as_secs_f64()),
         seconds @ 120..7200 => format!("{} min", seconds / 60),

@@ -9,16 +9,23 @@ use crate::{Error, create_userfaultfd};
 
 /// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
 pub fn check_kernel(memory_dir: &Path) -> Result<(), Error> {
+    check_userfaultfd()?;
+    check_memory_dir(memory_dir)
+}
+
+/// Checks that the kernel can track and hold back a guest's pages, and lets this process ask it to.
+pub fn check_userfaultfd() -> Result<(), Error> {
     let userfault =
         create_userfaultfd().and_then(Userfault::new).map_err(|error| match error.kind() {
             io::ErrorKind::PermissionDenied => Error::Privilege,
             _ => Error::Kernel("userfaultfd"),
         })?;
     // Linux 6.7 brought this feature and `PAGEMAP_SCAN` together.
-    userfault
-        .enable()
-        .map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))?;
+    userfault.enable().map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))
+}
 
+/// Checks that a directory is on a huge-page tmpfs.
+pub fn check_memory_dir(memory_dir: &Path) -> Result<(), Error> {
     let not_huge = || Error::NotHugeTmpfs(memory_dir.to_owned());
     let device = memory_dir.metadata().map_err(|_| not_huge())?.dev();
     let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));

@@ -1,45 +1,91 @@
 //! `decant certs`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use decant_trust::{Authority, Principal};
+use decant_trust::{Authority, Identity, Principal};
 
-use crate::Error;
 use crate::show::Output;
+use crate::{Error, units};
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  decant certs ./certs --host a --host b")]
+#[command(after_help = "Examples:
+  decant certs ./certs --host a --host b --operator ann
+  decant certs ./certs --renew")]
 pub struct Args {
     /// The authority's directory; keep it away from the hosts, and give each only its own subdirectory
     dir: PathBuf,
     /// A host to make DIR/hosts/NAME for
     #[arg(long = "host", value_name = "NAME")]
     hosts: Vec<String>,
+    /// A person or script to make DIR/operators/NAME for
+    #[arg(long = "operator", value_name = "NAME")]
+    operators: Vec<String>,
+    /// Replace every certificate in DIR; agents and controllers take up their new files as they run
+    #[arg(long, conflicts_with_all = ["hosts", "operators"])]
+    renew: bool,
+    /// How long the certificates last, such as 90d [default: 730d]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_time)]
+    valid_for: Option<Duration>,
 }
 
-impl Args {
-    /// Leaves existing certificates as they are.
-    pub fn run(self, output: Output) -> Result<(), Error> {
-        let mut wanted = vec![
-            (self.dir.join("operator"), Principal::Operator("operator".into())),
-            (self.dir.join("controller"), Principal::controller()),
-        ];
-        let host = |name: String| (self.dir.join("hosts").join(&name), Principal::Host(name));
-        wanted.extend(self.hosts.into_iter().map(host));
-        wanted.iter().try_for_each(|(_, principal)| principal.check())?;
+type Holders = Vec<(PathBuf, Principal)>;
 
-        let authority = Authority::open_or_create(&self.dir)?;
+impl Args {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let holders = if self.renew { self.existing()? } else { self.missing()? };
+        let mut authority = Authority::open_or_create(&self.dir)?;
+        if let Some(life) = self.valid_for {
+            authority = authority.lasting(life);
+        }
         let mut made = Vec::new();
-        for (dir, principal) in wanted {
-            if !dir.join("cert.pem").exists() {
-                authority.issue(&principal, &dir)?;
-                made.push(dir.display().to_string());
-            }
+        for (dir, principal) in holders {
+            authority.issue(&principal, &dir)?;
+            made.push(dir.display().to_string());
         }
         output.result(&made, |made| match &made[..] {
-            [] => "every certificate is there already".into(),
+            [] => "every certificate is there already; `--renew` replaces them".into(),
             _ => format!("made {}", made.join("\nmade ")),
         });
         Ok(())
     }
+
+    fn missing(&self) -> Result<Holders, Error> {
+        let mut wanted = vec![
+            (self.dir.join("operator"), Principal::Operator("operator".into())),
+            (self.dir.join("controller"), Principal::controller()),
+        ];
+        let under = |role, it: Principal| (self.dir.join(role).join(it.name()), it);
+        let (hosts, operators) = (self.hosts.iter().cloned(), self.operators.iter().cloned());
+        wanted.extend(hosts.map(|name| under("hosts", Principal::Host(name))));
+        wanted.extend(operators.map(|name| under("operators", Principal::Operator(name))));
+        wanted.iter().try_for_each(|(_, principal)| principal.check())?;
+        wanted.retain(|(dir, _)| !has_certificate(dir));
+        Ok(wanted)
+    }
+
+    fn existing(&self) -> Result<Holders, Error> {
+        // Otherwise a mistyped directory would get a new authority, which nobody trusts.
+        if !self.dir.join("ca-key.pem").exists() {
+            return Err(Error::Usage(
+                "there is no authority to renew from; give the directory that holds `ca-key.pem`",
+            ));
+        }
+        let holder = |dir: PathBuf| Ok((dir.clone(), Identity::load(dir)?.principal().clone()));
+        let dirs =
+            entries(&self.dir).into_iter().flat_map(|dir| [entries(&dir), vec![dir]].concat());
+        dirs.filter(|dir| has_certificate(dir)).map(holder).collect()
+    }
+}
+
+fn has_certificate(dir: &Path) -> bool {
+    dir.join("cert.pem").exists()
+}
+
+/// What is in a directory, by name; nothing, for a file.
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    let mut entries: Vec<_> =
+        dir.read_dir().into_iter().flatten().flatten().map(|it| it.path()).collect();
+    entries.sort();
+    entries
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::controller::{AddHost, Drain, Host};
+use decant_api::controller::{AddHost, Drain, DrainMove, DrainPlan, Host};
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
@@ -17,31 +17,40 @@ const REDRAW: Duration = Duration::from_millis(100);
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a host known to the controller, or change its address or rack
+    #[command(after_help = "Example:\n  decant host add a 192.0.2.10:7401 --rack r1")]
     Add {
         /// The name in its certificate and its agent's configuration
         name: String,
-        /// Its agent's API
-        #[arg(value_name = "IP:PORT")]
+        /// Its agent's API; a name is looked up now, and its address kept
+        #[arg(value_name = "HOST:PORT", value_parser = units::parse_address)]
         address: SocketAddr,
         /// Its rack
         #[arg(long)]
         rack: Option<String>,
     },
     /// Forget a host that is empty, or switched off for good
+    #[command(after_help = "Example:\n  decant host remove a")]
     Remove { name: String },
     /// List the hosts
     List,
     /// Close a host to further VMs
+    #[command(after_help = "Example:\n  decant host cordon a")]
     Cordon { name: String },
     /// Open a host to VMs, and end its drain
+    #[command(after_help = "Example:\n  decant host uncordon a")]
     Uncordon { name: String },
     /// Cordon a host and move every VM off it; exit code 0 means that it may be rebooted
-    #[command(after_help = "Example:\n  decant host drain a --timeout 30m && ssh a reboot")]
+    #[command(after_help = "Examples:
+  decant host drain a --dry-run
+  decant host drain a --timeout 30m && ssh a reboot")]
     Drain {
         name: String,
         /// Wait on while the drain is blocked, instead of exiting with code 3
         #[arg(long, conflicts_with = "no_wait")]
         patient: bool,
+        /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
+        #[arg(long, conflicts_with_all = ["patient", "wait", "no_wait", "timeout"])]
+        dry_run: bool,
         #[command(flatten)]
         wait: Wait,
     },
@@ -52,7 +61,12 @@ impl Command {
         let Session { controller, output } = session;
         let host = match self {
             Self::Add { name, address, rack } => {
-                controller.add_host(&name, &AddHost { address, rack }).await?
+                let host = controller.add_host(&name, &AddHost { address, rack }).await?;
+                if !host.reachable {
+                    let silence = show::silence(&host);
+                    return Err(Error::Silent(format!("host {name} was added, but: {silence}")));
+                }
+                host
             }
             Self::Remove { name } => {
                 controller.remove_host(&name).await?;
@@ -65,13 +79,29 @@ impl Command {
             }
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
+            Self::Drain { name, dry_run: true, .. } => return rehearse(session, &name).await,
             Self::Drain { name, wait, .. } if wait.no_wait => controller.drain(&name).await?,
-            Self::Drain { name, patient, wait } => {
+            Self::Drain { name, patient, wait, .. } => {
                 return drain(session, &name, patient, wait).await;
             }
         };
         output.result(&host, |host| format!("host {}: {}", host.name, state(host)));
         Ok(())
+    }
+}
+
+async fn rehearse(session: &Session, name: &str) -> Result<(), Error> {
+    let plan = session.controller.drain_plan(name).await?;
+    session.output.result(&plan, |DrainPlan { moves, obstacles }| {
+        let row = |it: &DrainMove| {
+            [it.vm.clone(), units::mib(it.memory_mib), it.source.clone(), it.destination.clone()]
+        };
+        let moves = table(["VM", "MEMORY", "FROM", "TO"], moves.iter().map(row));
+        format!("{moves}\n{}", show::obstacles(obstacles, "\n")).trim_end().into()
+    });
+    match plan.obstacles[..] {
+        [] => Ok(()),
+        _ => Err(Error::Blocked(format!("a drain of host {name} would be blocked"))),
     }
 }
 
@@ -144,9 +174,11 @@ fn list(hosts: &[Host]) -> String {
             units::mib(host.capacity_mib),
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
+            host.silence.clone().unwrap_or_default(),
         ]
     };
-    table(["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS"], hosts.iter().map(row))
+    let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "NOTE"];
+    table(head, hosts.iter().map(row))
 }
 
 fn state(host: &Host) -> String {

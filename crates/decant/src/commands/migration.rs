@@ -1,6 +1,6 @@
 //! `decant migration`.
 
-use decant_api::{Migration, MigrationId, Phase};
+use decant_api::{Migration, Phase};
 
 use crate::Error;
 use crate::session::{Session, Wait};
@@ -12,10 +12,25 @@ pub enum Command {
     /// List migrations under way and lately ended
     List,
     /// Tell a migration's story
+    #[command(after_help = "Examples:
+  decant migration show web
+  decant migration show 3f0c9a71d2b45e68 --json")]
     Show(Which),
+    /// Follow a migration to its end; exit code 0 means that it completed
+    #[command(after_help = "Example:\n  decant migration watch web --timeout 10m")]
+    Watch {
+        #[command(flatten)]
+        which: Which,
+        #[command(flatten)]
+        wait: Wait,
+    },
     /// End a migration that has not handed its VM over; the VM stays where it is
+    #[command(visible_alias = "abort")]
+    #[command(after_help = "Example:\n  decant migration cancel web")]
     Cancel(Which),
     /// End a migration's precopy now, and fetch the rest after resuming
+    #[command(visible_alias = "force-complete")]
+    #[command(after_help = "Example:\n  decant migration postcopy web")]
     Postcopy(Which),
 }
 
@@ -40,7 +55,14 @@ impl Command {
         let Session { controller, output } = session;
         match self {
             Self::List => output.result(&controller.migrations().await?, |all| list(all)),
-            Self::Show(which) => output.result(&which.find(session).await?, story),
+            Self::Show(which) => {
+                let (migration, vms) = (which.find(session).await?, controller.vms().await?);
+                let vm = vms.iter().find(|vm| vm.spec.name == migration.vm);
+                output.result(&migration, |migration| story(migration, vm));
+            }
+            Self::Watch { which, wait } => {
+                see_through(session, which.find(session).await?, wait).await?
+            }
             Self::Cancel(which) => {
                 output.result(&controller.cancel(which.find(session).await?.id).await?, headline);
             }
@@ -53,7 +75,12 @@ impl Command {
 }
 
 /// Shows a migration's progress until it ends, and fails if it does.
-pub async fn see_through(session: &Session, id: MigrationId, wait: Wait) -> Result<(), Error> {
+pub async fn see_through(session: &Session, migration: Migration, wait: Wait) -> Result<(), Error> {
+    if wait.no_wait {
+        session.output.result(&migration, headline);
+        return Ok(());
+    }
+    let id = migration.id;
     let follow = async {
         let mut progress = Progress::default();
         loop {
@@ -66,7 +93,9 @@ pub async fn see_through(session: &Session, id: MigrationId, wait: Wait) -> Resu
             }
         }
     };
-    let goes_on = format!("the migration goes on; `decant migration cancel {id}` ends it");
+    let goes_on = format!(
+        "the migration goes on; `decant migration watch {id}` follows it, and `cancel` ends it"
+    );
     let ended = wait.on(follow, goes_on).await?;
     session.output.result(&ended, headline);
     match ended.phase {

@@ -24,6 +24,7 @@ pub enum Command {
     /// End the rollout; hosts that are being patched still return
     Abort,
     /// Say that a host has been patched, if no hook does
+    #[command(after_help = "Example:\n  decant rollout done a")]
     Done { host: String },
 }
 

@@ -9,7 +9,7 @@ use decant_api::{Goals, Postcopy, Vm, VmSpec};
 
 use super::migration::see_through;
 use crate::session::{Session, Wait};
-use crate::show::{migration::headline, table, word};
+use crate::show::{table, word};
 use crate::{Error, units};
 
 #[derive(clap::Subcommand)]
@@ -22,6 +22,7 @@ pub enum Command {
     /// List the VMs
     List,
     /// Print the latest output of a VM's serial console
+    #[command(after_help = "Example:\n  decant vm console web --follow")]
     Console {
         name: String,
         /// Go on printing, wherever the VM moves
@@ -29,9 +30,9 @@ pub enum Command {
         follow: bool,
     },
     /// Move a VM to another host
-    #[command(
-        after_help = "Example:\n  decant vm migrate web --to b --postcopy never --max-pause 50ms"
-    )]
+    #[command(after_help = "Examples:
+  decant vm migrate web --bandwidth 10gbit
+  decant vm migrate web --to b --postcopy never --max-pause 50ms")]
     Migrate {
         name: String,
         /// The destination; by default the controller chooses
@@ -43,9 +44,11 @@ pub enum Command {
         wait: Wait,
     },
     /// Kill a VM, or clear away a failed one
+    #[command(after_help = "Example:\n  decant vm stop web")]
     Stop { name: String },
     /// Settle a held copy, which may or may not have run on its last destination
     #[command(group = clap::ArgGroup::new("verdict").required(true))]
+    #[command(after_help = "Example:\n  decant vm release web --discard")]
     Release {
         name: String,
         /// Run it again: you vouch that it never ran elsewhere, and never will
@@ -92,7 +95,7 @@ pub struct GoalArgs {
     #[arg(long, value_name = "TIME", value_parser = parse_grace)]
     grace: Option<Grace>,
     /// How many connections carry its pages
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
+    #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
     /// A cap on its precopy, such as 10gbit; it is lifted at the pause
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
@@ -133,10 +136,7 @@ impl Command {
                 let goals = own.map(|vm| goals.over(vm.spec.goals));
                 let migration =
                     controller.migrate_vm(&name, &MigrateVm { destination: to, goals }).await?;
-                if !wait.no_wait {
-                    return see_through(session, migration.id, wait).await;
-                }
-                output.result(&migration, headline);
+                see_through(session, migration, wait).await?;
             }
             Self::Stop { name } => {
                 controller.stop_vm(&name).await?;
@@ -196,7 +196,8 @@ fn parse_grace(text: &str) -> Result<Grace, String> {
 
 fn parse_settings(text: &str) -> Result<serde_json::Value, String> {
     let contents = match text.strip_prefix('@') {
-        Some(path) => std::fs::read_to_string(path).map_err(|error| error.to_string())?,
+        Some(path) => std::fs::read_to_string(path)
+            .map_err(|error| format!("{error}; `@` must be followed by a file on this machine"))?,
         None => text.into(),
     };
     if text.starts_with('@') && text.ends_with(".toml") {

@@ -1,6 +1,6 @@
 //! Migrations, in words.
 
-use decant_api::{Fate, Migration, Milestone};
+use decant_api::{FailureKind, Fate, Latency, Migration, Milestone, Vm, VmState};
 
 use super::{table, word};
 use crate::units::{bytes, micros, rate};
@@ -40,8 +40,8 @@ pub fn headline(migration: &Migration) -> String {
     line
 }
 
-/// All that is known of it.
-pub fn story(migration: &Migration) -> String {
+/// All that is known of it. `vm` is its VM as it stands now.
+pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
     let figures = &migration.figures;
     let mut facts = vec![
         ("id", format!("{}, epoch {}", migration.id, migration.epoch)),
@@ -53,9 +53,16 @@ pub fn story(migration: &Migration) -> String {
         ("streams", format!("{}, {} replaced", migration.goals.streams, figures.streams_replaced)),
     ];
     facts.extend(figures.switchover.clone().map(|why| ("switchover", why)));
+    facts.extend(figures.pause_us.map(|time| ("pause", micros(time))));
     facts.extend(figures.postcopy_us.map(|time| {
         ("postcopy", format!("{}, {} pages fetched on demand", micros(time), figures.remote_faults))
     }));
+    facts.extend(figures.fault_latency.map(|Latency { p50_us, p99_us, max_us }| {
+        let [p50, p99, max] = [p50_us, p99_us, max_us].map(micros);
+        ("fault latency", format!("median {p50}, p99 {p99}, longest {max}"))
+    }));
+    facts.push(("the VM now", whereabouts(vm)));
+    facts.extend(advice(migration, vm).map(|advice| ("what to do", advice)));
     let facts: String = facts.iter().map(|(name, fact)| format!("\n{name:<15}{fact}")).collect();
 
     let start_us = migration.timeline.first().map_or(0, |mark| mark.at_us);
@@ -70,6 +77,42 @@ pub fn story(migration: &Migration) -> String {
         table(["MILESTONE", "AT"], marks),
         table(["ROUND", "MEMORY", "TOOK"], rounds)
     )
+}
+
+fn whereabouts(vm: Option<&Vm>) -> String {
+    let Some(Vm { state, host, reason, .. }) = vm else { return "stopped".into() };
+    let reason = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    format!("{} on {host}{reason}", word(state))
+}
+
+/// After a failure. This goes by the VM's state, since the controller or an operator may have acted already.
+fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
+    let Migration { vm: name, source, destination, id, .. } = migration;
+    let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);
+    let again = format!("`decant vm migrate {name}`");
+    Some(match (vm.state, kind) {
+        (VmState::Failed, _) => format!("`decant vm stop {name}`, and boot it afresh"),
+        (VmState::Held, _) => format!(
+            "bring {destination} back, and the controller settles it; or else `decant vm release \
+             {name}`, with --resume only if it surely never ran there, and otherwise --discard"
+        ),
+        _ if vm.host != *source || vm.state != VmState::Running => {
+            "nothing: it has moved on".into()
+        }
+        (_, FailureKind::Cancelled) => format!("nothing, or {again} to try again"),
+        (_, FailureKind::NotConverging) => {
+            format!("{again}, with --postcopy auto or a longer --max-pause")
+        }
+        (_, FailureKind::Incompatible) => {
+            format!("{again}, --to a host that is set up like {source}")
+        }
+        (_, FailureKind::PeerLost) => {
+            format!("`decant doctor` checks the hosts and their ports; then {again}")
+        }
+        (_, FailureKind::GuestExited | FailureKind::Host) => format!(
+            "`journalctl -u decant-agent -g {id}` on {source} and {destination} says more; then {again}"
+        ),
+    })
 }
 
 fn duration_us(migration: &Migration) -> Option<u64> {

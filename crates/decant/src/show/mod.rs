@@ -7,7 +7,7 @@ pub mod rollout;
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
-use decant_api::controller::Obstacle;
+use decant_api::controller::{Host, Obstacle};
 use serde::Serialize;
 
 #[derive(Clone, Copy)]
@@ -51,6 +51,12 @@ pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {
         None => reason.clone(),
     };
     obstacles.iter().map(line).collect::<Vec<_>>().join(separator)
+}
+
+/// Why a host is unreachable, and where to look next.
+pub fn silence(Host { name, silence, .. }: &Host) -> String {
+    let cause = silence.as_deref().unwrap_or("its agent does not answer");
+    format!("{cause}; `sudo decant doctor` on {name} checks its agent")
 }
 
 /// A state, spelt as in the API.

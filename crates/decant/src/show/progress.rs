@@ -1,7 +1,7 @@
-//! Live progress: a bar for each migration on a terminal, and a line for each change of phase elsewhere.
+//! Live progress: a bar for each migration on a terminal, and plain lines elsewhere.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::{Migration, MigrationId, Phase};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
@@ -10,11 +10,19 @@ use super::{migration::headline, word};
 use crate::units;
 
 const TEMPLATE: &str = "{prefix:24} {bar:30.cyan/blue} {wide_msg}";
+/// Without a terminal, a migration gets a line at each change of phase, and this often in between.
+const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Progress {
     screen: MultiProgress,
-    shown: BTreeMap<MigrationId, (Phase, ProgressBar)>,
+    shown: BTreeMap<MigrationId, Shown>,
+}
+
+struct Shown {
+    bar: ProgressBar,
+    /// The phase when its last line was due, and when that was.
+    told: Option<(Phase, Instant)>,
 }
 
 impl Progress {
@@ -24,18 +32,31 @@ impl Progress {
     }
 
     pub fn update(&mut self, migration: &Migration) {
-        let earlier = self.shown.remove(&migration.id);
-        let is_news = earlier.as_ref().is_none_or(|(phase, _)| *phase != migration.phase);
-        let bar = earlier.map_or_else(|| self.add_bar(migration), |(_, bar)| bar);
-        if migration.phase.is_over() {
+        let Migration { id, vm, source, destination, phase, figures, .. } = migration;
+        let Shown { bar, mut told } = self
+            .shown
+            .remove(id)
+            .unwrap_or_else(|| Shown { bar: self.add_bar(migration), told: None });
+        let is_news = told.is_none_or(|(earlier, at)| {
+            earlier != *phase || (!phase.is_over() && at.elapsed() >= LINE_INTERVAL)
+        });
+        if is_news {
+            told = Some((*phase, Instant::now()));
+        }
+        if phase.is_over() {
             bar.finish_and_clear();
+            if is_news {
+                self.say(&headline(migration));
+            }
+        } else if self.screen.is_hidden() && is_news {
+            self.say(&format!("{vm}: {source} -> {destination} {}", standing(migration)));
         } else {
-            draw(&bar, migration);
+            bar.set_length(figures.total_bytes.max(1));
+            let done = figures.total_bytes.saturating_sub(figures.remaining_bytes);
+            bar.set_position(if figures.sent_bytes > 0 { done } else { 0 });
+            bar.set_message(standing(migration));
         }
-        if is_news && (migration.phase.is_over() || self.screen.is_hidden()) {
-            self.say(&headline(migration));
-        }
-        self.shown.insert(migration.id, (migration.phase, bar));
+        self.shown.insert(*id, Shown { bar, told });
     }
 
     fn add_bar(&self, Migration { vm, destination, .. }: &Migration) -> ProgressBar {
@@ -48,16 +69,12 @@ impl Progress {
     }
 }
 
-fn draw(bar: &ProgressBar, Migration { phase, figures, .. }: &Migration) {
-    let mut message = word(phase);
-    if figures.sent_bytes > 0 {
-        bar.set_length(figures.total_bytes);
-        bar.set_position(figures.total_bytes.saturating_sub(figures.remaining_bytes));
-        let (left, rate) = (figures.remaining_bytes, figures.transfer_rate);
-        message += &format!(", {} left at {}", units::bytes(left), units::rate(rate));
-        if let Some(seconds) = left.checked_div(rate).filter(|&seconds| seconds > 0) {
-            message += &format!(", about {}", units::time(Duration::from_secs(seconds)));
-        }
+/// The phase, the rate, and how long what is left now would take.
+fn standing(Migration { phase, figures, .. }: &Migration) -> String {
+    let (mut text, left, rate) = (word(phase), figures.remaining_bytes, figures.transfer_rate);
+    if let Some(ms) = left.saturating_mul(1000).checked_div(rate) {
+        let time = units::time(Duration::from_millis(ms));
+        text += &format!(", {} left at {}, about {time}", units::bytes(left), units::rate(rate));
     }
-    bar.set_message(message);
+    text
 }

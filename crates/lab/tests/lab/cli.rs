@@ -42,9 +42,14 @@ impl Up {
         Self { variables: exports.collect(), lab, _cores }
     }
 
-    fn decant(&self, arguments: &str) -> Output {
+    fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(Path::new(LAB).with_file_name("decant"));
-        command.args(arguments.split(' ')).envs(&self.variables).output().unwrap()
+        command.args(arguments.split(' ')).envs(&self.variables);
+        command
+    }
+
+    fn decant(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
     }
 
     fn json(&self, arguments: &str) -> Value {
@@ -93,6 +98,7 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
         ("vm start new --memory 1MiB --vmm lab --settings @/absent.json", 2, "/absent.json"),
         ("vm start new --memory 1GiB --vmm lab", 3, "room"),
         ("vm migrate vm --to b", 3, "room"),
+        ("host drain a --dry-run", 3, "room"),
         ("host drain a", 3, "room"),
     ] {
         let output = up.decant(command);
@@ -104,6 +110,30 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
     assert_eq!(up.json("host drain a --patient")["drain"]["state"], "drained");
     eventually("it to be tidy", || up.vm() == "running on b");
     assert_eq!(up.json("migration show vm")["phase"], "completed");
+}
+
+#[test]
+fn a_dry_run_changes_nothing_and_ctrl_c_ends_only_the_waiting() {
+    let up = Up::start();
+    let plan = up.json("host drain a --dry-run");
+    assert_eq!([&plan["moves"][0]["vm"], &plan["moves"][0]["destination"]], ["vm", "b"]);
+    assert_eq!(up.json("host list")[0]["cordoned"], false);
+
+    // At this cap the guest's 32 MiB take over four minutes.
+    let mut migrate = up.command("vm migrate vm --bandwidth 1mbit");
+    let mut migrate = migrate.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(migrate.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("active") && line.contains("bit/s, about")));
+    kill_process(Pid::from_child(&migrate), Signal::INT).unwrap();
+    assert!(lines.any(|line| line.contains("the migration goes on")));
+    assert_eq!(migrate.wait().unwrap().code(), Some(130));
+    assert_eq!(up.json("migration show vm")["phase"], "active");
+
+    up.json("migration cancel vm");
+    assert_eq!(up.decant("migration watch vm").status.code(), Some(1));
+    eventually("it to be tidy", || up.vm() == "running on a");
+    let story = text(&up.decant("migration show vm"));
+    assert!(story.contains("running on a") && story.contains("to try again"), "{story}");
 }
 
 #[test]

@@ -1,0 +1,86 @@
+//! The checks of the controllers and the hosts, as an operator reaches them from here.
+
+use std::net::SocketAddr;
+
+use decant_api::agent::Report;
+use decant_api::controller::Host;
+use decant_http::{AgentClient, ControllerClient, certificate_expiry};
+use decant_trust::{Identity, Principal};
+use futures_util::{StreamExt, stream};
+
+use super::{Finding, Outcome, Verdict, failed, knock, lasts_until, ok, warning};
+use crate::Error;
+use crate::session::SessionArgs;
+
+const HOSTS_AT_ONCE: usize = 64;
+
+/// Finds nothing unless a controller was named.
+pub async fn examine(session: &SessionArgs) -> Vec<Finding> {
+    if session.controller.is_empty() {
+        return Vec::new();
+    }
+    let identity = match session.identity() {
+        Ok(identity) => identity,
+        Err(error) => return vec![failed(error).of("operator")],
+    };
+    let (identity, mut findings) = (identity.as_ref(), Vec::new());
+    findings.extend(identity.map(|it| it.expiry().map_or_else(failed, lasts_until).of("operator")));
+    for &address in &session.controller {
+        let outcome = server(address, &Principal::controller(), identity).await;
+        findings.push(outcome.of(format!("controller {address}")));
+    }
+    match ControllerClient::any_of(&session.controller, identity).hosts().await {
+        Ok(all) => findings.extend(hosts(&all, identity).await),
+        Err(error) => findings.push(failed(Error::from(error)).of("hosts")),
+    }
+    findings
+}
+
+/// One finding for each host in trouble, and one for all the rest.
+async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
+    let reports = stream::iter(all).map(|it| host(it, identity)).buffered(HOSTS_AT_ONCE);
+    let (mut findings, mut well) = (Vec::new(), Vec::new());
+    for (host, report) in all.iter().zip(reports.collect::<Vec<_>>().await) {
+        match report {
+            Ok(report) => well.push(report),
+            Err(outcome) => findings.push(outcome.of(format!("host {}", host.name))),
+        }
+    }
+    let summary = match all.len() {
+        0 => warning("there are none; see `decant host add`"),
+        count => ok(format!("{} of {count} passed every check", well.len())),
+    };
+    findings.push(summary.of("hosts"));
+    if let Some(odd) = well.iter().find(|it| it.features != well[0].features) {
+        let [one, other] = [&well[0], odd].map(|it| format!("`{}` has {:?}", it.host, it.features));
+        let advice = "they may refuse each other's VMs; give them one release and one `zero_pages`";
+        findings.push(warning(format!("{one} and {other}: {advice}")).of("stream features"));
+    }
+    findings
+}
+
+async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcome> {
+    if !host.reachable {
+        return Err(failed(crate::show::silence(host)));
+    }
+    let report = AgentClient::new(&host.name, host.address, identity).report().await;
+    let report = report.map_err(|error| {
+        warning(format!("{error}; the controller reaches it, so check from there"))
+    })?;
+    let streams = SocketAddr::new(host.address.ip(), report.stream_port);
+    knock(streams).await.map_err(|error| {
+        failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
+    })?;
+    match server(host.address, &Principal::Host(host.name.clone()), identity).await {
+        Outcome { verdict: Verdict::Ok, .. } => Ok(report),
+        trouble => Err(trouble),
+    }
+}
+
+async fn server(address: SocketAddr, who: &Principal, identity: Option<&Identity>) -> Outcome {
+    let outcome = match identity {
+        Some(identity) => certificate_expiry(address, who, identity).await.map(lasts_until),
+        None => knock(address).await.map(|()| ok("it takes connections")),
+    };
+    outcome.unwrap_or_else(|error| failed(format!("{error}; run `decant doctor` on that machine")))
+}

@@ -1,0 +1,179 @@
+//! The checks of this machine, for the daemons that it is configured to run.
+
+use std::fmt::Display;
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use decant_trust::Identity;
+use decant_vmm::{Installation, Launcher};
+
+use super::{Finding, Outcome, failed, knock, lasts_until, ok, warning};
+use crate::units::{bytes, mib};
+
+const SHMEM_HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+pub async fn agent(path: &Path) -> Vec<Finding> {
+    let config = match decant_agent::Config::load(path) {
+        Ok(config) => config,
+        Err(error) => return vec![failed(error).of("agent's file")],
+    };
+    let mut findings = vec![
+        ok(path.display()).of("agent's file"),
+        privileges().of("privileges"),
+        kernel().of("kernel"),
+        memory_dir(&config.memory_dir, config.capacity_mib).of("memory_dir"),
+        state_dir(&config.state_dir).of("state_dir"),
+        certificate(config.identity(), config.certs.as_deref()).of("agent's certs"),
+    ];
+    findings.extend(config.vmm.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
+    if config.vmm.is_empty() {
+        findings.push(failed("no VM can run here; add a `[vmm.NAME]` table").of("vmm"));
+    }
+    findings.push(service("decant-agent", config.listen).await);
+    findings
+}
+
+pub async fn controller(path: &Path) -> Vec<Finding> {
+    let config = match decant_fleet::controller::Config::load(path) {
+        Ok(config) => config,
+        Err(error) => return vec![failed(error).of("controller's file")],
+    };
+    let mut findings = vec![
+        ok(path.display()).of("controller's file"),
+        certificate(config.identity(), config.certs.as_deref()).of("controller's certs"),
+    ];
+    findings.extend(config.patch_hook.first().map(|hook| program(hook).of("patch_hook")));
+    findings.push(service("decant-controller", config.listen).await);
+    findings
+}
+
+fn privileges() -> Outcome {
+    if rustix::process::geteuid().is_root() {
+        return ok("root");
+    }
+    failed("the agent runs as root, and so must these checks; use sudo")
+}
+
+fn kernel() -> Outcome {
+    if let Err(error) = decant_memory::check_userfaultfd() {
+        return failed(error);
+    }
+    if fs::read_to_string(SHMEM_HUGE_PAGES).is_ok_and(|modes| modes.contains("[deny]")) {
+        return failed(format!(
+            "no tmpfs may have huge pages; write `never` to {SHMEM_HUGE_PAGES}"
+        ));
+    }
+    ok("userfaultfd, with asynchronous write protection")
+}
+
+fn memory_dir(dir: &Path, capacity_mib: u64) -> Outcome {
+    if let Err(error) = decant_memory::check_memory_dir(dir) {
+        return failed(error);
+    }
+    let system = rustix::system::sysinfo();
+    let ram = system.totalram * u64::from(system.mem_unit);
+    let size = rustix::fs::statvfs(dir).map_or(0, |tmpfs| tmpfs.f_blocks * tmpfs.f_frsize);
+    // A tmpfs of size zero has no limit.
+    let room = if size == 0 { ram } else { size.min(ram) };
+    let (dir, capacity) = (dir.display(), mib(capacity_mib));
+    if capacity_mib >= room >> 20 {
+        return warning(format!(
+            "`capacity_mib` promises {capacity}, but {dir} and the RAM hold {}; \
+             lower it, or enlarge the mount",
+            bytes(room)
+        ));
+    }
+    ok(format!("{dir} is a huge-page tmpfs with {} for a capacity of {capacity}", bytes(room)))
+}
+
+fn state_dir(dir: &Path) -> Outcome {
+    // The agent makes the directory, on whatever its parent is on.
+    let existing = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
+    let dir = dir.display();
+    if !rustix::fs::statfs(existing).is_ok_and(|it| it.f_type == TMPFS_MAGIC) {
+        return failed(format!(
+            "{dir} is not on a tmpfs, and a handover's record that is restored or rolled back \
+             can run a VM twice; use /run/decant/state"
+        ));
+    }
+    if decant_memory::check_memory_dir(existing).is_ok() {
+        return warning(format!(
+            "{dir} has huge pages, so a record may take 2 MiB; use /run/decant/state"
+        ));
+    }
+    ok(format!("{dir} is on a tmpfs"))
+}
+
+fn certificate(loaded: Result<Option<Identity>, impl Display>, dir: Option<&Path>) -> Outcome {
+    let (identity, key) = match (loaded, dir) {
+        (Ok(Some(identity)), Some(dir)) => (identity, dir.join("key.pem")),
+        (Ok(_), _) => {
+            return warning("without TLS, whoever reaches it may do anything; set `certs`");
+        }
+        (Err(error), _) => return failed(error),
+    };
+    match identity.expiry() {
+        Err(error) => failed(error),
+        Ok(_) if mode(&key) & 0o007 != 0 => {
+            warning(format!("anyone may read its key; run `chmod o= {}`", key.display()))
+        }
+        Ok(expiry) => lasts_until(expiry),
+    }
+}
+
+fn vmm(launcher: &Launcher) -> Outcome {
+    match launcher {
+        Launcher::Process { command } => program(&command[0]),
+        Launcher::Qemu(installation) => qemu(installation),
+    }
+}
+
+fn qemu(Installation { binary, directories, bridges, .. }: &Installation) -> Outcome {
+    let is_bridge = |name: &str| Path::new("/sys/class/net").join(name).join("bridge").exists();
+    if let Some(dir) = directories.iter().find(|dir| !dir.is_dir()) {
+        return failed(format!("{} does not exist; mount the VMs' storage there", dir.display()));
+    }
+    if let Some(name) = bridges.iter().find(|name| !is_bridge(name)) {
+        return failed(format!(
+            "there is no bridge `{name}`; make it, or take it out of `bridges`"
+        ));
+    }
+    let Ok(answer) = std::process::Command::new(binary).arg("--version").output() else {
+        return failed(format!("cannot run `{binary}`; install QEMU 10.0, or mend `binary`"));
+    };
+    let answer = String::from_utf8_lossy(&answer.stdout);
+    let version = answer.lines().next().unwrap_or(binary);
+    if !version.contains("version 10.0.") {
+        warning(format!("{version} is untested, and is refused direct I/O; install 10.0"))
+    } else if !Path::new("/dev/kvm").exists() {
+        warning("without /dev/kvm only emulated VMs can run; load the `kvm` module")
+    } else {
+        ok(version)
+    }
+}
+
+fn program(name: &str) -> Outcome {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let mut candidates = std::env::split_paths(&path).map(|dir| dir.join(name));
+    match candidates.find(|file| file.is_file() && mode(file) & 0o111 != 0) {
+        Some(file) => ok(file.display()),
+        None => failed(format!("cannot run `{name}`; install it, or give its whole path")),
+    }
+}
+
+fn mode(file: &Path) -> u32 {
+    file.metadata().map_or(0, |it| it.permissions().mode())
+}
+
+async fn service(unit: &str, address: SocketAddr) -> Finding {
+    let outcome = match knock(address).await {
+        Ok(()) => ok(format!("{address} takes connections")),
+        Err(error) => failed(format!(
+            "{address}: {error}; run `systemctl start {unit}`, and see `journalctl -u {unit}`"
+        )),
+    };
+    outcome.of(unit)
+}

@@ -1,0 +1,54 @@
+//! Man pages and shell completions, made from the same definitions as `--help`.
+
+use std::io::Write;
+use std::path::Path;
+
+use clap::CommandFactory;
+use clap_complete::Shell;
+
+use crate::{Cli, Error};
+
+pub fn print_completions(shell: Shell) -> Result<(), Error> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "decant", &mut script);
+    // A reader that has seen enough, such as `head`, is no error.
+    let _ = std::io::stdout().write_all(&script);
+    Ok(())
+}
+
+pub fn write_pages(dir: &Path) -> Result<(), Error> {
+    clap_mangen::generate_to(Cli::command(), dir)
+        .map_err(|error| Error::Failed(format!("cannot write to {}: {error}", dir.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    /// The lines of a command's help that start with `decant`, up to any remark or shell syntax.
+    fn examples(command: &clap::Command) -> Vec<String> {
+        let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        let lines = help.lines().map(|line| line.trim().trim_start_matches("sudo "));
+        let calls = lines.filter(|line| line.starts_with("decant "));
+        calls.map(|line| line.split(['#', '&', '>']).next().unwrap().into()).collect()
+    }
+
+    fn check(command: &clap::Command) {
+        let examples = examples(command);
+        let needs_one = command.get_arguments().next().is_some() && !command.is_hide_set();
+        assert!(!(needs_one && examples.is_empty()), "`{}` has no example", command.get_name());
+        // The file that an example reads does not exist here.
+        for example in examples.iter().map(|it| it.replace("@web.toml", "{}")) {
+            let parsed = Cli::try_parse_from(example.split_whitespace());
+            parsed.unwrap_or_else(|error| panic!("{example}: {error}"));
+        }
+        command.get_subcommands().for_each(check);
+    }
+
+    #[test]
+    fn every_command_with_arguments_has_examples_that_parse() {
+        check(&Cli::command());
+    }
+}

@@ -1,0 +1,75 @@
+//! The real binary, used as an operator would, rightly and wrongly. It needs root.
+
+mod mistakes;
+mod site;
+
+use site::Site;
+
+#[test]
+fn only_an_operators_certificate_gives_commands() {
+    let site = Site::start();
+    for holder in ["hosts/a", "controller"] {
+        site.expect(&format!("host add a IP:1 --certs certs/{holder}"), 2, "does not allow");
+    }
+    site.expect("certs certs --operator ann", 0, "made certs/operators/ann");
+    site.expect("host list --json --certs certs/operators/ann", 0, "[]");
+}
+
+#[test]
+fn a_silent_host_is_never_drained_and_its_drain_outlives_the_controller() {
+    let mut site = Site::start();
+    site.expect("host add a IP:1", 4, "was added, but");
+    site.expect("host drain a --patient --timeout 100ms", 124, "goes on by itself");
+    site.expect("host drain a", 3, "bring its agent back");
+    site.kill("controller");
+    site.launch("controller");
+    site.expect("host cordon a --json", 0, r#""drain": {"#);
+}
+
+#[test]
+fn an_agent_whose_certificate_has_expired_starts_and_takes_up_a_new_one_as_it_runs() {
+    let mut site = Site::start();
+    site.make_expired_certificates();
+    site.mistype("agent.toml", "certs/hosts", "old/hosts");
+    site.launch("agent");
+    site.expect("host add a IP:7401", 4, "its certificate expired at");
+    site.expect("certs old --renew --valid-for 250h", 0, "made old/hosts/a");
+    site.expect_soon("host list --json", r#""reachable": true"#);
+    site.expect("doctor --agent-config agent.toml", 0, "lasts 10 more days; run `decant certs");
+}
+
+#[test]
+fn the_doctor_passes_a_sound_site_and_finds_each_flaw() {
+    let mut site = Site::start();
+    let doctor = "doctor --controller-config controller.toml --agent-config";
+    site.expect(&format!("{doctor} agent.toml"), 1, "systemctl start decant-agent");
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    let (code, printed) = site.run(&format!("{doctor} agent.toml"));
+    assert!(
+        code == 0 && printed.contains("1 of 1 passed") && !printed.contains("warn"),
+        "{printed}"
+    );
+
+    let state = site.path("state").display().to_string();
+    for (right, wrong, code, words) in [
+        (&*state, "/proc/state", 1, "/proc/state is not on a tmpfs"),
+        ("/state", "/memory/state", 0, "has huge pages"),
+        ("/memory", "/certs", 1, "mount -t tmpfs -o huge=always"),
+        ("= 64", "= 128", 0, "promises 128 MiB"),
+        ("hosts/a", "hosts/b", 1, "the one for host `a`"),
+        ("'sleep'", "'slepe'", 1, "cannot run `slepe`"),
+        (
+            "'process'\ncommand = ['sleep', '60']",
+            "'qemu'\nbridges = ['br77']",
+            1,
+            "no bridge `br77`",
+        ),
+    ] {
+        site.mistype("flawed.toml", right, wrong);
+        site.expect(&format!("{doctor} flawed.toml"), code, words);
+    }
+    site.expect(&format!("nobody {doctor} agent.toml"), 1, "use sudo");
+    site.kill("agent");
+    site.expect_soon("doctor --controller-config controller.toml", "`sudo decant doctor` on a");
+}
