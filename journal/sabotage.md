@@ -1,0 +1,44 @@
+# Sabotage: seven bugs that the checker must catch
+
+## The problem
+
+Every `ok` from the lab rests on its checker, which had never seen a real engine go wrong.
+
+## Options
+
+- **Patches applied by the test.** No trace in the code, but seven builds, and they rot with every edit.
+- **A switch in the production binary.** One wrong variable would corrupt customers' guests.
+- **A feature, in a build of its own.** Chosen. Each bug is a line that is constant `false` without the feature, and a release build with it does not
+  compile. It costs `make test` a second build: 97 s at 8 jobs on a busy machine. The sound run of each test is given the variable too.
+
+## What the checker saw
+
+Six runs each, but 42 for the first. Wrong pages count every failed check.
+
+| bug | wrong pages | promises reported |
+| --- | --- | --- |
+| `FenceRemoved` | 2 to 46 | 1 and 2; once 2 alone |
+| `PublishedEarly` | 6,846 to 8,304 | 1, 2 |
+| `BulkOverFinal` | 22 to 39 | 2, mostly 1 too |
+| `LastScanSkipped` | 1,158 to 1,611 | 1, 2 |
+| `ZeroMarkerDropped` | 1,082 to 1,179 | 1, 2 |
+| `SourceResumed` | 33,207 to 34,279 | 1, 2, 6 |
+| `UserfaultfdClosed` | 6,516 to 7,523 | 2, 4 |
+
+It found a flaw in the checker at once. A guest told only its first eight wrong pages, so a heartbeat that kept reading one stale page hid promise 1 behind
+promise 2. Each kind now has its own eight.
+
+## The fence is hard to provoke
+
+We expected any slow stream to do. But a straggler does harm only if a later round overtakes it, it lands before the pause, and the guest leaves the page
+alone from then on. With postcopy allowed there was one round, and no wrong page. With four streams at 10 Mbit/s for 2 s, the first round waited them out: no
+wrong page in 12 runs. So a broken fence would pass most workloads, and `ordering.rs` and the model check matter more for it than chaos runs do.
+
+| workload, postcopy forbidden | caught | sound runs `ok` |
+| --- | --- | --- |
+| 5 VMs of 16 MiB, one slow stream each | 6 of 6, once in one VM only | 21 of 24 |
+| 3 VMs of 64 MiB, two slow streams each (chosen) | 42 of 42; 41 as promise 1 | 74 of 76 |
+
+These were taken on a crowded machine (load up to 140, on 32 cores). In each sound run that was not `ok`, every page was right, but a limit "found nothing to act
+on": the lab sets limits one after another, and a migration can end first. At a load of 300, a third workload missed the bug altogether in one run of three.
+Limits that are in place before the first page is sent would end this.
