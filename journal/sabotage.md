@@ -17,7 +17,7 @@ Six runs each, but 42 for the first. Wrong pages count every failed check.
 
 | bug | wrong pages | promises reported |
 | --- | --- | --- |
-| `FenceRemoved` | 2 to 46 | 1 and 2; once 2 alone |
+| `FenceRemoved` | 2 to 42 | 1 and 2; once 2 alone |
 | `PublishedEarly` | 6,846 to 8,304 | 1, 2 |
 | `BulkOverFinal` | 22 to 39 | 2, mostly 1 too |
 | `LastScanSkipped` | 1,158 to 1,611 | 1, 2 |
@@ -37,7 +37,7 @@ wrong page in 12 runs. So a broken fence would pass most workloads, and `orderin
 | workload, postcopy forbidden | caught | sound runs `ok` |
 | --- | --- | --- |
 | 5 VMs of 16 MiB, one slow stream each | 6 of 6, once in one VM only | 21 of 24 |
-| 3 VMs of 64 MiB, two slow streams each (chosen) | 42 of 42; 41 as promise 1 | 74 of 76 |
+| 3 VMs of 64 MiB, two slow streams each (chosen) | 42 of 42; 41 as promise 1 | 72 of 74 |
 
 These were taken on a crowded machine (load up to 140, on 32 cores). In each sound run that was not `ok`, every page was right, but a limit "found nothing to act
 on": the lab sets limits one after another, and a migration can end first. At a load of 300, a third workload missed the bug altogether in one run of three.
