@@ -8,11 +8,12 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
-use decant_api::agent::{Attempt, Outgoing, Release, Report};
+use decant_api::agent::{Attempt, Delta, Outgoing, Release, Report, Stamp};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_engine::Move;
 use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
 use decant_trust::Principal;
+use futures_util::{Stream, StreamExt};
 
 use crate::commands::Agent;
 
@@ -25,6 +26,8 @@ pub fn router(agent: Arc<Agent>) -> Router {
     let routes = Router::new()
         .route("/v1/report", get(report))
         .route("/v1/watch", get(watch))
+        .route("/v1/deltas", get(deltas))
+        .route("/v1/stamp", get(stamp))
         .route("/v1/vms", post(start))
         .route("/v1/vms/{name}", delete(stop))
         .route("/v1/vms/{name}/release", post(release))
@@ -79,15 +82,34 @@ async fn report(Reader(agent): Reader) -> Json<Report> {
 }
 
 async fn watch(Reader(agent): Reader) -> Response {
+    lines(reports(agent))
+}
+
+async fn deltas(Reader(agent): Reader) -> Response {
+    let mut last = Report::default();
+    lines(reports(agent).map(move |report| {
+        let delta = Delta::between(&last, &report);
+        last = report;
+        delta
+    }))
+}
+
+async fn stamp(Reader(agent): Reader) -> Json<Stamp> {
+    let stamp = agent.gate.stamp();
+    agent.changes.send_replace(());
+    Json(stamp)
+}
+
+fn reports(agent: Arc<Agent>) -> impl Stream<Item = Report> {
     let start = (agent.changes.subscribe(), agent, Duration::ZERO);
-    lines(futures_util::stream::unfold(start, |(mut changes, agent, interval)| async move {
+    futures_util::stream::unfold(start, |(mut changes, agent, interval)| async move {
         if !interval.is_zero() {
             let _ = tokio::time::timeout(interval, changes.changed()).await;
         }
         let report = agent.report();
         let is_idle = report.migrations.iter().all(|migration| migration.phase.is_over());
         Some((report, (changes, agent, if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL })))
-    }))
+    })
 }
 
 async fn console(Reader(agent): Reader, Path((name, from)): Path<(String, u64)>) -> Reply<Console> {

@@ -4,6 +4,8 @@
 //! | --- | --- | --- |
 //! | `GET /v1/report` | | [`Report`] |
 //! | `GET /v1/watch` | | a [`Report`] a line: at once, on every change, and at least once a second |
+//! | `GET /v1/deltas` | | the same as [`Delta`]s, the first from an empty report |
+//! | `GET /v1/stamp` | | a [`Stamp`]; every watch then gets a line with a later one |
 //! | `POST /v1/vms` | [`VmSpec`] | [`Vm`], once it runs |
 //! | `DELETE /v1/vms/{name}` | | |
 //! | `POST /v1/vms/{name}/release` | [`Release`] | |
@@ -17,6 +19,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::delta::Delta;
 use crate::{Goals, Migration, MigrationId, Vm, VmSpec};
 
 /// The whole truth about one host.

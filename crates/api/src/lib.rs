@@ -3,6 +3,7 @@
 pub mod agent;
 mod bandwidth;
 pub mod controller;
+mod delta;
 mod migration;
 mod problem;
 pub mod rollout;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Fence, Outgoing, Release, Report};
+use decant_api::agent::{Attempt, Delta, Fence, Outgoing, Release, Report, Stamp};
 use decant_api::{Console, Migration, MigrationId, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
@@ -32,6 +32,16 @@ impl AgentClient {
     /// The host's state, now and as it changes.
     pub async fn watch(&self) -> Result<Watch<Report>, Error> {
         self.0.watch(&["watch"]).await
+    }
+
+    /// The same, for less: first the whole state, and then only what changes.
+    pub async fn deltas(&self) -> Result<Watch<Delta>, Error> {
+        self.0.watch(&["deltas"]).await
+    }
+
+    /// The host's stamp now. Every watch then gets a later one.
+    pub async fn stamp(&self) -> Result<Stamp, Error> {
+        self.0.get(&["stamp"]).await
     }
 
     /// Boots a VM.

@@ -18,8 +18,8 @@ use crate::store::{self, Tenure};
 
 /// With no news, a step is still taken this often, for waits that have run out.
 const TICK: Duration = Duration::from_millis(250);
-/// After a step, the planner rests this many times as long. So however much a big fleet has to tell, planning takes
-/// a bounded share of one core, while a small fleet's steps are too short to rest after.
+/// For each step, the planner rests this many times as long. So however much a big fleet has to tell, planning takes
+/// a bounded share of one core, while a small fleet's steps seldom add up to a rest.
 const REST: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
 
@@ -86,15 +86,16 @@ impl Leader {
     }
 
     async fn keep_planning(self: &Arc<Self>) -> ! {
+        let mut rested = Instant::now();
         loop {
             let started = Instant::now();
             for order in self.update(|fleet| fleet.step(now_ms())) {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }
-            let rest = started.elapsed() * REST;
-            if rest >= SHORTEST_REST {
-                tokio::time::sleep(rest).await;
+            rested = rested.max(started) + started.elapsed() * (1 + REST);
+            if rested >= Instant::now() + SHORTEST_REST {
+                tokio::time::sleep_until(rested.into()).await;
             }
             let _ = tokio::time::timeout(TICK, self.stale.notified()).await;
         }

@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Fence, Report};
+use decant_api::agent::{Delta, Fence};
 use decant_http::AgentClient;
 use decant_trust::Identity;
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -25,7 +25,9 @@ pub(super) struct Link {
     client: AgentClient,
     /// The agent's boot and clock, and when they were heard.
     clock: Mutex<Option<(String, u64, Instant)>>,
-    /// Cancelled and replaced when the host is called silent. A report asked for before that may be old.
+    /// The fleet knows all that the host did before this time on its clock. Zero while the host is silent.
+    known_us: watch::Sender<u64>,
+    /// Cancelled and replaced when the host is called silent, which ends the stream of its reports.
     contact: Mutex<CancellationToken>,
     /// Set once the first try to reach the agent has worked or failed.
     pub tried: SetOnce<()>,
@@ -41,6 +43,8 @@ enum Silence {
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
+    #[error("it obeys a later controller")]
+    Outranked,
 }
 
 impl Link {
@@ -50,6 +54,7 @@ impl Link {
             address,
             client: AgentClient::new(host, address, identity),
             clock: Mutex::default(),
+            known_us: watch::Sender::new(0),
             contact: Mutex::default(),
             tried: SetOnce::new(),
             closed: CancellationToken::new(),
@@ -78,9 +83,11 @@ impl Link {
                 if std::mem::take(&mut first) {
                     self.check_term(leader).await?;
                 }
-                let mut watch = timeout(SILENCE, self.fenced(leader).watch()).await??;
+                let mut deltas = timeout(SILENCE, self.fenced(leader).deltas()).await??;
+                let mut whole = true;
                 loop {
-                    self.deliver(leader, &contact, timeout(SILENCE, watch.next()).await??)?;
+                    self.deliver(leader, &contact, timeout(SILENCE, deltas.next()).await??, whole)?;
+                    whole = false;
                     retry = FIRST_RETRY;
                 }
             };
@@ -94,7 +101,7 @@ impl Link {
 
     /// Asks without a fence, since once it has seen ours, the agent cannot tell whether it knew that term before.
     async fn check_term(&self, leader: &Leader) -> Result<(), Silence> {
-        let term = timeout(SILENCE, self.client.report()).await??.stamp.term;
+        let term = timeout(SILENCE, self.client.stamp()).await??.term;
         if term >= leader.tenure.term() {
             let _ = leader.outranked.set(term);
             std::future::pending().await
@@ -105,11 +112,13 @@ impl Link {
     /// Afterwards the fleet knows all that the host had done before this call, or holds it to be unreachable.
     pub async fn refresh(&self, leader: &Leader) {
         let contact = self.contact.lock().clone();
-        let fetching = async {
-            let report = timeout(SILENCE, self.fenced(leader).report()).await??;
-            self.deliver(leader, &contact, report)
+        let catching_up = async {
+            let now_us = timeout(SILENCE, self.client.stamp()).await??.clock_us;
+            let mut known_us = self.known_us.subscribe();
+            let _ = timeout(SILENCE, known_us.wait_for(|&known_us| known_us >= now_us)).await?;
+            Ok(())
         };
-        if let Err(cause) = fetching.await {
+        if let Some(Err(cause)) = contact.run_until_cancelled(catching_up).await {
             self.lose(leader, &contact, cause);
         }
     }
@@ -118,21 +127,28 @@ impl Link {
         &self,
         leader: &Leader,
         contact: &CancellationToken,
-        report: Report,
+        delta: Delta,
+        whole: bool,
     ) -> Result<(), Silence> {
+        let report = &delta.report;
         let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Silence::Impostor(other.clone()));
         }
-        if report.stamp.term > leader.tenure.term() {
-            let _ = leader.outranked.set(report.stamp.term);
-            return Ok(());
+        let stamp = report.stamp;
+        if stamp.term > leader.tenure.term() {
+            let _ = leader.outranked.set(stamp.term);
+            return Err(Silence::Outranked);
         }
+        *self.clock.lock() = Some((report.boot.clone(), stamp.clock_us, Instant::now()));
         leader.update(|fleet| {
             if !contact.is_cancelled() {
-                *self.clock.lock() =
-                    Some((report.boot.clone(), report.stamp.clock_us, Instant::now()));
-                fleet.handle_report(report);
+                if whole {
+                    fleet.handle_report(delta.report)
+                } else {
+                    fleet.handle_delta(delta)
+                }
+                self.known_us.send_replace(stamp.clock_us);
             }
         });
         let _ = self.tried.set(());
@@ -149,6 +165,7 @@ impl Link {
                 tracing::warn!(host = self.host, %cause, "unreachable");
             }
             std::mem::take(&mut *self.contact.lock()).cancel();
+            self.known_us.send_replace(0);
             fleet.handle_silence(&self.host);
             fleet.explain_silence(&self.host, cause.to_string());
         });

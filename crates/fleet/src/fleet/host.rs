@@ -51,6 +51,20 @@ impl Host {
         }
     }
 
+    /// Takes in a report that lists only the copies that changed. Returns whether a plan could be affected.
+    pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
+        let last = self.report.take().unwrap_or_default();
+        let news =
+            !report.vms.is_empty() || !gone.is_empty() || report.stamp.busy != last.stamp.busy;
+        let changed = std::mem::replace(&mut report.vms, last.vms);
+        report.vms.retain(|vm| {
+            !gone.contains(&vm.spec.name) && changed.iter().all(|it| it.spec.name != vm.spec.name)
+        });
+        report.vms.extend(changed);
+        self.report = Some(report);
+        news
+    }
+
     /// Its copies of VMs, as last reported.
     pub fn copies(&self) -> &[Vm] {
         self.report.as_ref().map_or(&[], |report| &report.vms)

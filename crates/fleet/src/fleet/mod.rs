@@ -16,7 +16,7 @@ mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::agent::Report;
+use decant_api::agent::{Delta, Report};
 use decant_api::{Fate, MigrationId, Vm, VmState};
 use rand::rngs::StdRng;
 
@@ -63,32 +63,32 @@ impl Fleet {
         }
     }
 
-    /// Takes in a host's report, unless a later one has overtaken it.
-    pub fn handle_report(&mut self, mut report: Report) {
+    /// Takes in a host's whole report. Reports and deltas must come in the order in which the host made them.
+    pub fn handle_report(&mut self, report: Report) {
+        let Some(host) = self.hosts.get_mut(&report.host) else { return };
+        if host.report.as_ref().is_some_and(|last| last.boot != report.boot) {
+            let dead: Vec<_> = host.live_copies().filter_map(casualty).collect();
+            host.casualties.extend(dead);
+        }
+        let listed = report.migrations.iter().map(|view| view.id).collect();
+        let migrations_gone = host.listed.difference(&listed).copied().collect();
+        (host.report, host.reachable, self.stale) = (None, true, true);
+        self.unheard.remove(&report.host);
+        self.handle_delta(Delta { report, vms_gone: Vec::new(), migrations_gone });
+    }
+
+    /// Takes in what has changed on a host since its last report or delta.
+    pub fn handle_delta(&mut self, Delta { mut report, vms_gone, migrations_gone }: Delta) {
         let name = report.host.clone();
         let Some(host) = self.hosts.get_mut(&name) else { return };
-        match &host.report {
-            Some(last) if last.boot != report.boot => {
-                let dead = host.live_copies().filter_map(casualty).collect::<Vec<_>>();
-                host.casualties.extend(dead);
-                self.stale = true;
-            }
-            Some(last) if host.reachable && last.stamp.clock_us > report.stamp.clock_us => return,
-            Some(last) => {
-                let same = last.vms == report.vms && last.stamp.busy == report.stamp.busy;
-                self.stale |= !(same && host.reachable);
-            }
-            None => self.stale = true,
-        }
         let views = std::mem::take(&mut report.migrations);
-        let listed: BTreeSet<_> = views.iter().map(|view| view.id).collect();
-        let dropped = &host.listed - &listed;
-        (host.report, host.listed, host.reachable) = (Some(report), listed, true);
-        self.unheard.remove(&name);
+        host.listed.extend(views.iter().map(|view| view.id));
+        host.listed.retain(|id| !migrations_gone.contains(id));
+        self.stale |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
             self.stale |= self.moves.observe(&name, view);
         }
-        for id in dropped {
+        for id in migrations_gone {
             self.moves.forgotten(&name, id);
             self.retire_if_unlisted(id);
         }

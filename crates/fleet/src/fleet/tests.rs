@@ -11,14 +11,15 @@ use VmState::{Arriving, Failed, Held, Incoming, Leaving, Running};
 /// One VM, `vm`, which runs on `a` at epoch 1; and an empty `b`.
 struct Script {
     fleet: Fleet,
-    clock_us: u64,
+    /// Each host's last report.
+    reports: BTreeMap<String, Report>,
     now_ms: u64,
 }
 
 impl Script {
     fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let mut script = Self { fleet, clock_us: 0, now_ms: 0 };
+        let mut script = Self { fleet, reports: BTreeMap::new(), now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -46,19 +47,13 @@ impl Script {
         self.fleet.handle_saved(self.fleet.changes_made());
     }
 
-    fn report(
-        &mut self,
-        host: &str,
-        copy: Option<(VmState, u64)>,
-        view: Option<Migration>,
-    ) -> Report {
-        self.clock_us += 1;
+    fn report(&self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) -> Report {
         let vm =
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
             host: host.into(),
             boot: "first".into(),
-            stamp: Stamp { clock_us: self.clock_us, ..Stamp::default() },
+            stamp: Stamp::default(),
             capacity_mib: 10,
             stream_port: 1,
             features: Vec::new(),
@@ -70,11 +65,17 @@ impl Script {
 
     fn says(&mut self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) {
         let report = self.report(host, copy, view);
-        self.fleet.handle_report(report);
+        match self.reports.insert(host.into(), report.clone()) {
+            Some(last) if self.fleet.answers(host) => {
+                self.fleet.handle_delta(Delta::between(&last, &report))
+            }
+            _ => self.fleet.handle_report(report),
+        }
     }
 
     fn reboots(&mut self, host: &str) {
         let report = Report { boot: "second".into(), ..self.report(host, None, None) };
+        self.reports.remove(host);
         self.fleet.handle_report(report);
     }
 
@@ -158,7 +159,7 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
 }
 
 #[test]
-fn neither_an_order_in_flight_nor_an_overtaken_report_makes_a_host_drained() {
+fn a_host_is_not_drained_while_an_order_may_yet_put_a_vm_on_it() {
     let mut script = Script::new();
     script.says("a", None, None);
     let boot = script.fleet.start_vm(StartVm { spec: spec(), host: Some("b".into()) }).unwrap();
@@ -166,10 +167,8 @@ fn neither_an_order_in_flight_nor_an_overtaken_report_makes_a_host_drained() {
     script.fleet.cordon("a").unwrap();
     assert_eq!(script.progress("b"), Drain::Draining);
 
-    let overtaken = script.report("b", None, None);
     script.says("b", Some((Running, 1)), None);
     script.fleet.booted(&boot);
-    script.fleet.handle_report(overtaken);
     assert_ne!(script.progress("b"), Drain::Drained);
 }
 

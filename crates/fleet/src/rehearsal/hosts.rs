@@ -130,7 +130,6 @@ impl Hosts {
         let heard = &std::mem::take(&mut self.changed) - &self.unreachable;
         let mut take = |host: &String| {
             let report = self.reports.get_mut(host).expect("the host is modelled");
-            report.stamp.clock_us += 1;
             let sent = report.clone();
             report.migrations.retain(|migration| !migration.phase.is_over());
             sent

@@ -83,7 +83,7 @@ pub fn run_one(seed: u64, run: u64, options: Options) -> Result<Report> {
     let fleet = draw::fleet(seed, run);
     fs::write(options.logs.join("_fleet.txt"), format!("{fleet:#?}"))?;
     // Nothing is timed here, and many guests share the cores.
-    let heartbeat_us = NonZeroU64::new(5000).expect("5000 is not 0");
+    let heartbeat_us = NonZeroU64::new(5000);
     let manner = Manner { cold: true, attend: true, show_cli: false };
     run::run(fleet, Options { heartbeat_us, ..options }, manner)
 }

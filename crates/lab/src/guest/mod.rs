@@ -46,15 +46,15 @@ use worker::{Shared, Worker};
 pub struct Settings {
     /// What it does. Without this it only fills its memory.
     pub guest: Option<Guest>,
-    /// How often its heartbeat reads a page.
-    pub heartbeat_us: NonZeroU64,
+    /// How often its heartbeat reads a page. Without one it has a thread fewer, and pauses are not timed.
+    pub heartbeat_us: Option<NonZeroU64>,
     /// The steps at which it waits for the lab.
     pub holds: Vec<Step>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        let heartbeat_us = NonZeroU64::new(200).expect("200 is not 0");
+        let heartbeat_us = NonZeroU64::new(200);
         Self { guest: None, heartbeat_us, holds: Vec::new() }
     }
 }
@@ -93,7 +93,8 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
         migration: Default::default(),
     });
     clock::sharpen();
-    let workers = Worker::spawn_all(&shared, &guest, heartbeat_us.get() as f64 * 1e-6).into();
+    let workers =
+        Worker::spawn_all(&shared, &guest, heartbeat_us.map(|us| us.get() as f64 * 1e-6)).into();
     let proceed = obey(shared.clone(), socket);
     let (address, userfaultfd) = (shared.memory.address(), decant_memory::create_userfaultfd()?);
     let machine = Machine {

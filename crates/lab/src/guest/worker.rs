@@ -77,18 +77,20 @@ struct Member {
 
 impl Worker {
     /// Starts the heartbeat and every group's threads. They wait until `running` is set.
-    pub fn spawn_all(shared: &Arc<Shared>, guest: &Guest, heartbeat: Seconds) -> Vec<Self> {
+    pub fn spawn_all(shared: &Arc<Shared>, guest: &Guest, heartbeat: Option<Seconds>) -> Vec<Self> {
         let page = (0..guest.pages()).find(|&page| shared.memory.starts_stamped(page));
-        let job = Job::Heartbeat { page: page.unwrap_or(0), interval: heartbeat };
+        let job = heartbeat.map(|interval| Job::Heartbeat { page: page.unwrap_or(0), interval });
         let cursor = Picker::new(guest, &Group::at_rate(0.0)).cursor(0, 0);
-        let mut workers = vec![Self::spawn(shared, job, Since::Boot, cursor)];
+        let mut workers =
+            Vec::from_iter(job.map(|job| Self::spawn(shared, job, Since::Boot, cursor)));
+        let first = workers.len();
         for (group, number) in guest.groups.iter().zip(0..) {
             for index in 0..group.threads {
                 let picker = Picker::new(guest, group);
                 let seed = draw::hash([guest.seed as u64, number, index as u64]);
                 let cursor = picker.cursor(seed, index);
                 let member =
-                    Member { group: group.clone(), picker, index, meter: workers.len() - 1 };
+                    Member { group: group.clone(), picker, index, meter: workers.len() - first };
                 workers.push(Self::spawn(shared, Job::Group(member.into()), group.since, cursor));
             }
         }

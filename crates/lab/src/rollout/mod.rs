@@ -23,8 +23,7 @@ use gauges::Gauges;
 /// A host's VMs. With a tenth of it spare, the biggest fits nowhere until room is made or a host is patched.
 const SIZES_MIB: [u64; 12] = [8, 4, 4, 4, 2, 2, 2, 2, 2, 2, 2, 2];
 const CAPACITY_MIB: u64 = 40;
-/// Thousands of guests must leave the machine to the agents.
-const HEARTBEAT_US: u64 = 1_000_000;
+/// Thousands of guests must leave the machine to the agents. For that, they have no heartbeat either.
 const OPERATIONS_A_SECOND: f64 = 4.0;
 const PATCH: Seconds = 3.0;
 const DEADLINE: Seconds = 900.0;
@@ -51,9 +50,8 @@ pub struct Report {
 /// Patches `hosts` hosts of twelve guests each. Call it once, in a sandbox.
 pub fn run(hosts: usize, seed: u64, options: Options) -> Result<Report> {
     let mut random = generator([seed]);
-    let heartbeat_us = HEARTBEAT_US.try_into()?;
     progress(format_args!("starting {hosts} hosts and {} VMs", hosts * SIZES_MIB.len()));
-    let options = Options { store: Store::Etcd, heartbeat_us, ..options };
+    let options = Options { store: Store::Etcd, heartbeat_us: None, ..options };
     let testbed = &*Testbed::start(fleet(hosts, &mut random), options)?;
     testbed.boot()?;
 

@@ -59,8 +59,8 @@ pub struct Options {
     pub plaintext: bool,
     /// Links with no limit on their rate.
     pub unthrottled: bool,
-    /// How often each guest's heartbeat reads a page.
-    pub heartbeat_us: NonZeroU64,
+    /// How often each guest's heartbeat reads a page, if it has one.
+    pub heartbeat_us: Option<NonZeroU64>,
     /// Where the controllers keep their intent.
     pub store: Store,
     /// Their `patch_hook`.

@@ -1,0 +1,46 @@
+//! The difference between two reports. Most of a report is the same as in the last, and a controller hears hundreds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MigrationId;
+use crate::agent::Report;
+
+/// What has changed since a host's last report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The new report, with only those VMs and migrations that are new or differ.
+    pub report: Report,
+    /// The VMs that it no longer lists.
+    pub vms_gone: Vec<String>,
+    /// The migrations that it no longer lists.
+    pub migrations_gone: Vec<MigrationId>,
+}
+
+impl Delta {
+    /// What turns `old` into `new`.
+    pub fn between(old: &Report, new: &Report) -> Self {
+        let (vms, vms_gone) = compare(&old.vms, &new.vms, |vm| &vm.spec.name);
+        let (migrations, migrations_gone) = compare(&old.migrations, &new.migrations, |it| &it.id);
+        let report = Report {
+            host: new.host.clone(),
+            boot: new.boot.clone(),
+            features: new.features.clone(),
+            vmms: new.vmms.clone(),
+            vms,
+            migrations,
+            ..*new
+        };
+        Self { report, vms_gone, migrations_gone }
+    }
+}
+
+/// The items that are new or differ, and the keys of those that are gone.
+fn compare<T, K>(old: &[T], new: &[T], key: fn(&T) -> &K) -> (Vec<T>, Vec<K>)
+where
+    T: Clone + PartialEq,
+    K: Clone + PartialEq,
+{
+    let changed = new.iter().filter(|item| !old.contains(item));
+    let gone = old.iter().map(key).filter(|&known| !new.iter().any(|item| key(item) == known));
+    (changed.cloned().collect(), gone.cloned().collect())
+}
