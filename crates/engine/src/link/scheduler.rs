@@ -23,6 +23,10 @@ const TOLERATED: Duration = Duration::from_micros(150);
 const FRAME_TIME: Duration = Duration::from_micros(400);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
+/// Pacing never goes below this, 10 Mbit/s. A starved agent can measure a few bytes a second, and one frame
+/// charged at that would close the link for minutes.
+const SLOWEST_PACE: f64 = 1.25e6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(u64);
 
@@ -147,7 +151,10 @@ impl Scheduler {
 
     /// Gives the destination.
     pub fn sent(&mut self, id: FlowId, bytes: usize, now: Instant) -> IpAddr {
-        let rate = self.pace.as_ref().map_or(self.cap, |pace| pace.rate(now).min(self.cap));
+        let rate = self
+            .pace
+            .as_ref()
+            .map_or(self.cap, |pace| pace.rate(now).max(SLOWEST_PACE).min(self.cap));
         self.clock.charge(bytes, rate, now);
         if self.is_idle() {
             self.capacity.spoil();
@@ -263,6 +270,16 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_absurd_measurement_does_not_close_the_link() {
+        let now = Instant::now();
+        let mut scheduler = Scheduler::new(None, now);
+        let flow = scheduler.open(IpAddr::from([192, 0, 2, 1]), None, now);
+        scheduler.pace = Some(Pace::new(400.0, Duration::ZERO, now));
+        scheduler.sent(flow, 256 << 10, now);
+        assert_eq!(scheduler.ask(flow, now + Duration::from_secs(1)), Turn::Now);
+    }
 
     #[test]
     fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {

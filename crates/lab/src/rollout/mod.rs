@@ -26,7 +26,7 @@ const CAPACITY_MIB: u64 = 40;
 /// Thousands of guests must leave the machine to the agents. For that, they have no heartbeat either.
 const OPERATIONS_A_SECOND: f64 = 4.0;
 const PATCH: Seconds = 3.0;
-const DEADLINE: Seconds = 900.0;
+const DEADLINE: Seconds = 600.0;
 
 /// How a rollout went. Times are reported, but are no part of `ok`. `docs/rollouts.md` explains each key.
 #[derive(Clone, Debug, Serialize)]
