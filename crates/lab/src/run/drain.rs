@@ -82,8 +82,8 @@ impl<'a> Drainer<'a> {
         let log = &self.testbed.log;
         for name in self.draining.extract_if(.., |name| log.read().drained.contains_key(*name)) {
             progress(format_args!("host {name} is drained"));
-            // Takes the controller at its word, unless a fault still needs the host to strike at.
-            if !log.read().has_pending_fault() {
+            // Takes the controller at its word, unless a fault may yet need the host to strike at.
+            if log.read().faults.iter().all(|fault| fault.finished.is_some()) {
                 self.testbed.host(name).power_off(Harm::SwitchedOff, None).map(drop)?;
             }
         }

@@ -6,7 +6,7 @@ use decant_lab::run::{Manner, run};
 use decant_lab::verdict::Report;
 use decant_lab::workload::Kind::{AgentCrash, Crash, Cut, Freeze, FullTmpfs};
 use decant_lab::workload::Target::{Destination, Source};
-use decant_lab::workload::{Fault, Fleet, Group, Kind, Outcome, Pattern, Target, Trigger};
+use decant_lab::workload::{Fault, Fleet, Kind, Outcome, Target, Trigger};
 
 use crate::support::{BUSY, fleet, options, sandboxed, two_hosts};
 
@@ -118,25 +118,20 @@ fn survives_the_source_once_completed() {
     strike((Crash, Source, Trigger::Completed), Some(0.2), MOVED);
 }
 
-/// The guest fills its holes as it moves, so postcopy brings pages that have no memory yet.
+/// The guest sweeps through its holes as it moves, so postcopy brings pages that have no memory
+/// yet: over two seconds' worth, far more than can slip through before the tmpfs is full.
 #[test]
 fn moves_when_the_destinations_tmpfs_is_full_for_a_while_after_the_commit() {
     sandboxed(|| {
-        let mut fleet = slow_fleet();
-        let guest = &mut fleet.vms[0].guest;
-        (guest.memory_mib, guest.zero_share) = (128, 0.9);
-        guest.groups = vec![Group {
-            pattern: Pattern::Sequential,
-            stride: 513,
-            write: 1.0,
-            ..Group::at_rate(10.0)
-        }];
-        let (vm, for_s) = (Some("vm".into()), Some(1.0));
+        let sweep = "{ pattern = 'sequential', stride = 8, rate = 2000, write = 1 }";
+        let guest = format!("guest = {{ memory_mib = 256, zero_share = 0.95, group = [{sweep}] }}");
+        let fleet = fleet(&two_hosts(0.05, &format!("postcopy = 'force'\n{guest}")));
+        let (vm, for_s) = (Some("vm".into()), Some(6.0));
         let fault =
             Fault { kind: FullTmpfs, target: Destination, when: RESUME, vm, after_s: 0.0, for_s };
         let report = run_ok(Fleet { faults: vec![fault], ..fleet });
         assert_eq!(report.vms[0].outcome, Outcome::Moved, "{report}");
-        assert!(report.vms[0].postcopy_s > Some(0.5), "it never had to wait: {report}");
+        assert!(report.vms[0].postcopy_s > Some(5.0), "it never had to wait: {report}");
     });
 }
 
