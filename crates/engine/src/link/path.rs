@@ -16,7 +16,7 @@ const SLACK: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::fro
 const WANTED_QUEUE: Duration = Duration::from_millis(2);
 
 /// A queue this long is not a thread that woke late.
-pub const SATURATED: Duration = Duration::from_micros(500);
+const SATURATED: Duration = Duration::from_micros(500);
 
 #[derive(Debug)]
 pub struct Path {

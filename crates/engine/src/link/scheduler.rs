@@ -14,10 +14,13 @@ use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 use super::pacer::{Clock, Pace};
-use super::path::{Path, SATURATED};
+use super::path::Path;
 
 /// The queue at which pacing retreats, if round trips are short.
 const TOLERATED: Duration = Duration::from_micros(150);
+
+/// Busy hosts alone can delay every ping by up to this, so only a longer queue lowers the capacity.
+const OVERLOADED: Duration = Duration::from_micros(1500);
 
 /// How long a frame takes the link. Long frames cost less, but a fault may have to wait for one.
 const FRAME_TIME: Duration = Duration::from_micros(400);
@@ -199,7 +202,7 @@ impl Scheduler {
         if let Some(pace) = self.pace.as_mut().filter(|_| steers)
             && path.queue() > TOLERATED.max(path.idle_trip() / 2)
         {
-            if path.queue() > SATURATED.max(path.idle_trip() / 2) {
+            if path.queue() > OVERLOADED.max(path.idle_trip() / 2) {
                 pace.retreat(self.throughput.best(), now);
             } else {
                 pace.hesitate(now);
