@@ -6,6 +6,9 @@ use std::time::{Duration, Instant};
 /// How many samples are remembered.
 const SAMPLES: usize = 5;
 
+/// Fewer bytes than this, such as a few markers, say nothing about a rate.
+const LEAST_BYTES: usize = 128 << 10;
+
 /// Bytes a second, over the last few intervals in which the network was what limited them.
 #[derive(Debug)]
 pub struct Meter {
@@ -29,14 +32,19 @@ impl Meter {
     pub fn count(&mut self, bytes: usize, interval: Duration, now: Instant) {
         self.bytes += bytes;
         let elapsed = now - self.since;
-        if elapsed < interval {
+        if elapsed < interval || (self.bytes < LEAST_BYTES && !self.spoilt) {
             return;
         }
         if !self.spoilt {
-            self.samples.truncate(SAMPLES - 1);
-            self.samples.push_front(self.bytes as f64 / elapsed.as_secs_f64());
+            self.suggest(self.bytes as f64 / elapsed.as_secs_f64());
         }
         (self.since, self.bytes, self.spoilt) = (now, 0, false);
+    }
+
+    /// Adds a sample, which later ones will push out.
+    pub fn suggest(&mut self, rate: f64) {
+        self.samples.truncate(SAMPLES - 1);
+        self.samples.push_front(rate);
     }
 
     pub fn is_warm(&self) -> bool {

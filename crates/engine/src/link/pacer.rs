@@ -71,7 +71,9 @@ impl Pace {
         let period =
             if self.capacity < self.measured { self.period } else { CAUTION * self.period };
         let progress = (now - self.since).div_duration_f64(period) - 1.0;
-        self.capacity * (1.0 + RETREAT * progress.powi(3))
+        // Long without a queue, the capacity must be far off: another sender has left, say.
+        let leap = (4.0 * (progress - 1.0)).clamp(0.0, 30.0).exp2();
+        self.capacity * (1.0 + RETREAT * progress.min(1.0).powi(3)) * leap
     }
 
     /// Pings have been a little slow. That may be threads that woke late, which slowing down would

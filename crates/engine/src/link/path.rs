@@ -55,6 +55,11 @@ impl Path {
         self.rate.best().unwrap_or(0.0)
     }
 
+    /// It is about to get the whole link, which has been carrying `rate`.
+    pub fn inherit(&mut self, rate: f64) {
+        self.rate.suggest(rate);
+    }
+
     /// The window is twice what the path was seen to hold, so it grows until the rate stops growing.
     pub fn is_full(&self) -> bool {
         let time = 2 * self.latency.unwrap_or_default() + self.slack;

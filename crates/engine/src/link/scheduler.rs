@@ -48,7 +48,9 @@ struct Flow {
     urgent: bool,
     /// A guest is arriving at its destination.
     asked_to_hurry: bool,
+    /// It has made way since that was last asked, and at its latest frame.
     yielded: bool,
+    behind: bool,
     /// Its own limit, in bytes a second, and the clock that keeps it.
     cap: Option<u64>,
     clock: Clock,
@@ -106,6 +108,7 @@ impl Scheduler {
             urgent: false,
             asked_to_hurry: false,
             yielded: false,
+            behind: false,
             cap,
             clock: Clock::new(now),
         };
@@ -135,6 +138,12 @@ impl Scheduler {
         let flow = self.flow(id);
         flow.busy = true;
         flow.yielded |= is_behind;
+        let (to, promoted) =
+            (flow.to, std::mem::replace(&mut flow.behind, is_behind) && !is_behind);
+        // Its path has carried only scraps, and the link would idle while its window opened.
+        if let Some(rate) = self.throughput.best().filter(|_| promoted) {
+            self.path(to).inherit(rate);
+        }
         self.turn(id, now)
     }
 
