@@ -205,9 +205,7 @@ impl Driver {
     }
 
     fn is_ready(&self) -> bool {
-        self.loaded
-            && self.outbox().is_scanned()
-            && (self.is_postcopy_allowed() || self.outbox().is_settled())
+        self.loaded && (self.is_postcopy_allowed() || self.outbox().is_settled())
     }
 
     fn is_postcopy_allowed(&self) -> bool {

@@ -114,12 +114,6 @@ impl Outbox {
         self.state.lock().backlog.is_settled()
     }
 
-    /// Whether the destination has every verdict.
-    pub fn is_scanned(&self) -> bool {
-        let backlog = &self.state.lock().backlog;
-        backlog.is_judged() && !backlog.has_in_flight()
-    }
-
     pub fn is_closed(&self) -> bool {
         matches!(self.state.lock().stage, Stage::Closed)
     }
@@ -376,7 +370,7 @@ impl Outbox {
         if !state.backlog.has_in_flight() {
             self.progress.notify_all();
         }
-        state.backlog.is_judged() && !state.backlog.has_in_flight()
+        state.backlog.is_settled()
     }
 
     /// `stream` has stopped, and what it had in flight is owed again.
