@@ -90,7 +90,7 @@ impl Policy {
             missing => Duration::from_secs_f64(missing as f64 / self.rates.transfer.max(1.0)),
         };
         let wasteful =
-            self.rates.fair && !outlook.cold_left && 1.1 * self.rates.dirty > self.rates.transfer;
+            self.rates.fair && !outlook.cold_left && 3.0 * self.rates.dirty > self.rates.transfer;
         let switch =
             |why: &str| Decision::SwitchOver(format!("{why}, with {rest:.1?} of sending left"));
         match self.goals.postcopy {
@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn stops_in_mid_round_when_much_of_what_it_sends_goes_stale() {
-        let slowing = [9000, 8100, 7400, 7350];
+        let slowing = [9000, 8100, 7400, 6800];
         assert_eq!(first_stop(Postcopy::Auto, Outlook::default(), &slowing), Some(3));
         assert_eq!(first_stop(Postcopy::Never, Outlook::default(), &slowing), None);
     }
