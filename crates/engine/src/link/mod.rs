@@ -124,6 +124,11 @@ impl Flow {
         self.link.change(|scheduler, now| scheduler.pinged(self.id, round_trip, has_arrivals, now));
     }
 
+    /// There will be no more pings until the next session.
+    pub fn hang_up(&self) {
+        self.link.change(|scheduler, _| scheduler.hang_up(self.id));
+    }
+
     /// How long to wait before the next ping.
     pub fn ping_interval(&self) -> Duration {
         self.link.0.lock().scheduler.ping_interval(self.id)

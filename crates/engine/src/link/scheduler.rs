@@ -128,6 +128,11 @@ impl Scheduler {
         self.flow(id).urgent = urgent;
     }
 
+    /// What its destination last asked for no longer holds.
+    pub fn hang_up(&mut self, id: FlowId) {
+        self.flow(id).asked_to_hurry = false;
+    }
+
     pub fn take_yielded(&mut self, id: FlowId) -> bool {
         std::mem::take(&mut self.flow(id).yielded)
     }

@@ -142,6 +142,7 @@ impl Dialer {
                     streams.retire_stalled();
                     thread::sleep(self.flow.ping_interval().saturating_sub(took));
                 }
+                self.flow.hang_up();
             });
             for connection in connections {
                 crate::spawn_scoped(scope, "stream", move || streams.run(connection));
