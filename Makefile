@@ -8,7 +8,7 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo test sabotage fuzz lint packages test-packages rust
+.PHONY: bench build demo test sabotage fuzz openapi lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
@@ -34,6 +34,10 @@ sabotage: packages rust
 fuzz: packages rust
 	scripts/fuzz $(FUZZ_SECONDS)
 
+# Renews docs/openapi after a change to the API.
+openapi: packages rust
+	DECANT_RENEW=1 cargo test --locked -p decant-api --test openapi
+
 lint: packages rust
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -42,7 +46,7 @@ packages:
 	@scripts/install-packages build-essential ca-certificates iproute2 nftables
 
 test-packages: packages
-	@scripts/install-packages etcd-server
+	@scripts/install-packages chromium chromium-driver curl etcd-server libnss3-tools openssl prometheus
 	@$(SUDO) scripts/install-qemu
 
 rust:

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use crate::config::Config;
 use crate::host::Host;
 use crate::inventory::{Denial, Entry, Inventory, Settlement, Stage};
+use crate::metrics::Totals;
 use crate::store::Home;
 use crate::turns::Turns;
 
@@ -25,6 +26,7 @@ pub struct Agent {
     host: Mutex<Host>,
     engine: Arc<Engine>,
     turns: Turns,
+    totals: Mutex<Totals>,
     pub gate: Arc<Gate>,
     pub changes: watch::Sender<()>,
 }
@@ -32,7 +34,12 @@ pub struct Agent {
 impl Agent {
     pub fn new(config: Config, host: Host, changes: watch::Sender<()>) -> Self {
         let (engine, gate) = (host.engine.clone(), Gate::new(host.store.boot.clone()));
-        Self { config, host: Mutex::new(host), engine, turns: Turns::default(), gate, changes }
+        let (turns, totals) = (Turns::default(), Totals::new(&config.name, engine.moves()).into());
+        Self { config, host: Mutex::new(host), engine, turns, totals, gate, changes }
+    }
+
+    pub fn totals(&self) -> MutexGuard<'_, Totals> {
+        self.totals.lock().expect("no holder panics")
     }
 
     /// Keeps the host up to date even while nobody asks.
@@ -42,7 +49,10 @@ impl Agent {
         loop {
             tokio::select! {
                 _ = changes.changed() => self.lock().refresh(),
-                _ = seconds.tick() => self.lock().trim_consoles(),
+                _ = seconds.tick() => {
+                    self.lock().trim_consoles();
+                    self.totals().catch_up();
+                }
             }
         }
     }
@@ -138,8 +148,7 @@ impl Agent {
         self.launch(host, launcher, entry.clone(), |guest| {
             self.host().save(entry).map_err(internal)?;
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
-            self.lock().follow(name, moving.clone());
-            Ok(moving.migration())
+            Ok(self.follow(name, moving))
         })
     }
 
@@ -158,8 +167,13 @@ impl Agent {
         let sent = self.engine.send(outgoing.clone(), guest);
         let moving = sent.inspect_err(|_| self.lock().observe(name, Stage::Running));
         let moving = moving.map_err(from_engine)?;
+        Ok(self.follow(name, moving))
+    }
+
+    fn follow(&self, name: &str, moving: Move) -> Migration {
         self.lock().follow(name, moving.clone());
-        Ok(moving.migration())
+        self.totals().follow(moving.clone());
+        moving.migration()
     }
 
     /// Applies `order` to a migration, after waiting for a command that is still starting it.

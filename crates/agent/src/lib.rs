@@ -9,6 +9,7 @@ mod config;
 mod epochs;
 mod host;
 mod inventory;
+mod metrics;
 mod recovery;
 mod routes;
 mod store;
@@ -112,7 +113,7 @@ pub async fn run(config: &Path) -> Result<(), Error> {
 
     let agent = Arc::new(Agent::new(config, host, changes));
     tokio::spawn(agent.clone().keep_up());
-    decant_http::serve(listener, identity, routes::router(agent)).await
+    decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
 }
 
 /// A dozen migrations of 64 streams each need more than the usual 1,024.

@@ -4,24 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Release, Report, Stamp};
-use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
+use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec, openapi};
 use decant_engine::Move;
-use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
-use decant_trust::Principal;
+use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines};
+use decant_trust::{Identity, Principal};
 use futures_util::{Stream, StreamExt};
 
 use crate::commands::Agent;
+use crate::metrics;
 
 /// The longest silence on a watch, while a migration runs and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(900);
 
-pub fn router(agent: Arc<Agent>) -> Router {
+pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
     let gate = agent.gate.clone();
     let routes = Router::new()
         .route("/v1/report", get(report))
@@ -36,8 +37,10 @@ pub fn router(agent: Arc<Agent>) -> Router {
         .route("/v1/outgoing", post(outgoing))
         .route("/v1/migrations/{id}/cancel", post(cancel))
         .route("/v1/migrations/{id}/postcopy", post(postcopy))
+        .route("/v1/openapi.json", get(async |_: Reader| Json(openapi::agent())))
+        .route("/metrics", get(move |caller, agent| scrape(caller, agent, identity.clone())))
         .with_state(agent);
-    gate.guard(routes)
+    audited(gate.guard(routes), drop)
 }
 
 /// The agent, for a caller who may read.
@@ -81,6 +84,17 @@ async fn report(Reader(agent): Reader) -> Json<Report> {
     Json(agent.report())
 }
 
+async fn scrape(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    identity: Option<Identity>,
+) -> Result<Scrape, Refusal> {
+    let scrape = Scrape::begin(&caller, identity.as_ref())?;
+    metrics::show_report(&agent.report(), &scrape);
+    agent.totals().show(&scrape);
+    Ok(scrape)
+}
+
 async fn watch(Reader(agent): Reader) -> Response {
     lines(reports(agent))
 }
@@ -120,20 +134,20 @@ async fn start(commander: Commander, Json(spec): Json<VmSpec>) -> Reply<Vm> {
     commander.run(move |agent| agent.start(&spec)).await
 }
 
-async fn stop(commander: Commander, Path(name): Path<String>) -> Reply<()> {
+async fn stop(commander: Commander, Path(name): Path<String>) -> Result<(), Refusal> {
     let stop = move |agent: &Agent| {
         agent.stop(&name);
         Ok(())
     };
-    commander.run(stop).await
+    commander.run(stop).await.map(drop)
 }
 
 async fn release(
     commander: Commander,
     Path(name): Path<String>,
     Json(release): Json<Release>,
-) -> Reply<()> {
-    commander.run(move |agent| agent.release(&name, release)).await
+) -> Result<(), Refusal> {
+    commander.run(move |agent| agent.release(&name, release)).await.map(drop)
 }
 
 async fn incoming(commander: Commander, Json(attempt): Json<Attempt>) -> Reply<Migration> {

@@ -1,29 +1,17 @@
 //! The agent's API. Operators may read; only controllers may command. Every command is safe to repeat.
 //!
-//! | request | body | answer |
-//! | --- | --- | --- |
-//! | `GET /v1/report` | | [`Report`] |
-//! | `GET /v1/watch` | | a [`Report`] a line: at once, on every change, and at least once a second |
-//! | `GET /v1/deltas` | | the same as [`Delta`]s, the first from an empty report |
-//! | `GET /v1/stamp` | | a [`Stamp`]; every watch then gets a line with a later one |
-//! | `POST /v1/vms` | [`VmSpec`] | [`Vm`], once it runs |
-//! | `DELETE /v1/vms/{name}` | | |
-//! | `POST /v1/vms/{name}/release` | [`Release`] | |
-//! | `GET /v1/vms/{name}/console/{from}` | | [`Console`](crate::Console), from that offset on |
-//! | `POST /v1/incoming` | [`Attempt`] | [`Migration`], once its VMM waits |
-//! | `POST /v1/outgoing` | [`Outgoing`] | [`Migration`] |
-//! | `POST /v1/migrations/{id}/cancel` | | [`Migration`] |
-//! | `POST /v1/migrations/{id}/postcopy` | | [`Migration`] |
+//! Its routes are listed in [`crate::openapi`].
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 pub use crate::delta::Delta;
 use crate::{Goals, Migration, MigrationId, Vm, VmSpec};
 
 /// The whole truth about one host.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
     /// The host's name.
     pub host: String,
@@ -46,7 +34,7 @@ pub struct Report {
 }
 
 /// Places a report among the host's other reports and its commands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stamp {
     /// The host's monotonic clock. The report shows all that happened before.
     pub clock_us: u64,
@@ -60,7 +48,7 @@ pub struct Stamp {
 ///
 /// An agent refuses a command from an earlier term than the latest it has seen. One that has just started has seen
 /// none, so a fence also expires, by the agent's own clock, before the leader's lease does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fence {
     /// Raised by each new leader.
     pub term: u64,
@@ -71,7 +59,7 @@ pub struct Fence {
 }
 
 /// One attempt to move a VM. The destination is told first, then the source.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Attempt {
     /// Its name.
     pub id: MigrationId,
@@ -90,16 +78,17 @@ pub struct Attempt {
 }
 
 /// Tells the source to start.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outgoing {
     /// What the destination was told to expect.
     pub attempt: Attempt,
     /// Where the destination takes streams.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
 }
 
 /// Settles a `held` copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Release {
     /// The epoch of the copy meant, so that a late request cannot touch another.
     pub epoch: u64,

@@ -1,37 +1,21 @@
 //! The controller's API, for operators.
 //!
-//! | request | body | answer |
-//! | --- | --- | --- |
-//! | `GET /v1/hosts` | | list of [`Host`] |
-//! | `GET /v1/hosts/{name}` | | [`Host`] |
-//! | `PUT /v1/hosts/{name}` | [`AddHost`] | [`Host`] |
-//! | `DELETE /v1/hosts/{name}` | | |
-//! | `POST /v1/hosts/{name}/cordon`, `/uncordon`, `/drain` | | [`Host`] |
-//! | `GET /v1/hosts/{name}/drain` | | [`DrainPlan`] |
-//! | `GET /v1/hosts/{name}/watch` | | a [`Host`] a line: at once and on every change |
-//! | `GET /v1/hosts/{name}/migrations` | | the [`Migration`](crate::Migration)s that its agent remembers |
-//! | `GET /v1/vms` | | list of [`Vm`](crate::Vm), the copy that counts of each |
-//! | `POST /v1/vms` | [`StartVm`] | [`Vm`](crate::Vm) |
-//! | `DELETE /v1/vms/{name}` | | |
-//! | `GET /v1/vms/{name}/console/{from}` | | [`Console`](crate::Console), from that offset on |
-//! | `POST /v1/vms/{name}/migrate` | [`MigrateVm`] | [`Migration`](crate::Migration) |
-//! | `POST /v1/vms/{name}/release` | [`ReleaseVm`] | |
-//! | `GET /v1/migrations`, `/v1/migrations/{id}` | | [`Migration`](crate::Migration)s |
-//! | `GET /v1/migrations/{id}/watch` | | a [`Migration`](crate::Migration) a line: at once and on every change |
-//! | `POST /v1/migrations/{id}/cancel`, `/postcopy` | | [`Migration`](crate::Migration) |
+//! Its routes are listed in [`crate::openapi`].
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Goals, VmSpec};
 
 /// A host, as the controller sees it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Host {
     /// Its name, as in its certificate.
     pub name: String,
     /// Its agent's API.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Its rack.
     pub rack: Option<String>,
@@ -52,7 +36,7 @@ pub struct Host {
 }
 
 /// How far a drain has come.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "kebab-case")]
 pub enum Drain {
     /// VMs are moving, or about to.
@@ -67,7 +51,7 @@ pub enum Drain {
 }
 
 /// What a drain would do if it were asked for now.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrainPlan {
     /// The moves still to start, those that only make room on other hosts included.
     pub moves: Vec<DrainMove>,
@@ -76,7 +60,7 @@ pub struct DrainPlan {
 }
 
 /// One move of a [`DrainPlan`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrainMove {
     /// The VM.
     pub vm: String,
@@ -89,7 +73,7 @@ pub struct DrainMove {
 }
 
 /// Why a VM cannot leave.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Obstacle {
     /// The VM; none if the trouble is with the host itself.
     pub vm: Option<String>,
@@ -98,16 +82,17 @@ pub struct Obstacle {
 }
 
 /// Makes a host known.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AddHost {
     /// Its agent's API.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Its rack, for a rollout's limits.
     pub rack: Option<String>,
 }
 
 /// Boots a VM.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StartVm {
     /// The VM.
     pub spec: VmSpec,
@@ -116,7 +101,7 @@ pub struct StartVm {
 }
 
 /// Moves a VM once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MigrateVm {
     /// Where; the controller chooses if this is left out.
     pub destination: Option<String>,
@@ -125,7 +110,7 @@ pub struct MigrateVm {
 }
 
 /// Settles a VM's `held` copy, when the controller cannot tell what became of its last move.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReleaseVm {
     /// True runs it again: the operator vouches that it never ran elsewhere. False discards it.
     pub resume: bool,

@@ -1,12 +1,13 @@
 //! The difference between two reports. Most of a report is the same as in the last, and a controller hears hundreds.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::MigrationId;
 use crate::agent::Report;
 
 /// What has changed since a host's last report.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Delta {
     /// The new report, with only those VMs and migrations that are new or differ.
     pub report: Report,

@@ -4,7 +4,10 @@ pub mod agent;
 mod bandwidth;
 pub mod controller;
 mod delta;
+pub mod events;
 mod migration;
+pub mod openapi;
+pub mod overview;
 mod problem;
 pub mod rollout;
 mod vm;
@@ -14,3 +17,10 @@ pub use migration::{Failure, FailureKind, Fate, Latency, Round};
 pub use migration::{Figures, Goals, Mark, Migration, MigrationId, Milestone, Phase, Postcopy};
 pub use problem::{Problem, ProblemKind};
 pub use vm::{Console, Vm, VmSpec, VmState};
+
+/// A state, spelt as in the API, and without the details that some states carry.
+pub fn word(state: impl serde::Serialize) -> String {
+    let json = serde_json::to_value(state).unwrap_or_default();
+    let word = json.as_str().or(json["state"].as_str()).or(json["stage"].as_str());
+    word.unwrap_or_default().into()
+}

@@ -3,10 +3,14 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Names one attempt, on both hosts and in the controller. Written as 16 hexadecimal digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(into = "String", try_from = "String")]
+#[schema(value_type = String)]
 pub struct MigrationId(pub u64);
 
 impl std::fmt::Display for MigrationId {
@@ -30,7 +34,7 @@ impl TryFrom<String> for MigrationId {
 }
 
 /// Whether a guest may resume before all its pages have arrived.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Postcopy {
     /// When another round of precopy would not pay.
@@ -43,7 +47,7 @@ pub enum Postcopy {
 }
 
 /// What an operator wants of a migration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Goals {
     /// Whether postcopy is allowed.
@@ -72,7 +76,7 @@ impl Default for Goals {
 }
 
 /// One attempt, as one of its two agents sees it, or as the controller does from both.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Migration {
     /// Its name.
     pub id: MigrationId,
@@ -95,11 +99,12 @@ pub struct Migration {
     /// What it measured.
     pub figures: Figures,
     /// The source's end of every bulk stream that it opened, in order of connection.
+    #[schema(value_type = Vec<String>)]
     pub streams: Vec<SocketAddr>,
 }
 
 /// How far a migration has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Phase {
     /// Connecting.
@@ -121,6 +126,10 @@ pub enum Phase {
 }
 
 impl Phase {
+    /// Those that are not over.
+    pub const UNDER_WAY: [Self; 5] =
+        [Self::Setup, Self::Active, Self::Handover, Self::PostcopyActive, Self::PostcopyPaused];
+
     /// Whether nothing more will happen.
     pub fn is_over(self) -> bool {
         matches!(self, Self::Completed | Self::Failed | Self::Cancelled)
@@ -128,7 +137,7 @@ impl Phase {
 }
 
 /// Why a migration did not complete, and what became of the VM.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     /// The cause, for programs.
     pub kind: FailureKind,
@@ -139,7 +148,7 @@ pub struct Failure {
 }
 
 /// The causes that call for different remedies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailureKind {
     /// An operator asked.
@@ -157,7 +166,7 @@ pub enum FailureKind {
 }
 
 /// What became of a VM whose migration did not complete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fate {
     /// It never ran on the destination and never will. The source's copy is the VM.
@@ -169,7 +178,7 @@ pub enum Fate {
 }
 
 /// A milestone and its time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Mark {
     /// What happened.
     pub milestone: Milestone,
@@ -178,7 +187,7 @@ pub struct Mark {
 }
 
 /// The moments of a migration that others may wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Milestone {
     /// Both: the agent accepted the attempt.
@@ -198,7 +207,7 @@ pub enum Milestone {
 }
 
 /// What a migration measured. Each host fills in what it knows and leaves the rest zero.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Figures {
     /// The size of the guest's RAM.
     pub total_bytes: u64,
@@ -233,7 +242,7 @@ pub struct Figures {
 }
 
 /// How long something took, over many times, to within 1%.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Latency {
     /// The median.
     pub p50_us: u64,
@@ -244,7 +253,7 @@ pub struct Latency {
 }
 
 /// One round of precopy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Round {
     /// Pages that it sent.
     pub pages: u64,

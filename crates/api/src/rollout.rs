@@ -1,20 +1,14 @@
 //! The controller's API for rollouts, which take hosts through drain, patch and return. There is one at a time.
 //!
-//! | request | body | answer |
-//! | --- | --- | --- |
-//! | `POST /v1/rollout` | [`StartRollout`] | [`Rollout`] |
-//! | `POST /v1/rollout/dry-run` | [`DryRun`] | [`Forecast`] |
-//! | `GET /v1/rollout` | | the latest [`Rollout`] |
-//! | `GET /v1/rollout/watch` | | a [`Rollout`] a line: at once and on every change |
-//! | `POST /v1/rollout/pause`, `/resume`, `/abort` | | [`Rollout`] |
-//! | `POST /v1/rollout/done/{host}` | | |
+//! Its routes are listed in [`crate::openapi`].
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::controller::Obstacle;
 
 /// Starts a rollout.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct StartRollout {
     /// The hosts to patch; all, if this is empty.
@@ -24,7 +18,7 @@ pub struct StartRollout {
 }
 
 /// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// Hosts out at once. With `null`, as many as spare capacity allows.
@@ -39,6 +33,8 @@ pub struct Policy {
     pub patch_timeout_ms: u64,
     /// Whether a host counts as back only once it has rebooted.
     pub reboot: bool,
+    /// How long it is meant to take. The page and the alerts measure it against this; nothing stops at its end.
+    pub window_ms: Option<u64>,
 }
 
 impl Default for Policy {
@@ -50,12 +46,13 @@ impl Default for Policy {
             max_failures: None,
             patch_timeout_ms: 30 * 60_000,
             reboot: true,
+            window_ms: None,
         }
     }
 }
 
 /// A rollout, under way or ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rollout {
     /// How it stands.
     #[serde(flatten)]
@@ -73,7 +70,7 @@ pub struct Rollout {
 }
 
 /// How a rollout stands.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "kebab-case")]
 pub enum State {
     /// It takes hosts out as room allows.
@@ -92,7 +89,7 @@ pub enum State {
 }
 
 /// A host in a rollout.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
     /// Its name.
     pub name: String,
@@ -102,7 +99,7 @@ pub struct Member {
 }
 
 /// How far a host has come in a rollout.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "kebab-case")]
 pub enum Stage {
     /// It is in service, unpatched.
@@ -126,7 +123,7 @@ pub enum Stage {
 }
 
 /// Asks how a rollout would go, and changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DryRun {
     /// The rollout.
@@ -138,7 +135,7 @@ pub struct DryRun {
 }
 
 /// How a rollout would go if nothing failed and every VM's memory crossed the link once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Forecast {
     /// From the start until the last host that can be patched is back.
     pub duration_ms: u64,
@@ -153,7 +150,7 @@ pub struct Forecast {
 }
 
 /// One host's turn. Times count from the rollout's start.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Turn {
     /// The host.
     pub host: String,
@@ -164,7 +161,7 @@ pub struct Turn {
 }
 
 /// One move of a forecast.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PlannedMove {
     /// When it starts, from the rollout's start.
     pub at_ms: u64,

@@ -1,11 +1,12 @@
 //! Virtual machines.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Goals;
 
 /// All that a host needs to launch a VM. It travels with the VM.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmSpec {
     /// Unique in the fleet: letters, digits, `-` and `_`.
@@ -26,7 +27,7 @@ pub struct VmSpec {
 }
 
 /// One host's copy of a VM.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Vm {
     /// What it was launched from.
     pub spec: VmSpec,
@@ -42,7 +43,7 @@ pub struct Vm {
 }
 
 /// What a copy of a VM is doing. Every state but `failed` takes up its host's capacity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum VmState {
     /// Its VMM is being launched, to boot it.
@@ -61,8 +62,16 @@ pub enum VmState {
     Failed,
 }
 
+impl VmState {
+    /// Every state.
+    pub const ALL: [Self; 7] = {
+        use VmState::*;
+        [Starting, Running, Leaving, Incoming, Arriving, Held, Failed]
+    };
+}
+
 /// A stretch of what a VM wrote to its serial console. Only the latest output is kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Console {
     /// The output.
     pub text: String,

@@ -3,6 +3,7 @@
 mod commands;
 mod doctor;
 mod error;
+mod logs;
 mod manual;
 mod session;
 mod show;
@@ -13,9 +14,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller};
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use commands::{certs, host, migration, rollout, vm};
+use commands::{certs, events, host, migration, rollout, vm};
 use error::Error;
 use session::SessionArgs;
 
@@ -51,6 +51,8 @@ enum Command {
     /// Patch a fleet, host by host
     #[command(subcommand)]
     Rollout(rollout::Command),
+    /// Show what has happened, and who asked for what
+    Events(events::Args),
     /// Check this machine and the fleet, and say how to mend what is wrong
     Doctor(doctor::Args),
     /// Make a certificate authority and its certificates, or renew them
@@ -98,24 +100,15 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Doctor(args) => args.run(&session).await,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Man { dir } => manual::write_pages(&dir),
+        Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(session.output()),
         Command::Agent { config } => {
-            log_to_stderr();
+            logs::start()?;
             Ok(decant_agent::run(&config).await?)
         }
         Command::Controller { config } => {
-            log_to_stderr();
+            logs::start()?;
             match Controller::bind(Config::load(&config)?).await?.run().await? {}
         }
     }
-}
-
-fn log_to_stderr() {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.with_env_var("DECANT_LOG").from_env_lossy())
-        .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
-        .with_writer(std::io::stderr)
-        .with_target(false)
-        .init();
 }

@@ -203,6 +203,8 @@ impl Host {
     fn admit(&self, record: Record, step: Step) -> Result<Move, Error> {
         let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
         let this = Move::new(record, step, files, self.settings.on_change.clone());
+        let Attempt { source, destination, .. } = this.attempt();
+        this.span().in_scope(|| tracing::info!(source, destination, "the migration began"));
         let mut moves = self.moves.lock();
         let mut ended: Vec<_> = moves.values().filter(|it| it.is_finished()).cloned().collect();
         ended.sort_by_cached_key(|it| std::cmp::Reverse(it.started_us()));

@@ -130,9 +130,9 @@ impl Move {
         (bytes / decant_protocol::PAGE_BYTES as u64) as u32
     }
 
-    /// What its threads log under.
+    /// What its threads log under, at whatever level.
     pub(crate) fn span(&self) -> tracing::Span {
-        tracing::info_span!("migration", id = %self.id(), vm = self.0.attempt.vm.name)
+        tracing::error_span!("migration", id = %self.id(), vm = self.0.attempt.vm.name)
     }
 
     pub(crate) fn is_cancelled(&self) -> bool {
@@ -219,7 +219,11 @@ impl Move {
             });
             mark(migration, Milestone::Ended);
             match failure {
-                None => migration.figures.remaining_bytes = 0,
+                None => {
+                    migration.figures.remaining_bytes = 0;
+                    let Figures { pause_us, postcopy_us, ref switchover, .. } = migration.figures;
+                    tracing::info!(pause_us, postcopy_us, switchover, "the migration completed");
+                }
                 Some((fate, error)) => tracing::warn!(?fate, %error, "the migration failed"),
             }
         });

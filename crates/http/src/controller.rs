@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::events::Event;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_api::{Console, Migration, MigrationId, Vm};
 use decant_trust::{Identity, Principal};
@@ -135,6 +136,16 @@ impl ControllerClient {
     /// Ends a migration's precopy now.
     pub async fn postcopy(&self, id: MigrationId) -> Result<Migration, Error> {
         self.0.post(&["migrations", &id.to_string(), "postcopy"], &()).await
+    }
+
+    /// The latest events.
+    pub async fn events(&self) -> Result<Vec<Event>, Error> {
+        self.0.get(&["events"]).await
+    }
+
+    /// The latest events, and then each as it comes.
+    pub async fn watch_events(&self) -> Result<Watch<Event>, Error> {
+        self.0.watch(&["events", "watch"]).await
     }
 
     /// Starts a rollout.

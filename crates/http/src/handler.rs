@@ -2,7 +2,8 @@
 
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::{StatusCode, header::CONTENT_TYPE, request::Parts};
+use axum::http::header::{CONTENT_TYPE, ORIGIN};
+use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
 use decant_api::{Problem, ProblemKind};
 use decant_trust::Principal;
@@ -72,6 +73,10 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        // A browser shows its certificate for any site that asks it to send a request. It does say which site.
+        if !parts.method.is_safe() && parts.headers.contains_key(ORIGIN) {
+            return Err(Refusal::new(ProblemKind::Forbidden, "a web page may not give commands"));
+        }
         let unknown = || Refusal::new(ProblemKind::Forbidden, "the caller is unknown");
         parts.extensions.get().cloned().ok_or_else(unknown)
     }
@@ -109,7 +114,7 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
     }
 }
 
-fn invalid(cause: impl std::fmt::Display) -> Refusal {
+pub(crate) fn invalid(cause: impl std::fmt::Display) -> Refusal {
     Refusal::new(ProblemKind::Invalid, format!("bad request: {cause}"))
 }
 

@@ -55,7 +55,10 @@ impl Authority {
     pub fn issue(&self, principal: &Principal, dir: impl AsRef<Path>) -> Result<(), Error> {
         let name = principal.dns_name()?;
         let mut params = params(name.as_ref(), self.life);
-        params.subject_alt_names = vec![rcgen::SanType::DnsName(name.as_ref().try_into()?)];
+        // The second name is for Prometheus, which expects one name of all of a job's targets.
+        for name in [name.as_ref(), &format!("{}.decant", principal.role())] {
+            params.subject_alt_names.push(rcgen::SanType::DnsName(name.try_into()?));
+        }
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;

@@ -13,6 +13,8 @@ pub enum Principal {
     Controller(String),
     /// A host's agent.
     Host(String),
+    /// A collector of metrics, which may ask for nothing else.
+    Monitor(String),
 }
 
 impl Principal {
@@ -29,7 +31,10 @@ impl Principal {
 
     /// The name without the role.
     pub fn name(&self) -> &str {
-        let (Self::Operator(name) | Self::Controller(name) | Self::Host(name)) = self;
+        let (Self::Operator(name)
+        | Self::Controller(name)
+        | Self::Host(name)
+        | Self::Monitor(name)) = self;
         name
     }
 
@@ -56,15 +61,18 @@ impl Principal {
             (name, "operator") => Some(Self::Operator(name.into())),
             (name, "controller") => Some(Self::Controller(name.into())),
             (name, "host") => Some(Self::Host(name.into())),
+            (name, "monitor") => Some(Self::Monitor(name.into())),
             _ => None,
         }
     }
 
-    fn role(&self) -> &'static str {
+    /// The role without the name.
+    pub fn role(&self) -> &'static str {
         match self {
             Self::Operator(_) => "operator",
             Self::Controller(_) => "controller",
             Self::Host(_) => "host",
+            Self::Monitor(_) => "monitor",
         }
     }
 }

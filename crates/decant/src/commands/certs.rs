@@ -54,6 +54,7 @@ impl Args {
         let mut wanted = vec![
             (self.dir.join("operator"), Principal::Operator("operator".into())),
             (self.dir.join("controller"), Principal::controller()),
+            (self.dir.join("monitor"), Principal::Monitor("monitor".into())),
         ];
         let under = |role, it: Principal| (self.dir.join(role).join(it.name()), it);
         let (hosts, operators) = (self.hosts.iter().cloned(), self.operators.iter().cloned());

@@ -1,6 +1,7 @@
 //! The operator's commands, one module for each noun.
 
 pub mod certs;
+pub mod events;
 pub mod host;
 pub mod migration;
 pub mod rollout;

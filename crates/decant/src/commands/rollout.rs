@@ -47,6 +47,9 @@ pub struct Start {
     /// Give up on a host that is not back this long after its handover [default: 30m]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     patch_timeout: Option<u64>,
+    /// How long it is meant to take, such as 6h, for the web page and alerts; nothing stops at its end
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+    window: Option<u64>,
     /// The patch needs no reboot, so do not wait for one
     #[arg(long)]
     no_reboot: bool,
@@ -114,6 +117,7 @@ impl Start {
             max_failures: self.max_failures,
             patch_timeout_ms: self.patch_timeout.unwrap_or(Policy::default().patch_timeout_ms),
             reboot: !self.no_reboot,
+            window_ms: self.window,
         }
     }
 }

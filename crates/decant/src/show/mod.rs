@@ -8,6 +8,7 @@ use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
 use decant_api::controller::{Host, Obstacle};
+pub use decant_api::word;
 use serde::Serialize;
 
 #[derive(Clone, Copy)]
@@ -57,10 +58,4 @@ pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {
 pub fn silence(Host { name, silence, .. }: &Host) -> String {
     let cause = silence.as_deref().unwrap_or("its agent does not answer");
     format!("{cause}; `sudo decant doctor` on {name} checks its agent")
-}
-
-/// A state, spelt as in the API.
-pub fn word(state: impl Serialize) -> String {
-    let json = serde_json::to_value(state).unwrap_or_default();
-    json.as_str().unwrap_or_default().into()
 }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Setup;
 use super::link::Link;
-use crate::fleet::{Fleet, Intent};
+use crate::fleet::{Chronicle, Fleet, Intent};
 use crate::store::{self, Tenure};
 
 /// With no news, a step is still taken this often, for waits that have run out.
@@ -28,6 +28,7 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub setup: Setup,
     fleet: Mutex<Fleet>,
+    pub chronicle: Mutex<Chronicle>,
     links: Mutex<HashMap<String, Arc<Link>>>,
     stale: Notify,
     unsaved: Notify,
@@ -50,6 +51,7 @@ impl Leader {
             tenure,
             setup,
             fleet: Mutex::new(fleet),
+            chronicle: Mutex::default(),
             links: Mutex::default(),
             stale: Notify::new(),
             unsaved: Notify::new(),
@@ -60,6 +62,7 @@ impl Leader {
         for (name, host) in hosts {
             leader.connect(&name, host.address, true);
         }
+        leader.spawn(leader.clone().keep_telling());
         leader
     }
 

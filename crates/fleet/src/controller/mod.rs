@@ -1,6 +1,7 @@
 //! The daemon: it drives a [`Fleet`](crate::fleet::Fleet) with real agents, operators and time.
 
 mod config;
+mod events;
 mod hook;
 mod leader;
 mod link;
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::store::{self, Store};
 pub use config::Config;
+use events::Events;
 use leader::Leader;
 
 /// Why the controller could not start, or go on.
@@ -44,11 +46,12 @@ pub struct Controller {
     store: Store,
 }
 
-/// What every term needs of the configuration.
+/// What all terms share.
 #[derive(Clone, Debug)]
 struct Setup {
     identity: Option<Identity>,
     patch_hook: Vec<String>,
+    events: Events,
 }
 
 /// Holds this controller's [`Leader`] while it leads.
@@ -61,7 +64,8 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        Ok(Self { listener, setup: Setup { identity, patch_hook: config.patch_hook }, store })
+        let setup = Setup { identity, patch_hook: config.patch_hook, events: Events::new() };
+        Ok(Self { listener, setup, store })
     }
 
     /// Where it serves the API.
@@ -73,7 +77,7 @@ impl Controller {
     pub async fn run(self) -> Result<Infallible, Error> {
         tracing::info!(address = %self.address(), "serving");
         let seat = Seat::new(None);
-        let router = routes::router(seat.subscribe());
+        let router = routes::router(seat.subscribe(), self.setup.clone());
         tokio::select! {
             never = decant_http::serve(self.listener, self.setup.identity.clone(), router) => never,
             outcome = lead(&self.store, &self.setup, &seat) => outcome,

@@ -35,10 +35,11 @@ impl Leader {
 
     pub async fn start_move(&self, outgoing: Outgoing) -> Result<(), Error> {
         let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
-        tracing::info!(migration = %id, vm = vm.name, source, destination, "starting a move");
+        let span = tracing::error_span!("migration", %id, vm = vm.name);
+        span.in_scope(|| tracing::info!(source, destination, "starting a move"));
         let outcome = self.tell_both(&outgoing).await;
         let refusal = outcome.as_ref().err().map(|(error, fate)| {
-            tracing::warn!(migration = %id, %error, "the move did not start");
+            span.in_scope(|| tracing::warn!(%error, "the move did not start"));
             let kind = match error {
                 Error::Refused(_) => FailureKind::Host,
                 Error::Unanswered { .. } => FailureKind::PeerLost,

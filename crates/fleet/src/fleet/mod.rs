@@ -3,10 +3,12 @@
 //! Agents are the truth about what runs where, and [`Intent`] is what operators want. [`Fleet::step`] compares the
 //! two and gives [`Order`]s. Nothing else has to survive a crash, so a new `Fleet` carries on from any moment.
 
+mod chronicle;
 mod host;
 mod intent;
 mod moves;
 mod orders;
+mod overview;
 mod requests;
 mod rollout;
 mod setbacks;
@@ -21,6 +23,7 @@ use decant_api::{Fate, MigrationId, Vm, VmState};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Plan, Snapshot};
+pub use chronicle::Chronicle;
 use host::Host;
 use intent::Journal;
 pub use intent::{Change, HostIntent, Intent, RolloutIntent, Turn};

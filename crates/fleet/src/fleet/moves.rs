@@ -151,6 +151,16 @@ impl Moves {
         self.open.iter().map(|id| &self.all[id])
     }
 
+    /// The `number` of the latest.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Those with a higher `number` that were under way when first heard of.
+    pub fn witnessed_after(&self, number: u64) -> impl Iterator<Item = &Move> {
+        self.all().filter(move |record| record.number > number && !record.attempt.phase.is_over())
+    }
+
     pub fn last_epoch(&self, vm: &str) -> u64 {
         self.epochs.get(vm).copied().unwrap_or(0)
     }

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Release};
-use decant_api::{Failure, Fate, Goals, Migration, MigrationId, Phase, Vm, VmSpec, VmState};
+use decant_api::{
+    Failure, Fate, Figures, Goals, Migration, MigrationId, Phase, Vm, VmSpec, VmState,
+};
 use rand::RngExt;
 
 use super::Fleet;
@@ -165,7 +167,7 @@ pub(crate) fn ordered(attempt: &Attempt) -> Migration {
         phase: Phase::Setup,
         failure: None,
         timeline: Vec::new(),
-        figures: Default::default(),
+        figures: Figures { total_bytes: attempt.vm.memory_mib << 20, ..Figures::default() },
         streams: Vec::new(),
     }
 }

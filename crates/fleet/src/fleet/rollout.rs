@@ -118,7 +118,7 @@ impl Fleet {
         Ok(Rollout { state, policy, started_ms, ended_ms, failures, hosts })
     }
 
-    fn stage(&self, name: &str, host: &Host) -> Stage {
+    pub(super) fn stage(&self, name: &str, host: &Host) -> Stage {
         match &host.intent.turn {
             None => {
                 let obstacles = self.plan.held_back.get(name).cloned().unwrap_or_default();

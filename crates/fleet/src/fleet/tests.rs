@@ -275,3 +275,38 @@ fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
     assert_eq!(script.fleet.stop_vm("vm"), Ok(Vec::new()));
     assert_eq!(script.fleet.vms(), []);
 }
+
+#[test]
+fn a_move_that_falls_between_two_looks_is_told_once_and_an_old_one_never() {
+    let (mut script, attempt) = Script::draining();
+    let done = going(&attempt, Phase::Completed);
+    let mut chronicle = Chronicle::default();
+    let mut ends = |script: &Script| {
+        let mut news = chronicle.look(&script.fleet);
+        news.retain(|it| matches!(it, decant_api::events::News::Migration(_)));
+        news.len()
+    };
+    script.says("b", Some((Running, 2)), Some(done.clone()));
+    assert_eq!(ends(&script), 1);
+    script.says("a", None, Some(done.clone()));
+    assert_eq!(ends(&script), 0);
+    script.says("a", None, Some(Migration { id: MigrationId(1), ..done }));
+    assert_eq!(ends(&script), 0);
+}
+
+#[test]
+fn a_long_moves_plot_stays_short_and_even_and_keeps_its_end() {
+    let (mut script, attempt) = Script::draining();
+    let mut chronicle = Chronicle::default();
+    for (tenths, phase) in (0..).zip([Phase::Active; 10_000].into_iter().chain([Phase::Completed]))
+    {
+        let mut report = script.report("a", Some((Leaving, 2)), Some(going(&attempt, phase)));
+        report.stamp.clock_us = tenths * 100_000;
+        script.fleet.handle_report(report);
+        chronicle.look(&script.fleet);
+    }
+    let samples = chronicle.samples(attempt.id);
+    assert!((200..=400).contains(&samples.len()), "{}", samples.len());
+    assert!(samples.windows(2).all(|pair| pair[1].at_ms - pair[0].at_ms <= 10_000));
+    assert_eq!(samples.last().unwrap().phase, Phase::Completed);
+}

@@ -35,22 +35,26 @@ impl Fleet {
 
     /// The copy that counts of every VM, by name.
     pub fn vms(&self) -> Vec<Vm> {
-        let mut best: BTreeMap<&str, (_, &Vm)> = BTreeMap::new();
-        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
-        let all = self.copies().map(|vm| (vm, true)).chain(casualties.map(|vm| (vm, false)));
-        for (vm, reported) in all {
-            let rank = rank(vm, reported);
-            if best.get(&*vm.spec.name).is_none_or(|(other, _)| *other < rank) {
-                best.insert(&vm.spec.name, (rank, vm));
-            }
-        }
-        let annotate = |(_, vm): (_, &Vm)| {
+        let annotate = |vm: &Vm| {
             let silent = !self.answers(&vm.host);
             let doubt = silent
                 .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
             Vm { reason: vm.reason.clone().or(doubt), ..vm.clone() }
         };
-        best.into_values().map(annotate).collect()
+        self.best_copies(|_| true).map(annotate).collect()
+    }
+
+    pub(super) fn best_copies(&self, wanted: impl Fn(&Vm) -> bool) -> impl Iterator<Item = &Vm> {
+        let mut best: BTreeMap<&str, (_, &Vm)> = BTreeMap::new();
+        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
+        let all = self.copies().map(|vm| (vm, true)).chain(casualties.map(|vm| (vm, false)));
+        for (vm, reported) in all.filter(|(vm, _)| wanted(vm)) {
+            let rank = rank(vm, reported);
+            if best.get(&*vm.spec.name).is_none_or(|(other, _)| *other < rank) {
+                best.insert(&vm.spec.name, (rank, vm));
+            }
+        }
+        best.into_values().map(|(_, vm)| vm)
     }
 
     /// Migrations under way and lately ended, oldest first.
@@ -105,7 +109,7 @@ impl Fleet {
         self.hosts.get(name).ok_or_else(|| Error::NoSuchHost(name.into()))
     }
 
-    fn describe(&self, name: &str, host: &Host) -> controller::Host {
+    pub(super) fn describe(&self, name: &str, host: &Host) -> controller::Host {
         controller::Host {
             name: name.into(),
             address: host.intent.address,

@@ -62,6 +62,11 @@ impl Daemon {
         self.command.lock().args(arguments);
     }
 
+    /// Adds to its environment, from its next start.
+    pub fn set_variable(&self, name: &str, value: &str) {
+        self.command.lock().env(name, value);
+    }
+
     /// Kills it, and returns whether it ran.
     pub fn kill(&self) -> Result<bool> {
         let mut state = self.state.lock();

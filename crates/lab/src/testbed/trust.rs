@@ -26,6 +26,7 @@ impl Trust {
         let directory = root().join(match principal {
             Principal::Operator(_) => "operator".into(),
             Principal::Controller(_) => "controller".into(),
+            Principal::Monitor(_) => "monitor".into(),
             Principal::Host(name) => format!("hosts/{name}"),
         });
         if !directory.exists() {

@@ -5,6 +5,7 @@ mod checker;
 mod cli;
 mod leaks;
 mod links;
+mod monitoring;
 mod promises;
 mod qemu;
 mod rollout;

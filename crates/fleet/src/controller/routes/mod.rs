@@ -1,5 +1,7 @@
 //! The API of [`decant_api::controller`].
 
+mod insight;
+mod metrics;
 mod rollout;
 
 use std::sync::Arc;
@@ -11,20 +13,22 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, ProblemKind, Vm};
-use decant_http::{Caller, Json, Path, Refusal, Reply, lines};
+use decant_http::{Caller, Json, Path, Refusal, Reply, audited, lines};
 use decant_trust::Principal;
 use futures_util::stream;
 use serde::Serialize;
 use tokio::sync::watch;
 
+use super::Setup;
 use super::leader::{Leader, now_ms};
 use crate::fleet::{self, Fleet};
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
-pub(super) fn router(seat: Seat) -> Router {
-    Router::new()
+pub(super) fn router(seat: Seat, setup: Setup) -> Router {
+    let routes = Router::new()
         .route("/v1/hosts", get(hosts))
         .route("/v1/hosts/{name}", get(host).put(add_host).delete(remove_host))
         .route("/v1/hosts/{name}/watch", get(watch_host))
@@ -46,18 +50,31 @@ pub(super) fn router(seat: Seat) -> Router {
         .route("/v1/migrations/{id}/cancel", post(cancel))
         .route("/v1/migrations/{id}/postcopy", post(postcopy))
         .merge(rollout::router())
-        .with_state(seat)
+        .merge(insight::router(setup.clone()))
+        .with_state(seat);
+    audited(routes, move |command| setup.events.publish(News::Command(command)))
 }
 
-/// The only way for a handler to reach the fleet: an operator is asking, and this controller leads and has caught up.
+/// An operator is asking.
+struct Operator;
+
+impl FromRequestParts<Seat> for Operator {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
+        let caller = Caller::from_request_parts(parts, seat).await?;
+        caller.require(|principal| matches!(principal, Principal::Operator(_))).map(|()| Self)
+    }
+}
+
+/// The way for a handler to reach the fleet: an operator is asking, and this controller leads and has caught up.
 struct Leading(Arc<Leader>);
 
 impl FromRequestParts<Seat> for Leading {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
-        let caller = Caller::from_request_parts(parts, seat).await?;
-        caller.require(|principal| matches!(principal, Principal::Operator(_)))?;
+        Operator::from_request_parts(parts, seat).await?;
         let leader = seat.borrow().clone();
         let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
         if let Some(leader) = leader

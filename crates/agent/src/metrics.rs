@@ -1,0 +1,145 @@
+//! The host's metrics, which are all worked out from what it reports anyway.
+
+use decant_api::agent::Report;
+use decant_api::overview::MigrationSummary;
+use decant_api::{Figures, Migration, Phase, VmState};
+use decant_engine::Move;
+use decant_http::Scrape;
+use prometheus::{Histogram, IntCounter, IntCounterVec, exponential_buckets, histogram_opts, opts};
+
+/// Running totals since this agent started.
+pub struct Totals {
+    host: String,
+    /// Migrations whose end is not counted yet, with what has been counted of each.
+    followed: Vec<(Move, Figures)>,
+    ended: IntCounterVec,
+    sent_bytes: IntCounter,
+    remote_faults: IntCounter,
+    streams_replaced: IntCounter,
+    pause: Histogram,
+    duration: Histogram,
+}
+
+impl Totals {
+    /// `recovered` is what earlier agents began. What they did is not counted again.
+    pub fn new(host: &str, recovered: Vec<Move>) -> Self {
+        let counter = |name, help| IntCounter::new(name, help).expect("the name is valid");
+        let histogram = |name, help, least, count| {
+            let buckets = exponential_buckets(least, 2.0, count).expect("the buckets rise");
+            Histogram::with_opts(histogram_opts!(name, help, buckets)).expect("the name is valid")
+        };
+        let ended =
+            opts!("decant_agent_migrations_ended_total", "Migrations, as this host saw them end.");
+        let ended =
+            IntCounterVec::new(ended, &["direction", "outcome"]).expect("the name is valid");
+        // A series must be seen at zero for its first step to count as an increase.
+        for direction in ["in", "out"] {
+            for outcome in MigrationSummary::OUTCOMES {
+                ended.with_label_values(&[direction, outcome]);
+            }
+        }
+        let unfinished = |moving: Move| {
+            let Migration { phase, figures, .. } = moving.migration();
+            (!phase.is_over()).then_some((moving, figures))
+        };
+        Self {
+            host: host.into(),
+            followed: recovered.into_iter().filter_map(unfinished).collect(),
+            ended,
+            sent_bytes: counter("decant_agent_sent_bytes_total", "Bytes of frames of pages sent."),
+            remote_faults: counter(
+                "decant_agent_remote_faults_total",
+                "Pages that arriving guests had to wait for.",
+            ),
+            streams_replaced: counter(
+                "decant_agent_streams_replaced_total",
+                "Bulk streams that broke or stalled.",
+            ),
+            pause: histogram(
+                "decant_agent_pause_seconds",
+                "From pausing a guest until hearing that it runs on its destination.",
+                0.001,
+                14,
+            ),
+            duration: histogram(
+                "decant_agent_migration_duration_seconds",
+                "How long completed migrations from this host took.",
+                0.25,
+                14,
+            ),
+        }
+    }
+
+    /// Counts a new migration from its start.
+    pub fn follow(&mut self, moving: Move) {
+        self.followed.push((moving, Figures::default()));
+    }
+
+    /// Counts what has happened since the last call.
+    pub fn catch_up(&mut self) {
+        for (moving, counted) in std::mem::take(&mut self.followed) {
+            let migration = moving.migration();
+            let now = &migration.figures;
+            self.sent_bytes.inc_by(now.sent_bytes - counted.sent_bytes);
+            self.remote_faults.inc_by(now.remote_faults - counted.remote_faults);
+            self.streams_replaced.inc_by(now.streams_replaced - counted.streams_replaced);
+            if migration.phase.is_over() {
+                self.count_end(migration);
+            } else {
+                self.followed.push((moving, migration.figures));
+            }
+        }
+    }
+
+    fn count_end(&self, migration: Migration) {
+        let is_source = migration.source == self.host;
+        if let Some(pause_us) = migration.figures.pause_us {
+            self.pause.observe(pause_us as f64 / 1e6);
+        }
+        if let [first, .., last] = migration.timeline[..]
+            && is_source
+            && migration.phase == Phase::Completed
+        {
+            self.duration.observe(last.at_us.saturating_sub(first.at_us) as f64 / 1e6);
+        }
+        if let Some(outcome) = MigrationSummary::from(migration).outcome() {
+            self.ended.with_label_values(&[if is_source { "out" } else { "in" }, outcome]).inc();
+        }
+    }
+
+    pub fn show(&mut self, scrape: &Scrape) {
+        self.catch_up();
+        scrape.add(&self.ended);
+        for counter in [&self.sent_bytes, &self.remote_faults, &self.streams_replaced] {
+            scrape.add(counter);
+        }
+        scrape.add(&self.pause);
+        scrape.add(&self.duration);
+    }
+}
+
+/// Adds how things stand now.
+pub fn show_report(report: &Report, scrape: &Scrape) {
+    let states = report.vms.iter().map(|vm| vm.state);
+    scrape.census("decant_agent_vms", "Copies of VMs here.", ("state", VmState::ALL), states);
+    let living = report.vms.iter().filter(|vm| vm.state != VmState::Failed);
+    let used_mib: u64 = living.map(|vm| vm.spec.memory_mib).sum();
+    scrape.gauge("decant_agent_used_bytes", "The RAM of the VMs here.", (used_mib << 20) as f64);
+    let capacity = report.capacity_mib as f64 * f64::from(1 << 20);
+    scrape.gauge("decant_agent_capacity_bytes", "The limit on that RAM.", capacity);
+
+    let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
+    let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
+    scrape.census("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
+    let each_leaving = |name, help, figure: fn(&Figures) -> u64| {
+        let leaving = under_way().filter(|it| it.source == report.host);
+        let values = leaving.map(|it| ([it.vm.clone()], figure(&it.figures) as f64));
+        scrape.gauges(name, help, ["vm"], values);
+    };
+    each_leaving("decant_agent_remaining_bytes", "A leaving VM's RAM still to send.", |it| {
+        it.remaining_bytes
+    });
+    each_leaving("decant_agent_dirty_bytes_per_second", "How fast it rewrites its RAM.", |it| {
+        it.dirty_rate
+    });
+}

@@ -1,0 +1,127 @@
+//! Lets a route be described in one line.
+
+use serde_json::{Value, json};
+use utoipa::ToSchema;
+
+use crate::Problem;
+
+const JSON: &str = "application/json";
+
+pub struct Document(Value);
+
+/// A route that joins its document once its answer is named.
+#[must_use]
+pub struct Route<'a> {
+    document: &'a mut Document,
+    method: &'static str,
+    path: &'static str,
+    operation: Value,
+}
+
+impl Document {
+    pub fn new(title: &str, description: &str) -> Self {
+        let version = env!("CARGO_PKG_VERSION");
+        let mut this = Self(json!({
+            "openapi": "3.1.0",
+            "info": { "title": title, "description": description, "version": version },
+            "security": [{ "certificate": [] }],
+            "components": { "securitySchemes": { "certificate": { "type": "mutualTLS" } } },
+        }));
+        this.0["components"]["responses"]["Problem"] = json!({
+            "description": "Why not, and what to do.",
+            "content": content(JSON, this.refer::<Problem>()),
+        });
+        this
+    }
+
+    /// Adds the routes that both servers have.
+    pub fn finish(mut self) -> Value {
+        let metrics = content("text/plain", json!({ "type": "string" }));
+        self.get("/metrics", "Scrape metrics")
+            .answers("Prometheus's format. A monitor's certificate may ask for this.", metrics);
+        let document = content(JSON, json!({ "type": "object" }));
+        self.get("/v1/openapi.json", "Show this document").answers("The document.", document);
+        self.0
+    }
+
+    pub fn get(&mut self, path: &'static str, summary: &str) -> Route<'_> {
+        self.route("get", path, summary)
+    }
+
+    pub fn put(&mut self, path: &'static str, summary: &str) -> Route<'_> {
+        self.route("put", path, summary)
+    }
+
+    pub fn post(&mut self, path: &'static str, summary: &str) -> Route<'_> {
+        self.route("post", path, summary)
+    }
+
+    pub fn delete(&mut self, path: &'static str, summary: &str) -> Route<'_> {
+        self.route("delete", path, summary)
+    }
+
+    fn route(&mut self, method: &'static str, path: &'static str, summary: &str) -> Route<'_> {
+        let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
+        let parameters = names.map(|name| {
+            let schema = match name {
+                "id" => self.refer::<crate::MigrationId>(),
+                "from" => json!({ "type": "integer", "minimum": 0 }),
+                _ => json!({ "type": "string" }),
+            };
+            json!({ "name": name, "in": "path", "required": true, "schema": schema })
+        });
+        let operation = json!({
+            "summary": summary,
+            "parameters": parameters.collect::<Value>(),
+            "responses": { "default": { "$ref": "#/components/responses/Problem" } },
+        });
+        Route { document: self, method, path, operation }
+    }
+
+    /// Adds the schemas of `T` and its parts, and gives a reference to it.
+    fn refer<T: ToSchema>(&mut self) -> Value {
+        let mut schemas = vec![(T::name().into(), T::schema())];
+        T::schemas(&mut schemas);
+        for (name, schema) in schemas {
+            self.0["components"]["schemas"][name] = json!(schema);
+        }
+        json!({ "$ref": format!("#/components/schemas/{}", T::name()) })
+    }
+}
+
+impl Route<'_> {
+    pub fn takes<T: ToSchema>(mut self) -> Self {
+        let content = content(JSON, self.document.refer::<T>());
+        self.operation["requestBody"] = json!({ "required": true, "content": content });
+        self
+    }
+
+    pub fn gives<T: ToSchema>(self) {
+        let schema = self.document.refer::<T>();
+        self.answers("Done.", content(JSON, schema));
+    }
+
+    pub fn lists<T: ToSchema>(self) {
+        let schema = json!({ "type": "array", "items": self.document.refer::<T>() });
+        self.answers("Done.", content(JSON, schema));
+    }
+
+    pub fn streams<T: ToSchema>(self) {
+        let lines = content("application/x-ndjson", self.document.refer::<T>());
+        self.answers("One of these a line: at once, and whenever there is news.", lines);
+    }
+
+    pub fn gives_nothing(self) {
+        self.answers("Done. There is no body.", json!({}));
+    }
+
+    fn answers(mut self, description: &str, content: Value) {
+        self.operation["responses"]["200"] =
+            json!({ "description": description, "content": content });
+        self.document.0["paths"][self.path][self.method] = self.operation;
+    }
+}
+
+fn content(media_type: &str, schema: Value) -> Value {
+    json!({ media_type: { "schema": schema } })
+}

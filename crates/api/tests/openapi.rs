@@ -1,0 +1,17 @@
+//! The checked-in OpenAPI documents are what the code generates.
+
+use std::{env, fs};
+
+use decant_api::openapi;
+
+#[test]
+fn the_checked_in_documents_are_up_to_date() {
+    for (name, document) in [("controller", openapi::controller()), ("agent", openapi::agent())] {
+        let path = format!("{}/../../docs/openapi/{name}.json", env!("CARGO_MANIFEST_DIR"));
+        let generated = format!("{document:#}\n");
+        if env::var_os("DECANT_RENEW").is_some() {
+            fs::write(&path, &generated).unwrap();
+        }
+        assert!(fs::read_to_string(&path).unwrap() == generated, "{path} is old: `make openapi`");
+    }
+}

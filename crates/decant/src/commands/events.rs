@@ -1,0 +1,91 @@
+//! `decant events`.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
+use decant_api::events::{Event, News};
+use decant_api::rollout::State;
+use decant_api::word;
+use serde_json::json;
+
+use crate::Error;
+use crate::session::Session;
+use crate::show::obstacles;
+
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  decant events --follow --json | jq 'select(.event == \"command\")'"
+)]
+pub struct Args {
+    /// Go on as events come, from whichever controller leads
+    #[arg(long, short)]
+    follow: bool,
+}
+
+impl Args {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        if self.follow {
+            return follow(session).await;
+        }
+        let events = session.controller.events().await?;
+        session.output.result(&events, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"));
+        Ok(())
+    }
+}
+
+/// Returns when nobody reads the output any more.
+async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
+    // Every watch starts with the past, so this is the number and time last shown of each controller.
+    let mut shown = HashMap::new();
+    let mut watch = controller.watch_events().await?;
+    loop {
+        let (number, at_ms) = shown.entry(controller.leader()).or_default();
+        while let Ok(event) = watch.next().await {
+            // A restarted controller counts from 1 again, but later.
+            if event.number > *number || event.at_ms > *at_ms {
+                (*number, *at_ms) = (event.number, event.at_ms);
+                let text = if output.json { json!(event).to_string() } else { line(&event) };
+                if writeln!(std::io::stdout(), "{text}").is_err() {
+                    return Ok(());
+                }
+            }
+        }
+        eprintln!("lost the controller; waiting for one to lead");
+        watch = loop {
+            tokio::time::sleep(RETRY).await;
+            if let Ok(watch) = controller.watch_events().await {
+                break watch;
+            }
+        };
+    }
+}
+
+fn line(event: &Event) -> String {
+    let (what, why) = match &event.news {
+        News::Leading { term } => (format!("this controller leads, in term {term}"), None),
+        News::Command(it) => {
+            (format!("{} asked {}, and got {}", it.who, it.request, it.status), it.body.clone())
+        }
+        News::Host(it) => (
+            format!("host {} is {}", it.host, word(it.condition)),
+            Some(obstacles(&it.obstacles, "; ")).filter(|why| !why.is_empty()),
+        ),
+        News::Vm(it) => {
+            (format!("VM {} is {} on {}", it.vm, word(it.state), it.host), it.reason.clone())
+        }
+        News::Migration(it) => {
+            let route = format!("{} from {} to {}", it.vm, it.source, it.destination);
+            let why = it.failure.as_ref().map(|failure| failure.message.clone());
+            (format!("migration {} of {route} is {}", it.migration, word(it.phase)), why)
+        }
+        News::Rollout(State::Paused { reason }) => {
+            ("the rollout is paused".into(), Some(reason.clone()))
+        }
+        News::Rollout(state) => (format!("the rollout is {}", word(state)), None),
+    };
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.at_ms));
+    format!("{time}  {what}{}", why.map(|why| format!(": {why}")).unwrap_or_default())
+}

@@ -1,0 +1,77 @@
+// The grid of hosts, and the list of what needs an operator.
+
+import { count, faint, make, mebibytes, row, show, word } from "./show.js";
+
+// In the order of the legend.
+const SIGNS = {
+  "in-service": "", patched: "", cordoned: "–", draining: "↑", drained: "○",
+  patching: "↻", blocked: "!", failed: "×", unreachable: "?",
+};
+// Up to this many hosts, tiles have room for names.
+const NAMED = 48;
+
+const naturally = new Intl.Collator("en", { numeric: true }).compare;
+const sum = (hosts, key) => hosts.reduce((total, host) => total + host[key], 0);
+
+let descriptions = new Map();
+let pointedAt;
+
+export function showFleet({ hosts, troubled_vms }) {
+  hosts.sort((a, b) => naturally(a.rack ?? "", b.rack ?? "") || naturally(a.host, b.host));
+  const memory = `${mebibytes(sum(hosts, "used_mib"))} of ${mebibytes(sum(hosts, "capacity_mib"))}`;
+  show("totals", `${count(hosts.length, "host")}, ${memory} in use`);
+  descriptions = new Map(hosts.map((host) => [host.host, describe(host)]));
+  showLegend(hosts);
+  showGrid(hosts);
+  showHost();
+  showTrouble(hosts, troubled_vms);
+}
+
+function describe({ host, condition, vms, used_mib, capacity_mib }) {
+  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}`;
+}
+
+function showLegend(hosts) {
+  const groups = Object.groupBy(hosts, (host) => host.condition);
+  const entry = (condition) =>
+    make("span", {}, make("span", { class: `tile ${condition}` }, SIGNS[condition]), `${groups[condition].length} ${condition}`);
+  show("legend", ...Object.keys(SIGNS).filter((condition) => groups[condition]).map(entry));
+}
+
+function showGrid(hosts) {
+  const [racks, named] = [Map.groupBy(hosts, (host) => host.rack), hosts.length <= NAMED];
+  const tile = ({ host, condition, used_mib, capacity_mib }) => {
+    const style = { "--full": `${Math.round((100 * used_mib) / (capacity_mib || 1))}%` };
+    const attributes = { class: `tile ${condition}`, style, "data-host": host, "aria-label": `${host}: ${condition}` };
+    return make("button", attributes, named ? `${SIGNS[condition]} ${host}` : SIGNS[condition]);
+  };
+  const rack = ([name, members]) =>
+    make("div", { class: "rack" }, name ?? "", make("div", { class: "tiles" }, ...members.map(tile)));
+  grid.classList.toggle("named", named);
+  grid.classList.toggle("racks", racks.size > 1);
+  show("grid", ...[...racks].map(rack));
+}
+
+function showHost() {
+  const hint = descriptions.size ? "Point at a host to see its name and room." : "Add one with `decant host add`.";
+  show("host", descriptions.get(pointedAt) ?? hint);
+}
+
+function showTrouble(hosts, vms) {
+  const why = ({ vm, reason }) => make("div", {}, vm ? `${vm} cannot leave: ${reason}` : reason);
+  const rows = [
+    ...vms.map((it) => row({}, `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? "")),
+    ...hosts
+      .filter((it) => it.obstacles.length)
+      .map((it) => row({}, `host ${it.host}`, word(it.condition), make("div", {}, ...it.obstacles.map(why)))),
+  ];
+  show("trouble", rows.length ? make("table", {}, ...rows) : faint("Nothing."));
+}
+
+const grid = document.getElementById("grid");
+for (const event of ["pointerover", "focusin"]) {
+  grid.addEventListener(event, ({ target }) => {
+    pointedAt = target.dataset.host ?? pointedAt;
+    showHost();
+  });
+}

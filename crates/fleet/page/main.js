@@ -1,0 +1,48 @@
+// Asks the controller how things stand, again and again. The page only reads.
+
+import { showFleet } from "./fleet.js";
+import { showMigration, showMigrations } from "./migration.js";
+import { showRollout } from "./rollout.js";
+
+const INTERVAL_MS = 500;
+const PATIENCE_MS = 5000;
+
+async function get(path) {
+  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.message), { kind: body.kind });
+  return body;
+}
+
+async function refresh() {
+  const overview = await get("overview");
+  // The address names the migration to plot. Without one, it is the newest.
+  const id = location.hash.slice(1) || overview.migrations[0]?.migration;
+  showFleet(overview);
+  showRollout(overview);
+  showMigrations(overview.migrations, id);
+  showMigration(...(id ? await story(`migrations/${encodeURIComponent(id)}`) : []));
+}
+
+async function story(path) {
+  try {
+    return await Promise.all([get(path), get(`${path}/samples`)]);
+  } catch (error) {
+    if (["not-found", "invalid"].includes(error.kind)) return [];
+    throw error;
+  }
+}
+
+const outage = document.getElementById("outage");
+for (;;) {
+  try {
+    if (!document.hidden) await refresh();
+    outage.hidden = true;
+  } catch (error) {
+    const cause = error.kind ? error.message : "the controller does not answer";
+    outage.textContent = `This page is out of date: ${cause}. Migrations under way are not affected.`;
+    outage.hidden = false;
+    if (!error.kind) console.warn(error);
+  }
+  await new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));
+}

@@ -1,0 +1,85 @@
+//! The routes that only tell: overview, events, metrics, the API's own description and the web page.
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::Response;
+use axum::routing::get;
+use decant_api::events::Event;
+use decant_api::overview::{Overview, Sample};
+use decant_api::{MigrationId, openapi};
+use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, lines};
+use futures_util::StreamExt;
+
+use super::{Leading, Operator, Seat, metrics};
+use crate::controller::Setup;
+use crate::controller::leader::now_ms;
+
+macro_rules! asset {
+    ($name:literal, $kind:literal) => {
+        (concat!("/", $name), $kind, include_str!(concat!("../../../page/", $name)))
+    };
+}
+
+const PAGE: [(&str, &str, &str); 7] = [
+    ("/", "text/html", include_str!("../../../page/index.html")),
+    asset!("style.css", "text/css"),
+    asset!("main.js", "text/javascript"),
+    asset!("fleet.js", "text/javascript"),
+    asset!("rollout.js", "text/javascript"),
+    asset!("migration.js", "text/javascript"),
+    asset!("show.js", "text/javascript"),
+];
+
+/// The browser itself refuses outside assets, and any script that a host's name might smuggle in.
+const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+pub(super) fn router(setup: Setup) -> Router<Seat> {
+    let api = Router::new()
+        .route("/metrics", get(move |caller, seat| scrape(caller, seat, setup.clone())))
+        .route("/v1/openapi.json", get(async |_: Operator| Json(openapi::controller())))
+        .route("/v1/overview", get(overview))
+        .route("/v1/events", get(list_events))
+        .route("/v1/events/watch", get(watch_events))
+        .route("/v1/migrations/{id}/samples", get(samples));
+    PAGE.into_iter().fold(api, |router, (path, kind, text)| {
+        let headers =
+            [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+        router.route(path, get(async move |_: Operator| (headers, text)))
+    })
+}
+
+/// A controller that does not lead answers too, so that `up` means that it is alive.
+async fn scrape(caller: Caller, State(seat): State<Seat>, setup: Setup) -> Result<Scrape, Refusal> {
+    let scrape = Scrape::begin(&caller, setup.identity.as_ref())?;
+    scrape.add(&setup.events.migrations_ended);
+    let leader = seat.borrow().clone().filter(|it| !it.tenure.certain_for().is_zero());
+    let view = leader.and_then(|leader| {
+        leader.read(|fleet| {
+            fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_states()))
+        })
+    });
+    let help = "Whether this controller leads. Only the leader has the fleet's gauges.";
+    scrape.gauge("decant_controller_leading", help, view.is_some().into());
+    if let Some((overview, vm_states)) = view {
+        metrics::show(&overview, vm_states, &scrape);
+    }
+    Ok(scrape)
+}
+
+async fn overview(Leading(leader): Leading) -> Json<Overview> {
+    Json(leader.read(|fleet| fleet.overview(now_ms())))
+}
+
+async fn list_events(Leading(leader): Leading) -> Json<Vec<Event>> {
+    Json(leader.setup.events.list())
+}
+
+async fn watch_events(Leading(leader): Leading) -> Response {
+    lines(leader.setup.events.watch().take_until(leader.over.clone().cancelled_owned()))
+}
+
+async fn samples(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Vec<Sample>> {
+    leader.read(|fleet| fleet.migration(id))?;
+    Ok(Json(leader.chronicle.lock().samples(id).to_vec()))
+}

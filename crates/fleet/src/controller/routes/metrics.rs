@@ -1,0 +1,69 @@
+//! The fleet's gauges. Only what is in trouble is named, so a big fleet has no more series than a small one.
+
+use decant_api::overview::{Condition, HostSummary, Overview};
+use decant_api::rollout::Rollout;
+use decant_api::{Phase, VmState, word};
+use decant_http::Scrape;
+
+const STATES: [&str; 5] = ["running", "blocked", "paused", "aborted", "finished"];
+const STAGES: [&str; 6] = ["waiting", "draining", "patching", "returning", "patched", "failed"];
+
+pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape) {
+    show_hosts(&overview.hosts, scrape);
+    scrape.census("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
+    scrape.gauges(
+        "decant_vm_trouble",
+        "1 for each VM that is held or failed.",
+        ["vm", "host", "state"],
+        overview
+            .troubled_vms
+            .iter()
+            .map(|it| ([it.vm.clone(), it.host.clone(), word(it.state)], 1.0)),
+    );
+    let phases = overview.migrations.iter().map(|it| it.phase).filter(|phase| !phase.is_over());
+    scrape.census(
+        "decant_migrations",
+        "Migrations under way.",
+        ("phase", Phase::UNDER_WAY),
+        phases,
+    );
+    if let Some(rollout) = &overview.rollout {
+        show_rollout(rollout, scrape);
+    }
+}
+
+fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
+    let conditions = hosts.iter().map(|host| host.condition);
+    scrape.census("decant_hosts", "Hosts in the fleet.", ("condition", Condition::ALL), conditions);
+    let troubled = hosts.iter().filter(|host| host.condition.is_trouble());
+    scrape.gauges(
+        "decant_host_trouble",
+        "1 for each host that is blocked, failed or unreachable.",
+        ["host", "condition"],
+        troubled.map(|it| ([it.host.clone(), word(it.condition)], 1.0)),
+    );
+    let bytes = |mib: fn(&HostSummary) -> u64| {
+        hosts.iter().map(|host| mib(host) as f64 * f64::from(1 << 20)).sum()
+    };
+    scrape.gauge("decant_used_bytes", "RAM taken on all hosts.", bytes(|it| it.used_mib));
+    scrape.gauge("decant_capacity_bytes", "The limit on that.", bytes(|it| it.capacity_mib));
+}
+
+fn show_rollout(rollout: &Rollout, scrape: &Scrape) {
+    let (states, state) = (("state", STATES.map(String::from)), [word(&rollout.state)]);
+    scrape.census("decant_rollout_state", "1 for the latest rollout's state.", states, state);
+    let stages = rollout.hosts.iter().map(|host| word(&host.stage));
+    scrape.census(
+        "decant_rollout_hosts",
+        "Its hosts.",
+        ("stage", STAGES.map(String::from)),
+        stages,
+    );
+    if let (Some(window_ms), None) = (rollout.policy.window_ms, rollout.ended_ms) {
+        scrape.gauge(
+            "decant_rollout_window_end_timestamp_seconds",
+            "When the window of a rollout that has not ended closes.",
+            rollout.started_ms.saturating_add(window_ms) as f64 / 1e3,
+        );
+    }
+}

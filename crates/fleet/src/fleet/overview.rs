@@ -1,0 +1,93 @@
+//! The fleet in brief. Unlike the full views, this stays cheap with thousands of VMs and migrations.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use decant_api::controller::{Drain, Obstacle};
+use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
+use decant_api::rollout::Stage;
+use decant_api::{Vm, VmState};
+
+use super::{Fleet, Host};
+
+/// An overview has this many of the latest migrations, besides those under way.
+const LATEST: u64 = 20;
+
+impl Fleet {
+    /// The whole fleet.
+    pub fn overview(&self, now_ms: u64) -> Overview {
+        Overview {
+            now_ms,
+            hosts: self.host_summaries().collect(),
+            troubled_vms: self.troubled_vms(),
+            migrations: self.latest_migrations(),
+            rollout: self.rollout().ok(),
+        }
+    }
+
+    /// The state of every VM.
+    pub fn vm_states(&self) -> Vec<VmState> {
+        self.best_copies(|_| true).map(|vm| vm.state).collect()
+    }
+
+    pub(super) fn host_summaries(&self) -> impl Iterator<Item = HostSummary> {
+        self.hosts.iter().map(|(name, host)| self.summarise(name, host))
+    }
+
+    fn summarise(&self, name: &str, host: &Host) -> HostSummary {
+        let view = self.describe(name, host);
+        let because = |reason| vec![Obstacle { vm: None, reason }];
+        let (condition, obstacles) = match (self.stage(name, host), view.drain) {
+            (Stage::Patching | Stage::Returning, _) => (Condition::Patching, vec![]),
+            (Stage::Failed { reason }, _) if view.cordoned => (Condition::Failed, because(reason)),
+            _ if !view.reachable => {
+                let silence = view.silence.unwrap_or_else(|| "its agent does not answer".into());
+                (Condition::Unreachable, because(silence))
+            }
+            (_, Some(Drain::Blocked { obstacles })) => (Condition::Blocked, obstacles),
+            (_, Some(Drain::Draining)) => (Condition::Draining, vec![]),
+            (_, Some(Drain::Drained)) => (Condition::Drained, vec![]),
+            (Stage::Waiting { obstacles }, _) if !obstacles.is_empty() && self.is_rolling() => {
+                (Condition::Blocked, obstacles)
+            }
+            _ if view.cordoned => (Condition::Cordoned, vec![]),
+            (Stage::Patched, _) => (Condition::Patched, vec![]),
+            _ => (Condition::InService, vec![]),
+        };
+        HostSummary {
+            host: view.name,
+            rack: view.rack,
+            condition,
+            obstacles,
+            vms: view.vms,
+            used_mib: view.used_mib,
+            capacity_mib: view.capacity_mib,
+        }
+    }
+
+    fn is_rolling(&self) -> bool {
+        self.rollout.as_ref().is_some_and(|rollout| rollout.ended_ms.is_none())
+    }
+
+    pub(super) fn troubled_vms(&self) -> Vec<VmSummary> {
+        let is_troubled = |vm: &&Vm| matches!(vm.state, VmState::Held | VmState::Failed);
+        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
+        let suspects = self.copies().chain(casualties).filter(is_troubled);
+        let suspects: BTreeSet<_> = suspects.map(|vm| &vm.spec.name).collect();
+        let best = self.best_copies(|vm| suspects.contains(&vm.spec.name));
+        best.filter(is_troubled).map(summarise_vm).collect()
+    }
+
+    fn latest_migrations(&self) -> Vec<MigrationSummary> {
+        let latest = self.moves.witnessed_after(self.moves.count().saturating_sub(LATEST));
+        let mut records: Vec<_> = latest.chain(self.moves.open()).collect();
+        records.sort_by_key(|record| Reverse(record.number));
+        records.dedup_by_key(|record| record.number);
+        records.into_iter().map(|record| self.merged(record).into()).collect()
+    }
+}
+
+pub(super) fn summarise_vm(vm: &Vm) -> VmSummary {
+    let Vm { spec, host, state, reason, .. } = vm;
+    VmSummary { vm: spec.name.clone(), host: host.clone(), state: *state, reason: reason.clone() }
+}

@@ -1,0 +1,84 @@
+//! The audit trail: who asked for what, and what the answer was.
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::{FromRequest, Request};
+use axum::middleware::{Next, from_fn};
+use axum::response::{IntoResponse, Response};
+use decant_api::events::Command;
+use serde_json::Value;
+
+use crate::Caller;
+use crate::handler::invalid;
+
+/// The log target of the trail's lines.
+pub const AUDIT: &str = "audit";
+/// A ticket lets its holder take a VM, and settings may hold anything.
+const SECRETS: [&str; 2] = ["ticket", "settings"];
+const MAX_CHARS: usize = 1000;
+
+/// Logs every request that may change something, and tells `answered` of it.
+///
+/// It is logged before it is carried out as well as after, so that a crash in between hides nothing.
+pub fn audited(
+    router: Router,
+    answered: impl Fn(Command) + Clone + Send + Sync + 'static,
+) -> Router {
+    router.layer(from_fn(move |request, next| audit(request, next, answered.clone())))
+}
+
+async fn audit(request: Request, next: Next, answered: impl Fn(Command)) -> Response {
+    if request.method().is_safe() {
+        return next.run(request).await;
+    }
+    let (parts, body) = request.into_parts();
+    let who = match parts.extensions.get() {
+        Some(Caller::Verified(principal)) => format!("{}.{}", principal.name(), principal.role()),
+        _ => "anyone".into(),
+    };
+    let request = shorten(&format!("{} {}", parts.method, parts.uri.path()));
+    let bytes = Bytes::from_request(Request::new(body), &()).await;
+    let body = bytes.as_ref().ok().and_then(|bytes| describe(bytes));
+    let shown = body.as_ref().map(tracing::field::display);
+    tracing::info!(target: AUDIT, who, request, body = shown, "audit: asked");
+
+    let response = match bytes {
+        Ok(bytes) => next.run(Request::from_parts(parts, bytes.into())).await,
+        Err(error) => invalid(error).into_response(),
+    };
+    let status = response.status().as_u16();
+    tracing::info!(target: AUDIT, who, request, status, "audit: answered");
+    answered(Command { who, request, body, status });
+    response
+}
+
+/// Written afresh as JSON, so that it cannot break a line of the log.
+fn describe(body: &[u8]) -> Option<String> {
+    let mut json = serde_json::from_slice(body).ok()?;
+    remove_secrets(&mut json);
+    Some(shorten(&json.to_string()))
+}
+
+fn remove_secrets(json: &mut Value) {
+    if let Value::Object(fields) = json {
+        fields.retain(|name, _| !SECRETS.contains(&name.as_str()));
+        fields.values_mut().for_each(remove_secrets);
+    }
+}
+
+fn shorten(text: &str) -> String {
+    text.chars().filter(|it| !it.is_control()).take(MAX_CHARS).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_loses_its_secrets_its_line_breaks_and_its_tail() {
+        let body = br#"{"attempt": {"ticket": "t", "vm": {"name": "a\nb", "settings": [1]}}}"#;
+        assert_eq!(describe(body).unwrap(), r#"{"attempt":{"vm":{"name":"a\nb"}}}"#);
+        assert_eq!(describe(format!("{:?}", [0; 5000]).as_bytes()).unwrap().len(), MAX_CHARS);
+        assert_eq!(describe(b"no\nJSON"), None);
+    }
+}

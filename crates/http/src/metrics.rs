@@ -1,0 +1,80 @@
+//! Metrics for Prometheus. Counters live as long as their process; gauges are read afresh at each scrape.
+
+use std::time::UNIX_EPOCH;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use decant_api::word;
+use decant_trust::{Identity, Principal};
+use prometheus::core::Collector;
+use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use serde::Serialize;
+
+use crate::{Caller, Refusal};
+
+/// The answer to one scrape. It panics at a bad or repeated name, since names are constants.
+pub struct Scrape(Registry);
+
+impl Scrape {
+    /// What every daemon shows, unless the caller is a host.
+    pub fn begin(caller: &Caller, identity: Option<&Identity>) -> Result<Self, Refusal> {
+        caller.require(|who| !matches!(who, Principal::Host(_)))?;
+        let this = Self(Registry::new());
+        let version = [([env!("CARGO_PKG_VERSION").to_owned()], 1.0)];
+        this.gauges("decant_build_info", "The release that is running.", ["version"], version);
+        if let Some(identity) = identity {
+            let expiry = identity.expiry().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+            this.gauge(
+                "decant_certificate_expiry_timestamp_seconds",
+                "When its certificate expires; 0 if peers refuse it already.",
+                expiry.unwrap_or_default().as_secs_f64(),
+            );
+        }
+        Ok(this)
+    }
+
+    /// Adds a counter or a histogram.
+    pub fn add(&self, metric: &(impl Collector + Clone + 'static)) {
+        self.0.register(Box::new(metric.clone())).expect("names differ");
+    }
+
+    /// Adds a gauge with no labels.
+    pub fn gauge(&self, name: &str, help: &str, value: f64) {
+        self.gauges(name, help, [], [([], value)]);
+    }
+
+    /// Adds a gauge with labels. Values with the same labels add up.
+    pub fn gauges<const N: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        labels: [&str; N],
+        values: impl IntoIterator<Item = ([String; N], f64)>,
+    ) {
+        let gauges = GaugeVec::new(Opts::new(name, help), &labels).expect("names are valid");
+        for (labels, value) in values {
+            gauges.with_label_values(&labels).add(value);
+        }
+        self.add(&gauges);
+    }
+
+    /// Adds a count of `items` by kind. Each of `kinds` is there even at zero, so that alerts can compare it.
+    pub fn census<T: Serialize>(
+        &self,
+        name: &str,
+        help: &str,
+        (label, kinds): (&str, impl IntoIterator<Item = T>),
+        items: impl IntoIterator<Item = T>,
+    ) {
+        let zeros = kinds.into_iter().map(|kind| ([word(kind)], 0.0));
+        let ones = items.into_iter().map(|item| ([word(item)], 1.0));
+        self.gauges(name, help, [label], zeros.chain(ones));
+    }
+}
+
+impl IntoResponse for Scrape {
+    fn into_response(self) -> Response {
+        let text = TextEncoder::new().encode_to_string(&self.0.gather());
+        ([(CONTENT_TYPE, TEXT_FORMAT)], text.expect("no gathered family is empty")).into_response()
+    }
+}

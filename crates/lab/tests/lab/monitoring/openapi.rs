@@ -1,0 +1,206 @@
+//! The checked-in OpenAPI documents, against running servers.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use decant_api::Phase;
+use decant_trust::Principal;
+use serde_json::{Value, json};
+
+use super::{Answer, Curl, DOCS, await_phase, crawling, operator};
+use crate::support::{BUSY, boot, eventually, fleet, sandboxed, two_hosts};
+
+const NONE: Value = Value::Null;
+const JSON: &str = "application/json";
+const LINES: &str = "application/x-ndjson";
+
+/// Checks every exchange against one document.
+struct Checker {
+    server: Curl,
+    file: String,
+    document: Value,
+    /// Operations that have been tried, as `METHOD /template`.
+    tried: BTreeSet<String>,
+}
+
+impl Checker {
+    fn new(name: &str, server: Curl) -> Self {
+        let file = format!("{DOCS}/openapi/{name}.json");
+        let document = serde_json::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
+        let mut this = Self { server, file, document, tried: BTreeSet::new() };
+        assert_eq!(this.call("GET /v1/openapi.json", NONE), this.document);
+        this.call("GET /metrics", NONE);
+        this
+    }
+
+    fn call(&mut self, request: &str, body: Value) -> Value {
+        self.exchange(request, body, 200)
+    }
+
+    fn exchange(&mut self, request: &str, body: Value, expected: u16) -> Value {
+        let (method, path) = request.split_once(' ').unwrap();
+        let template = self.paths().find(|it| fits(it, path)).expect(request).to_owned();
+        self.tried.insert(format!("{method} {template}"));
+        let operation = format!("/paths/{}/{}", escape(&template), method.to_lowercase());
+        if !body.is_null() {
+            self.validate(&format!("{operation}/requestBody"), JSON, &body);
+        }
+        let response = match expected {
+            200 => format!("{operation}/responses/200"),
+            _ => "/components/responses/Problem".into(),
+        };
+        let content = &self.document.pointer(&response).expect(request)["content"];
+        if content[LINES].is_object() {
+            return self.validate(&response, LINES, &self.first_line(request));
+        }
+        let body = body.to_string();
+        let options: &[&str] = if body == "null" { &[] } else { &["--data", &body] };
+        let Answer { status, media_type, body } = self.server.ask(request, options);
+        assert_eq!(status, expected, "{request}: {body}");
+        match &*media_type {
+            "" => assert!(body.is_empty() && *content == json!({}), "{request}"),
+            JSON => return self.validate(&response, JSON, &serde_json::from_str(&body).unwrap()),
+            other => assert!(content[other].is_object(), "{request} gave {other}"),
+        }
+        NONE
+    }
+
+    fn first_line(&self, request: &str) -> Value {
+        let mut curl = self.server.command(request).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(curl.stdout.as_mut().unwrap()).lines().next();
+        curl.kill().and_then(|()| curl.wait()).unwrap();
+        serde_json::from_str(&line.unwrap().unwrap()).unwrap()
+    }
+
+    /// `place` points at a request body or a response in the document.
+    fn validate(&self, place: &str, media_type: &str, value: &Value) -> Value {
+        let place = place.replace('{', "%7B").replace('}', "%7D");
+        let schema = format!("{}#{place}/content/{}/schema", self.file, escape(media_type));
+        let mut schemas = boon::Schemas::new();
+        let schema = boon::Compiler::new().compile(&schema, &mut schemas).unwrap();
+        schemas.validate(value, schema).unwrap_or_else(|error| panic!("{value}: {error:#}"));
+        value.clone()
+    }
+
+    fn paths(&self) -> impl Iterator<Item = &str> {
+        self.document["paths"].as_object().unwrap().keys().map(|path| &**path)
+    }
+
+    /// Every operation has been tried, and the server has no other. `routes` is its routers' source.
+    fn finish(self, routes: &[&str]) {
+        for template in self.paths() {
+            for method in ["GET", "PUT", "POST", "DELETE"] {
+                let request = format!("{method} {template}");
+                if self.document["paths"][template][method.to_lowercase()].is_object() {
+                    assert!(self.tried.contains(&request), "{request} was never tried");
+                } else {
+                    let answer = self.server.ask(&request.replace(['{', '}'], ""), &[]).body;
+                    assert!(answer.contains("the API has no"), "{request} is not documented");
+                }
+            }
+        }
+        let strings = routes.iter().flat_map(|source| source.split('"'));
+        for route in strings.filter(|string| string.starts_with("/v1/")) {
+            assert!(self.paths().any(|path| path == route), "{route} is not documented");
+        }
+    }
+}
+
+fn fits(template: &str, path: &str) -> bool {
+    let (wanted, parts) = (template.split('/'), path.split('/'));
+    wanted.clone().count() == parts.clone().count()
+        && wanted.zip(parts).all(|(wanted, part)| wanted == part || wanted.starts_with('{'))
+}
+
+fn escape(key: &str) -> String {
+    key.replace('/', "~1")
+}
+
+#[test]
+fn the_controller_is_as_its_document_says() {
+    sandboxed(|| {
+        let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
+        let mut api = Checker::new("controller", Curl::controller(testbed, &operator()));
+        api.call("PUT /v1/hosts/c", json!({ "address": "127.0.0.1:1", "rack": "r" }));
+        for verb in ["cordon", "drain", "uncordon"] {
+            api.call(&format!("POST /v1/hosts/c/{verb}"), NONE);
+        }
+        api.call("GET /v1/overview", NONE);
+        api.call("DELETE /v1/hosts/c", NONE);
+        api.exchange("GET /v1/hosts/c", NONE, 404);
+        api.exchange("GET /v1/vms/vm/console/0", NONE, 400);
+        api.exchange("POST /v1/vms/vm/release", json!({ "resume": true }), 409);
+
+        let mut id = String::new();
+        for (verb, end) in [("cancel", Phase::Cancelled), ("postcopy", Phase::Completed)] {
+            let runs = |vms: Value| vms[0]["state"] == "running";
+            eventually("the VM to run", || runs(api.call("GET /v1/vms", NONE)));
+            eventually("room", || api.call("GET /v1/hosts/b", NONE)["vms"] == 0);
+            let order = json!({ "destination": "b", "goals": crawling() });
+            id = api.call("POST /v1/vms/vm/migrate", order)["id"].as_str().unwrap().into();
+            api.call(&format!("POST /v1/migrations/{id}/{verb}"), NONE);
+            await_phase(testbed, id.clone().try_into().unwrap(), end);
+        }
+        for path in ["", "/watch", "/samples"] {
+            api.call(&format!("GET /v1/migrations/{id}{path}"), NONE);
+        }
+
+        let rollout = json!({ "hosts": ["a"], "policy": { "window_ms": 1000 } });
+        let dry_run = json!({ "rollout": {}, "link_rate": 1_000_000_000, "patch_ms": 1000 });
+        api.call("POST /v1/rollout/dry-run", dry_run);
+        api.call("POST /v1/rollout", rollout);
+        let stage = |rollout: Value| rollout["hosts"][0]["stage"].clone();
+        eventually("the handover", || stage(api.call("GET /v1/rollout", NONE)) == "patching");
+        for verb in ["done/a", "pause", "resume", "abort"] {
+            api.call(&format!("POST /v1/rollout/{verb}"), NONE);
+        }
+        let hosts = ["hosts", "hosts/b/watch", "hosts/b/drain", "hosts/b/migrations"];
+        let others = ["migrations", "rollout/watch", "overview", "events", "events/watch"];
+        for path in hosts.into_iter().chain(others) {
+            api.call(&format!("GET /v1/{path}"), NONE);
+        }
+        api.call("DELETE /v1/vms/vm", NONE);
+        api.call("POST /v1/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
+        api.finish(&[
+            include_str!("../../../../fleet/src/controller/routes/mod.rs"),
+            include_str!("../../../../fleet/src/controller/routes/insight.rs"),
+            include_str!("../../../../fleet/src/controller/routes/rollout.rs"),
+        ]);
+    });
+}
+
+#[test]
+fn an_agent_is_as_its_document_says() {
+    sandboxed(|| {
+        let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
+        testbed.control.kill_controllers().unwrap();
+        let agent = |host| Curl::agent(testbed, host, &Principal::controller());
+        let mut api = Checker::new("agent", agent("a"));
+        let vm = api.call("GET /v1/watch", NONE)["vms"][0].clone();
+        api.exchange("GET /v1/vms/vm/console/0", NONE, 400);
+        api.exchange("POST /v1/vms/vm/release", json!({ "epoch": 1, "resume": true }), 409);
+
+        let attempt = |id, spec: &Value, (source, destination)| {
+            let (ticket, epoch) = ("0".repeat(32), vm["epoch"].as_u64().unwrap() + 1);
+            json!({ "id": id, "ticket": ticket, "vm": spec, "epoch": epoch, "goals": crawling(),
+                    "source": source, "destination": destination })
+        };
+        let mut other = vm["spec"].clone();
+        other["name"] = "other".into();
+        api.call("POST /v1/incoming", attempt("1", &other, ("b", "a")));
+        api.call("POST /v1/migrations/1/cancel", NONE);
+        // Nobody listens there, so it is still trying to connect.
+        let attempt = attempt("2", &vm["spec"], ("a", "b"));
+        api.call("POST /v1/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
+        api.call("POST /v1/migrations/2/postcopy", NONE);
+        api.call("DELETE /v1/vms/vm", NONE);
+        other["name"] = "third".into();
+        api.call("POST /v1/vms", other);
+        for path in ["report", "deltas", "stamp"] {
+            api.call(&format!("GET /v1/{path}"), NONE);
+        }
+        api.finish(&[include_str!("../../../../agent/src/routes.rs")]);
+    });
+}

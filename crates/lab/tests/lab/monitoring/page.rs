@@ -1,0 +1,151 @@
+//! The web page, in a real browser. The screenshots are left in `target/tmp`.
+
+use std::collections::VecDeque;
+
+use decant_api::agent::Report;
+use decant_api::controller::AddHost;
+use decant_api::overview::{Condition, Overview};
+use decant_api::rollout::{Policy, StartRollout};
+use decant_api::{Goals, Vm, VmSpec, VmState};
+use decant_fleet::fleet::{HostIntent, Intent, Order};
+use decant_fleet::rehearsal::{Rehearsal, Work};
+use decant_lab::testbed::Testbed;
+use serde_json::json;
+
+use super::browser::Browser;
+use super::{Curl, crawling, operator, start_moving};
+use crate::support::{boot, fleet, sandboxed_on, two_hosts};
+
+const MINUTE_MS: u64 = 60_000;
+const GUEST: &str = "guest = { memory_mib = 128, group = [
+    { threads = 1, rate = 4000, write = 1, region = [0.5, 0.75] },
+] }";
+
+#[test]
+fn the_page_follows_a_move_a_blocked_drain_a_big_night_and_an_outage() {
+    sandboxed_on(3, || {
+        let testbed = &*boot(fleet(&two_hosts(0.2, GUEST)));
+        let browser = Browser::open(testbed);
+        browser.await_text("#legend", "2 in-service");
+        follow_a_move(testbed, &browser);
+        explain_a_blocked_drain(testbed, &browser);
+        show_400_hosts(&browser);
+        assert_eq!(browser.complaints(), json!([]));
+
+        browser.evaluate("location.reload()");
+        browser.await_text("#totals", "2 hosts");
+        testbed.control.kill_controllers().unwrap();
+        browser.await_text("#outage", "the controller does not answer");
+        browser.screenshot("page-outage");
+        testbed.control.start_controllers().unwrap();
+        browser.await_true("$$('#outage')[0].hidden");
+        refuse_another_sites_command(testbed, &browser);
+    });
+}
+
+fn follow_a_move(testbed: &Testbed, browser: &Browser) {
+    let points = |curve| format!("$$('polyline.{curve}')[0]?.points.length");
+    let id = start_moving(testbed, crawling());
+    browser.await_true(&format!("{} > 2", points("transfer")));
+    let at_first = browser.evaluate(&points("transfer"));
+    browser.await_true(&format!("{} != {at_first}", points("transfer")));
+    testbed.insist(async |api| api.cancel(id).await).unwrap();
+    browser.await_text("#migration", "The VM stayed on its source.");
+    browser.await_true("$$('[data-host=b]')[0].style.getPropertyValue('--full') == '0%'");
+
+    let id = start_moving(testbed, Goals::default());
+    browser.await_text("#migration svg", "pause, ");
+    browser.await_text("#migration .completed", "completed");
+    browser.await_text("#migration svg", "precopy");
+    for curve in ["remaining", "transfer", "dirty"] {
+        browser.await_true(&format!("{} > 1", points(curve)));
+    }
+    browser.evaluate("$$('#migrations a')[1].click()");
+    browser.await_text("#migration .cancelled", "cancelled");
+    browser.evaluate("$$('#migrations a')[0].click()");
+    browser.await_text("#migration", &id.to_string());
+}
+
+fn explain_a_blocked_drain(testbed: &Testbed, browser: &Browser) {
+    let markup = AddHost { address: testbed.host("a").address, rack: Some("<i>r</i>".into()) };
+    testbed.insist(async |api| api.add_host("a", &markup).await).unwrap();
+    browser.await_text(".rack", "<i>r</i>");
+    testbed.insist(async |api| api.cordon("a").await).unwrap();
+    testbed.insist(async |api| api.drain("b").await).unwrap();
+    browser.await_text("#trouble", "vm cannot leave: ");
+    browser.await_text(".tile.blocked", "! b");
+    browser.evaluate("$$('[data-host=b]')[0].focus()");
+    browser.await_text("#host", "b: blocked, 1 VM, 128 MiB of 256 MiB");
+    browser.screenshot("page-small");
+}
+
+/// The page gets its overview from a simulated night, and the rest from the controller.
+fn show_400_hosts(browser: &Browser) {
+    let night = simulated_night();
+    let count = |condition| night.hosts.iter().filter(|it| it.condition == condition).count();
+    let stand_in = "(real, night) => (path, options) =>
+        path == 'v1/overview' ? Promise.resolve(Response.json(night)) : real(path, options)";
+    browser.evaluate(&format!("void (fetch = ({stand_in})(fetch.bind(window), {}))", json!(night)));
+    browser.await_text("#rollout", &format!("{} of 400 patched", count(Condition::Patched)));
+    browser.await_text("#rollout", "1 h 40 min of 5 h");
+    browser.await_text("#trouble", "the patch hook ended with exit status: 1");
+    browser.screenshot("page-400");
+    let patching = browser.evaluate("$$('#grid .patching').length");
+    assert_eq!(patching, count(Condition::Patching));
+    let in_sight = "$$('#grid .tile').map((it) => it.getBoundingClientRect()).filter((it) =>
+        it.width >= 20 && it.height >= 16 && it.right <= innerWidth && it.bottom <= innerHeight)";
+    assert_eq!(browser.evaluate(&format!("{in_sight}.length")), 400);
+}
+
+/// 100 minutes into a rollout over 20 racks, in which one host has failed and one is cut off.
+fn simulated_night() -> Overview {
+    let names = || (0..400).map(|index| (index, format!("h{index}")));
+    let intent = |(index, name): (usize, String)| {
+        (name, HostIntent::new(([0, 0, 0, 0], 0).into(), Some(format!("rack {}", index / 20 + 1))))
+    };
+    let report = |(index, host): (usize, String)| {
+        let vm = |number: usize| {
+            let (name, memory_mib) =
+                (format!("{host}-{number}"), (24 << 10) << ((index + number) % 3));
+            let (vmm, group, settings, goals) = Default::default();
+            let spec = VmSpec { name, memory_mib, vmm, group, settings, goals };
+            Vm { spec, host: host.clone(), epoch: 0, state: VmState::Running, reason: None }
+        };
+        let (vms, vmms) = ((0..8).map(vm).collect(), vec![String::new()]);
+        Report { host, capacity_mib: 512 << 10, vmms, vms, ..Report::default() }
+    };
+    let intent = Intent { hosts: names().map(intent).collect(), rollout: None };
+    let work = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let mut night = Rehearsal::new(intent, names().map(report).collect(), 3_125_000_000, work);
+    let policy =
+        Policy { max_out: Some(36), window_ms: Some(300 * MINUTE_MS), ..Policy::default() };
+    night.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
+    let mut rebooting = VecDeque::new();
+    while night.now_ms() < 100 * MINUTE_MS {
+        for order in night.tick(10_000) {
+            if let Order::Patch { host } = order {
+                night.power_off(&host);
+                rebooting.push_back((night.now_ms() + 15 * MINUTE_MS, host));
+            }
+        }
+        while let Some((_, host)) = rebooting.pop_front_if(|(at_ms, _)| *at_ms <= night.now_ms()) {
+            night.set_reachable(&host, true);
+            night.fleet.patch_done(&host).unwrap();
+        }
+    }
+    night.fleet.patch_failed(&rebooting[0].1, "the patch hook ended with exit status: 1".into());
+    let overview = night.fleet.overview(night.now_ms());
+    let waiting = overview.hosts.iter().find(|host| host.condition == Condition::InService);
+    night.set_reachable(&waiting.unwrap().host, false);
+    night.fleet.overview(night.now_ms())
+}
+
+/// The browser shows its certificate whichever site is asking.
+fn refuse_another_sites_command(testbed: &Testbed, browser: &Browser) {
+    let path = "/v1/hosts/a/uncordon";
+    let url = format!("https://controller.decant:{}{path}", Testbed::CONTROLLER.port());
+    browser.visit(&format!("data:text/html,<form method=post action={url}></form>"));
+    browser.evaluate("document.forms[0].submit()");
+    browser.await_text("body", "a web page may not give commands");
+    assert_eq!(Curl::controller(testbed, &operator()).json("GET /v1/hosts/a")["cordoned"], true);
+}

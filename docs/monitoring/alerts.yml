@@ -1,0 +1,62 @@
+# `page` means that a VM is down or about to be. `ticket` means that the night is not going to plan.
+groups:
+  - name: decant
+    rules:
+      - alert: DecantVmDown
+        expr: decant_vm_trouble
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "VM {{ $labels.vm }} is {{ $labels.state }} on {{ $labels.host }}. `decant vm list` says why."
+
+      - alert: DecantPostcopyCutOff
+        expr: decant_agent_migrations{phase="postcopy-paused"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has lost its peer in postcopy. Unless the link returns within the grace, the VM dies."
+
+      - alert: DecantNoLeader
+        expr: absent(decant_controller_leading == 1)
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No controller leads, so no move starts. Check the controllers, and etcd's quorum."
+
+      # Rather than `up == 0`, which would fire for every host that a rollout reboots.
+      - alert: DecantHostInTrouble
+        expr: decant_host_trouble
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Host {{ $labels.host }} is {{ $labels.condition }}. The controller's page says why."
+
+      - alert: DecantRolloutStopped
+        expr: decant_rollout_state{state=~"paused|blocked"} == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The rollout is {{ $labels.state }}. See `decant rollout status`."
+
+      - alert: DecantRolloutOverran
+        expr: time() > decant_rollout_window_end_timestamp_seconds
+        labels: { severity: ticket }
+        annotations:
+          summary: "The rollout's window has closed, and it goes on. `decant rollout pause` stops it."
+
+      - alert: DecantMigrationsFailing
+        expr: sum(increase(decant_migrations_ended_total{outcome!~"completed|cancelled"}[15m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "Migrations keep failing. `decant events` has their causes."
+
+      - alert: DecantLongPauses
+        expr: histogram_quantile(0.99, sum by (le) (rate(decant_agent_pause_seconds_bucket[15m]))) > 0.256
+        labels: { severity: ticket }
+        annotations:
+          summary: "One pause in a hundred lasts over a quarter of a second. See `decant migration list`."
+
+      - alert: DecantCertificateExpiring
+        expr: decant_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it with `decant certs`."
