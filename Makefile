@@ -8,13 +8,22 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo test sabotage fuzz openapi lint packages test-packages rust
+.PHONY: bench build demo package try-package test sabotage fuzz openapi lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
 
 demo: build
 	$(SUDO) target/release/decant-lab run workloads/demo.toml --show-cli
+
+package: build
+	packaging/build
+
+# Follows docs/install.md and docs/runbook.md on three fresh Debian machines, in containers.
+try-package: package
+	@scripts/install-packages debootstrap systemd-container
+	$(MAKE) -C guests
+	$(SUDO) packaging/try
 
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot', see docs/bench.md.
 bench: build test-packages
@@ -43,7 +52,7 @@ lint: packages rust
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 packages:
-	@scripts/install-packages build-essential ca-certificates iproute2 nftables
+	@scripts/install-packages build-essential ca-certificates curl iproute2 nftables
 
 test-packages: packages
 	@scripts/install-packages chromium chromium-driver curl etcd-server libnss3-tools openssl prometheus
