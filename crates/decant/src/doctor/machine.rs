@@ -3,11 +3,13 @@
 use std::fmt::Display;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use decant_trust::Identity;
 use decant_vmm::{Installation, Launcher};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, geteuid, getpid, pidfd_getfd, pidfd_open};
 
 use super::{Finding, Outcome, failed, knock, lasts_until, ok, warning};
 use crate::units::{bytes, mib};
@@ -51,10 +53,15 @@ pub async fn controller(path: &Path) -> Vec<Finding> {
 }
 
 fn privileges() -> Outcome {
-    if rustix::process::geteuid().is_root() {
-        return ok("root");
+    if !geteuid().is_root() {
+        return failed("the agent runs as root, and so must these checks; use sudo");
     }
-    failed("the agent runs as root, and so must these checks; use sudo")
+    // This is how the agent gets a VMM's userfaultfd, and containers often forbid it.
+    let own = pidfd_open(getpid(), PidfdFlags::empty());
+    match own.and_then(|own| pidfd_getfd(&own, own.as_raw_fd(), PidfdGetfdFlags::empty())) {
+        Ok(_) => ok("root"),
+        Err(error) => failed(format!("pidfd_getfd: {error}; allow it in the system call filter")),
+    }
 }
 
 fn kernel() -> Outcome {

@@ -93,7 +93,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     Some(match (vm.state, kind) {
         (VmState::Failed, _) => format!("`decant vm stop {name}`, and boot it afresh"),
         (VmState::Held, _) => format!(
-            "bring {destination} back, and the controller settles it; or else `decant vm release \
+            "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm release \
              {name}`, with --resume only if it surely never ran there, and otherwise --discard"
         ),
         _ if vm.host != *source || vm.state != VmState::Running => {
