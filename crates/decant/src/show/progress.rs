@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use decant_api::{Migration, MigrationId, Phase};
+use decant_api::{Figures, Goals, Migration, MigrationId, Phase};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::{migration::headline, word};
@@ -32,7 +32,7 @@ impl Progress {
     }
 
     pub fn update(&mut self, migration: &Migration) {
-        let Migration { id, vm, source, destination, phase, figures, .. } = migration;
+        let Migration { id, vm, source, destination, phase, figures, goals, .. } = migration;
         let Shown { bar, mut told } = self
             .shown
             .remove(id)
@@ -49,12 +49,15 @@ impl Progress {
                 self.say(&headline(migration));
             }
         } else if self.screen.is_hidden() && is_news {
-            self.say(&format!("{vm}: {source} -> {destination} {}", standing(migration)));
+            self.say(&format!(
+                "{vm}: {source} -> {destination} {}",
+                standing(*phase, figures, goals)
+            ));
         } else {
             bar.set_length(figures.total_bytes.max(1));
             let done = figures.total_bytes.saturating_sub(figures.remaining_bytes);
             bar.set_position(if figures.sent_bytes > 0 { done } else { 0 });
-            bar.set_message(standing(migration));
+            bar.set_message(standing(*phase, figures, goals));
         }
         self.shown.insert(*id, Shown { bar, told });
     }
@@ -69,12 +72,34 @@ impl Progress {
     }
 }
 
-/// The phase, the rate, and how long what is left now would take.
-fn standing(Migration { phase, figures, .. }: &Migration) -> String {
-    let (mut text, left, rate) = (word(phase), figures.remaining_bytes, figures.transfer_rate);
-    if let Some(ms) = left.saturating_mul(1000).checked_div(rate) {
+/// The phase and what is left; and the rate and the time that implies, once the source has measured it.
+fn standing(phase: Phase, figures: &Figures, goals: &Goals) -> String {
+    let (left, rate) = (figures.remaining_bytes, figures.transfer_rate);
+    let mut text = format!("{}, {} left", word(phase), units::bytes(left));
+    // The rate is that of precopy, which says nothing of later phases if it was capped.
+    let holds = match phase {
+        Phase::Active => true,
+        Phase::PostcopyActive => goals.bandwidth.is_none(),
+        _ => false,
+    };
+    if let Some(ms) = left.saturating_mul(1000).checked_div(rate).filter(|_| holds) {
         let time = units::time(Duration::from_millis(ms));
-        text += &format!(", {} left at {}, about {time}", units::bytes(left), units::rate(rate));
+        text += &format!(" at {}, about {time}", units::rate(rate));
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_left_is_told_only_while_the_rate_holds() {
+        let figures =
+            Figures { remaining_bytes: 3 << 30, transfer_rate: 1 << 30, ..Figures::default() };
+        let capped = Goals { bandwidth: Some(1 << 30), ..Goals::default() };
+        let told = |phase| standing(phase, &figures, &capped);
+        assert_eq!(told(Phase::Active), "active, 3.0 GiB left at 8.6 Gbit/s, about 3.0 s");
+        assert_eq!(told(Phase::PostcopyActive), "postcopy-active, 3.0 GiB left");
+    }
 }

@@ -119,11 +119,11 @@ fn a_dry_run_changes_nothing_and_ctrl_c_ends_only_the_waiting() {
     assert_eq!([&plan["moves"][0]["vm"], &plan["moves"][0]["destination"]], ["vm", "b"]);
     assert_eq!(up.json("host list")[0]["cordoned"], false);
 
-    // At this cap the guest's 32 MiB take over four minutes.
+    // At this cap precopy takes minutes.
     let mut migrate = up.command("vm migrate vm --bandwidth 1mbit");
     let mut migrate = migrate.stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(migrate.stderr.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.contains("active") && line.contains("bit/s, about")));
+    assert!(lines.any(|line| line == "vm: a -> b active, 32 MiB left"));
     kill_process(Pid::from_child(&migrate), Signal::INT).unwrap();
     assert!(lines.any(|line| line.contains("the migration goes on")));
     assert_eq!(migrate.wait().unwrap().code(), Some(130));
