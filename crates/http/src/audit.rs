@@ -6,10 +6,11 @@ use axum::extract::{FromRequest, Request};
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use decant_api::events::Command;
+use decant_trust::Principal;
 use serde_json::Value;
 
-use crate::Caller;
 use crate::handler::invalid;
+use crate::{Caller, Refusal};
 
 /// The log target of the trail's lines.
 pub const AUDIT: &str = "audit";
@@ -31,25 +32,37 @@ async fn audit(request: Request, next: Next, answered: impl Fn(Command)) -> Resp
     if request.method().is_safe() {
         return next.run(request).await;
     }
-    let (parts, body) = request.into_parts();
-    let who = match parts.extensions.get() {
-        Some(Caller::Verified(principal)) => format!("{}.{}", principal.name(), principal.role()),
-        _ => "anyone".into(),
+    let principal = match request.extensions().get() {
+        Some(Caller::Verified(principal)) => Some(principal),
+        _ => None,
     };
-    let request = shorten(&format!("{} {}", parts.method, parts.uri.path()));
-    let bytes = Bytes::from_request(Request::new(body), &()).await;
-    let body = bytes.as_ref().ok().and_then(|bytes| describe(bytes));
+    let who = principal.map_or("anyone".into(), |it| format!("{}.{}", it.name(), it.role()));
+    let asked = shorten(&format!("{} {}", request.method(), request.uri().path()));
+    let (body, request) = match principal {
+        // These are about to be refused, and must not be able to fill our memory first.
+        Some(Principal::Host(_) | Principal::Monitor(_)) => (None, Ok(request)),
+        _ => read_body(request).await,
+    };
     let shown = body.as_ref().map(tracing::field::display);
-    tracing::info!(target: AUDIT, who, request, body = shown, "audit: asked");
+    tracing::info!(target: AUDIT, who, request = asked, body = shown, "audit: asked");
 
-    let response = match bytes {
-        Ok(bytes) => next.run(Request::from_parts(parts, bytes.into())).await,
-        Err(error) => invalid(error).into_response(),
+    let response = match request {
+        Ok(request) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
     };
     let status = response.status().as_u16();
-    tracing::info!(target: AUDIT, who, request, status, "audit: answered");
-    answered(Command { who, request, body, status });
+    tracing::info!(target: AUDIT, who, request = asked, status, "audit: answered");
+    answered(Command { who, request: asked, body, status });
     response
+}
+
+/// Describes a request's body, and gives the request back whole.
+async fn read_body(request: Request) -> (Option<String>, Result<Request, Refusal>) {
+    let (parts, body) = request.into_parts();
+    match Bytes::from_request(Request::new(body), &()).await {
+        Ok(bytes) => (describe(&bytes), Ok(Request::from_parts(parts, bytes.into()))),
+        Err(error) => (None, Err(invalid(error))),
+    }
 }
 
 /// Written afresh as JSON, so that it cannot break a line of the log.

@@ -37,8 +37,10 @@ fn a_follower_sees_a_drain_who_asked_for_it_and_the_next_controller() {
 
         expect(json!({ "event": "leading", "number": 1, "term": 1 }));
         let request = "POST /v1/hosts/a/drain";
-        Curl::controller(testbed, &monitor()).ask(request, &[]);
-        expect(json!({ "who": "monitor.monitor", "request": request, "status": 403 }));
+        Curl::controller(testbed, &monitor()).ask(request, &["--data", "{}"]);
+        expect(
+            json!({ "who": "monitor.monitor", "request": request, "body": null, "status": 403 }),
+        );
         Curl::controller(testbed, &operator()).json(request);
         expect(json!({ "who": "lab.operator", "request": request, "status": 200 }));
         expect(

@@ -8,11 +8,11 @@ use std::process::{Command, Stdio};
 use decant_api::Phase;
 use decant_api::rollout::{Policy, StartRollout};
 use decant_lab::sandbox::DIRECTORY;
-use decant_lab::testbed::Testbed;
+use decant_lab::testbed::{Options, Store, Testbed};
 use serde_json::Value;
 
 use super::{Curl, DOCS, await_phase, certs, crawling, monitor, operator, run, start_moving};
-use crate::support::{BUSY, boot, eventually, fleet, sandboxed, two_hosts};
+use crate::support::{BUSY, boot, eventually, fleet, options, sandboxed, two_hosts};
 
 /// Starts it from the example, with the lab's addresses, and less patience. It ends with the sandbox.
 fn start_prometheus(testbed: &Testbed) {
@@ -130,5 +130,24 @@ fn a_monitor_gets_metrics_alone_and_a_host_not_even_those() {
                 assert_eq!(controller.ask(request, &[]).status, 403, "{who}: {request}");
             }
         }
+    });
+}
+
+#[test]
+fn of_three_controllers_all_answer_and_only_the_leader_counts_the_fleet() {
+    sandboxed(|| {
+        let options = Options { store: Store::Etcd, ..options() };
+        let testbed = &*Testbed::start(fleet(&two_hosts(5.0, BUSY)), options).unwrap();
+        let scrape = |address| {
+            let controller = Curl { address, ..Curl::controller(testbed, &monitor()) };
+            let text = controller.ask("GET /metrics", &[]).body;
+            let leading = text.lines().find_map(|it| it.strip_prefix("decant_controller_leading "));
+            (leading.unwrap() == "1", text.contains("decant_hosts{"))
+        };
+        eventually("one leader", || {
+            let mut seen: Vec<_> = testbed.control.addresses().into_iter().map(scrape).collect();
+            seen.sort();
+            seen == [(false, false), (false, false), (true, true)]
+        });
     });
 }

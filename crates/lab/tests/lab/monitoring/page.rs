@@ -10,11 +10,12 @@ use decant_api::{Goals, Vm, VmSpec, VmState};
 use decant_fleet::fleet::{HostIntent, Intent, Order};
 use decant_fleet::rehearsal::{Rehearsal, Work};
 use decant_lab::testbed::Testbed;
+use decant_lab::{clock, run};
 use serde_json::json;
 
 use super::browser::Browser;
 use super::{Curl, crawling, operator, start_moving};
-use crate::support::{boot, fleet, sandboxed_on, two_hosts};
+use crate::support::{PATIENCE, boot, fleet, sandboxed_on, two_hosts};
 
 const MINUTE_MS: u64 = 60_000;
 const GUEST: &str = "guest = { memory_mib = 128, group = [
@@ -51,7 +52,7 @@ fn follow_a_move(testbed: &Testbed, browser: &Browser) {
     browser.await_true(&format!("{} != {at_first}", points("transfer")));
     testbed.insist(async |api| api.cancel(id).await).unwrap();
     browser.await_text("#migration", "The VM stayed on its source.");
-    browser.await_true("$$('[data-host=b]')[0].style.getPropertyValue('--full') == '0%'");
+    assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
 
     let id = start_moving(testbed, Goals::default());
     browser.await_text("#migration svg", "pause, ");
