@@ -22,7 +22,8 @@ between samples, and is drawn as a line with its measured length.
 ## What using the real tools changed
 
 - **A certificate in a browser speaks for any site.** The API reads no `Content-Type`, and a drain has no body. So a form on another site could
-  give commands with the operator's certificate. Commands that carry an `Origin` are now refused, and the browser test submits such a form.
+  give commands with the operator's certificate. Commands that carry an `Origin` are now refused, and the browser test submits such a form; with the check
+  taken out, that form uncordoned a host.
 - **Prometheus expects one server name for a whole job,** and each host's certificate had only its own: 400 hosts would have been 400 jobs. Certificates
   now also hold `host.decant` or `controller.decant`. decant's own peers still check the full name.
 - **A scraper would have needed an operator's key,** and with it the right to stop any VM. Hence the `monitor` role.
