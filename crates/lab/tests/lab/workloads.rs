@@ -34,7 +34,10 @@ fn large_workloads_are_ok() {
 
 fn files() -> impl Iterator<Item = PathBuf> {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
+    fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_file())
 }
 
 fn memory_mib(file: &Path) -> u64 {
