@@ -36,7 +36,7 @@ pub struct Outlook {
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,
-    /// It has had to make way on the link since the last outlook.
+    /// It has had to make way on the link since the last outlook, or has hardly been able to send.
     pub yielded: bool,
     /// A stream has stopped with pages in flight, so the length of a pause cannot be told.
     pub straggling: bool,

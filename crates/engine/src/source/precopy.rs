@@ -3,7 +3,7 @@
 //! Now and then it surveys what the guest has written. A survey protects nothing, so it costs the
 //! guest nothing; it tells the policy how things stand, and puts the hottest chunks last.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
 use decant_protocol::message::ToDestination;
@@ -21,6 +21,9 @@ const FIRST_GAP: u64 = 4096;
 
 /// About how many surveys a pass over all memory has, which keeps their cost in proportion.
 const SURVEYS_A_PASS: u64 = 32;
+
+/// On a slow link there is a survey at least this often, for the people who watch.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Precopy<'a> {
     this: &'a Move,
@@ -56,23 +59,30 @@ impl Precopy<'_> {
     fn rounds(&mut self) -> Result<String, Error> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / SURVEYS_A_PASS);
         self.outbox.plan(Round::FIRST, self.outbox.all().split(CHUNK_PAGES).collect());
-        let mut due = FIRST_GAP;
+        let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
             let progress = self.outbox.await_progress(due, TICK)?;
             if self.this.is_postcopy_requested() {
                 return Ok("an operator asked for postcopy".into());
             }
-            if progress.round_over || progress.sent >= due {
+            let is_due = progress.round_over || progress.sent >= due;
+            if is_due {
                 due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap);
-                if let Some(reason) = self.review(progress.round_over)? {
+            }
+            if is_due || Instant::now() >= due_at {
+                let began = Instant::now();
+                if let Some(reason) = self.review(progress.round_over, !is_due)? {
                     return Ok(reason);
                 }
+                // A huge guest is not kept under survey for their sake.
+                due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
             }
         }
     }
 
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
-    fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
+    /// If it is `overdue` the link may be down, which is no reason for postcopy.
+    fn review(&mut self, round_over: bool, overdue: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
         let is_promised = self.this.attempt().goals.postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_placed();
@@ -81,7 +91,7 @@ impl Precopy<'_> {
         let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
-        let yielded = self.flow.has_yielded();
+        let yielded = self.flow.has_yielded() || overdue;
         let outlook = Outlook {
             elapsed,
             sent,
