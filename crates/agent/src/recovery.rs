@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use decant_engine::{Engine, Move};
+use decant_engine::{Custody, Engine, Guest, Move};
 use decant_vmm::Process;
 use tokio::sync::watch;
 
@@ -13,6 +13,8 @@ use crate::config::Config;
 use crate::host::{Host, exited};
 use crate::inventory::{Entry, Inventory, Stage};
 use crate::store::{Home, Store, unusable};
+
+const RECORD_LOST: &str = "the record of its move was lost";
 
 /// The host as it really is, with its migrations going again and its engine open.
 pub fn recover(
@@ -34,7 +36,7 @@ pub fn recover(
         match home.entry().map_err(unusable(&home.directory))? {
             Some(entry) => {
                 reattach(&mut host, &entry, &home)?;
-                entries.push((entry, home));
+                entries.push((catch_up(&mut host, entry), home));
             }
             None => host.remove(home, None),
         }
@@ -58,25 +60,57 @@ fn reattach(host: &mut Host, entry: &Entry, home: &Home) -> Result<(), Error> {
     }
 }
 
+/// An entry from before its copy's latest attempt takes on that attempt's epoch, and names none.
+fn catch_up(host: &mut Host, entry: Entry) -> Entry {
+    let latest = host.guest(&entry.spec.name).and_then(|guest| guest.latest_epoch());
+    let Some(epoch) = latest.filter(|&epoch| epoch > entry.epoch) else { return entry };
+    tracing::warn!(vm = entry.spec.name, "a VM's entry is older than its memory");
+    let entry = Entry { epoch, attempt: None, stage: Stage::Leaving, ..entry };
+    host.inventory.entries.insert(entry.spec.name.clone(), entry.clone());
+    entry
+}
+
 /// Finishes the step that the earlier agent may have been in the middle of.
 fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) {
     let name = &entry.spec.name;
     match (&entry.stage, moving, host.guest(name)) {
         (stage, Some(moving), _) if stage.is_the_engines() => host.follow(name, moving.clone()),
         (Stage::Failed(_), ..) => host.vacate(name),
+        (stage, None, Some(guest))
+            if stage.is_the_engines() && guest.latest_epoch() == Some(entry.epoch) =>
+        {
+            salvage(host, name, &guest)
+        }
         // The attempt was saved, but the engine never heard of it.
         (Stage::Incoming, None, _) => host.discard(name),
         (Stage::Leaving, None, Some(_)) => host.observe(name, Stage::Running),
         (Stage::Arriving, None, Some(guest)) => {
             guest.vmm.kill();
-            host.observe(name, Stage::Failed("the record of its move was lost".into()));
+            host.observe(name, Stage::Failed(RECORD_LOST.into()));
         }
         (_, _, None) => host.observe(name, exited(home)),
-        (Stage::Resuming, _, Some(guest)) => match guest.vmm.resume() {
-            Ok(()) => host.resumed(name),
-            Err(error) => tracing::warn!(vm = name, %error, "cannot resume a released VM"),
-        },
+        (Stage::Resuming, _, Some(guest)) => resume(host, name, &guest),
         (_, _, Some(_)) => {}
+    }
+}
+
+/// Settles a copy whose attempt began, and has no record.
+fn salvage(host: &mut Host, name: &str, guest: &Guest) {
+    match guest.salvage() {
+        Custody::Running => {
+            host.observe(name, Stage::Resuming);
+            resume(host, name, guest);
+        }
+        Custody::Held => host.observe(name, Stage::Held(RECORD_LOST.into())),
+        Custody::Gone => host.discard(name),
+        _ => host.observe(name, Stage::Failed(RECORD_LOST.into())),
+    }
+}
+
+fn resume(host: &mut Host, name: &str, guest: &Guest) {
+    match guest.vmm.resume() {
+        Ok(()) => host.resumed(name),
+        Err(error) => tracing::warn!(vm = name, %error, "cannot resume a released VM"),
     }
 }
 

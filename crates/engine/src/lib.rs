@@ -11,6 +11,7 @@ mod net;
 mod record;
 mod silence;
 mod source;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
@@ -142,6 +143,7 @@ impl Engine {
         for (record, step, files) in
             record::load_all(&self.0.settings.records).map_err(Error::Record)?
         {
+            let step = witness::catch_up(&record, step);
             let this = Move::new(record, step, files, self.0.settings.on_change.clone());
             self.0.moves.lock().insert(this.id(), this.clone());
             match (step, guest(this.id())) {
@@ -200,7 +202,8 @@ impl Host {
     }
 
     /// Records a new attempt, and forgets the oldest that nobody needs.
-    fn admit(&self, record: Record, step: Step) -> Result<Move, Error> {
+    fn admit(&self, record: Record, step: Step, guest: &Guest) -> Result<Move, Error> {
+        let record = Record { ram: Some(guest.ram.clone()), ..record };
         let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
         let this = Move::new(record, step, files, self.settings.on_change.clone());
         let Attempt { source, destination, .. } = this.attempt();

@@ -12,8 +12,8 @@ use decant_protocol::frame::Label;
 use decant_protocol::message::Reason;
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::record::{Files, Record, Step};
+use crate::{Error, Guest};
 
 /// Who has this host's copy of the VM, and in what state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +149,8 @@ impl Move {
     }
 
     /// Records a step, which must come before acting on it.
-    pub(crate) fn record(&self, step: Step) {
+    pub(crate) fn record(&self, step: Step, guest: Option<&Guest>) {
+        guest.inspect(|guest| guest.witness(self.0.attempt.epoch, step));
         // Going on without the record could run two copies. The next agent starts from the last one.
         self.0.files.write_step(step).expect("the handover's record cannot be written");
     }

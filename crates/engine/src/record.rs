@@ -3,6 +3,7 @@
 //! `ID.step` is one byte, and is all that safety rests on. It is overwritten in place, which is
 //! atomic, takes microseconds and needs no room. `ID.json` has the attempt, and its story as last
 //! saved. Both are on a tmpfs: they outlive the agent, and vanish with the guests at a reboot.
+//! Against their being put back to older ones, there is the [`witness`](crate::witness).
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -26,14 +27,15 @@ pub enum Step {
 impl Step {
     const DESTINATION: u8 = 0x10;
 
-    fn byte(self) -> u8 {
+    /// On either side, a later step has a higher one.
+    pub fn byte(self) -> u8 {
         match self {
             Self::Source(step) => step as u8,
             Self::Destination(step) => step as u8 | Self::DESTINATION,
         }
     }
 
-    fn from_byte(byte: u8) -> Option<Self> {
+    pub fn from_byte(byte: u8) -> Option<Self> {
         let sources = source::Step::ALL.map(Self::Source);
         let destinations = destination::Step::ALL.map(Self::Destination);
         sources.into_iter().chain(destinations).find(|step| step.byte() == byte)
@@ -45,6 +47,8 @@ pub struct Record {
     pub attempt: Attempt,
     /// Where the destination takes streams, if this host is the source.
     pub address: Option<SocketAddr>,
+    /// The copy's RAM file, which is there for as long as the attempt goes on.
+    pub ram: Option<PathBuf>,
     pub migration: Migration,
     /// Whether the source has said that it knows the outcome.
     pub acknowledged: bool,
@@ -65,7 +69,7 @@ impl Record {
             figures: Figures { total_bytes, remaining_bytes: total_bytes, ..Figures::default() },
             streams: Vec::new(),
         };
-        Self { attempt, address, migration, acknowledged: false }
+        Self { attempt, address, ram: None, migration, acknowledged: false }
     }
 }
 

@@ -213,7 +213,7 @@ impl Driver {
     fn apply(&mut self, event: Event) {
         let (step, action) = self.step.on(event);
         self.step = step;
-        self.this.record(record::Step::Destination(step));
+        self.this.record(record::Step::Destination(step), self.guest.as_ref());
         match (action, &self.guest) {
             (Some(Action::Resume), Some(_)) => {
                 self.ask_vmm("resume", Input::Resumed, Guest::resume);

@@ -34,7 +34,7 @@ use crate::{Error, Guest, Host, Move};
 pub fn start(host: &Arc<Host>, attempt: Attempt, guest: Guest) -> Result<Move, Error> {
     let stage = Stage::fresh(GuestMemory::create(&guest)?);
     let record = Record::new(attempt, None, stage.all().bytes().len() as u64);
-    let this = host.admit(record, record::Step::Destination(Step::Receiving))?;
+    let this = host.admit(record, record::Step::Destination(Step::Receiving), &guest)?;
     this.mark(Milestone::Started);
     this.span().in_scope(|| {
         let driver = Driver::new(host, this.clone(), Step::Receiving, Some(guest), Some(stage));
@@ -44,7 +44,7 @@ pub fn start(host: &Arc<Host>, attempt: Attempt, guest: Guest) -> Result<Move, E
 }
 
 pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
-    if matches!(step, Step::Running | Step::Completed | Step::Lost) {
+    if matches!(step, Step::Running | Step::Completed | Step::Lost | Step::Unknown) {
         this.try_commit();
     }
     this.span().in_scope(|| {

@@ -243,7 +243,7 @@ impl Driver {
     fn apply(&mut self, event: Event) {
         let (step, action) = self.step.on(event);
         self.step = step;
-        self.this.record(record::Step::Source(step));
+        self.this.record(record::Step::Source(step), self.guest.as_ref());
         let acted = match (action, self.guest.clone()) {
             (Some(Action::Pause), Some(guest)) => self.pause(&guest),
             (Some(Action::Resume), Some(guest)) => guest.resume(),

@@ -30,11 +30,13 @@ use crate::record::{self, Record};
 use crate::{Error, Guest, Host, Move};
 
 pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
+    // First, so that a successor undoes the tracking even if there is no record yet.
+    let step = record::Step::Source(Step::Precopy);
+    guest.witness(outgoing.attempt.epoch, step);
     let outbox = Outbox::new(Reader::new(&guest, host.settings.zero_pages)?);
     let record =
         Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
-    let this =
-        host.admit(record, record::Step::Source(Step::Precopy)).inspect_err(|_| guest.restore())?;
+    let this = host.admit(record, step, &guest).inspect_err(|_| guest.restore())?;
     this.mark(Milestone::Started);
     let driver = Driver::new(host, this.clone(), Step::Precopy, Some(guest), Some(outbox));
     this.span().in_scope(|| crate::spawn("source", move || driver.run()));
