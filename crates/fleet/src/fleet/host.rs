@@ -29,13 +29,15 @@ pub(super) struct Host {
     pub casualties: Vec<Vm>,
     /// VMs that an unfinished order may put here.
     pub expected: Vec<VmSpec>,
+    /// VMs that an order may have put here since it fell silent.
+    pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub summoned: Vec<String>,
 }
 
 impl Host {
     pub fn new(intent: HostIntent) -> Self {
-        let (report, listed, casualties, expected, summoned) = Default::default();
+        let (report, listed, casualties, expected, unconfirmed, summoned) = Default::default();
         Self {
             intent,
             changed: 0,
@@ -47,6 +49,7 @@ impl Host {
             listed,
             casualties,
             expected,
+            unconfirmed,
             summoned,
         }
     }
@@ -117,6 +120,11 @@ impl Host {
     /// Whether a rollout has it out of service.
     pub fn is_out(&self) -> bool {
         self.is_patching() || self.intent.turn == Some(Turn::Draining)
+    }
+
+    /// Whether it may hold a copy of `vm` that it has not told this controller of.
+    pub fn may_hide(&self, vm: &str) -> bool {
+        self.is_unknown() || self.unconfirmed.iter().any(|name| name == vm)
     }
 
     /// Whether it may hold VMs that this controller has never heard of.

@@ -76,6 +76,7 @@ impl Fleet {
         let listed = report.migrations.iter().map(|view| view.id).collect();
         let migrations_gone = host.listed.difference(&listed).copied().collect();
         (host.report, host.reachable, self.stale) = (None, true, true);
+        host.unconfirmed.clear();
         self.unheard.remove(&report.host);
         self.handle_delta(Delta { report, vms_gone: Vec::new(), migrations_gone });
     }
@@ -92,7 +93,7 @@ impl Fleet {
             self.stale |= self.moves.observe(&name, view);
         }
         for id in migrations_gone {
-            self.moves.forgotten(&name, id);
+            self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
             self.retire_if_unlisted(id);
         }
     }

@@ -18,6 +18,8 @@ pub(super) struct Move {
     pub ordering: bool,
     /// Why that order failed.
     pub refusal: Option<Failure>,
+    /// Its source lost both its records and its copy while it was under way.
+    source_lost: bool,
     /// Its outcome is yet to be learnt from.
     pub awaited: bool,
     /// Counts up, to list attempts by age.
@@ -93,12 +95,15 @@ impl Move {
             },
             _ => account,
         });
+        let destination_failed = destination.is_some();
         let taken_up = self.source.is_some() && source.is_none();
         let refusal = self.refusal.clone().filter(|_| !taken_up);
         let mut accounts: Vec<_> = [refusal, source, destination].into_iter().flatten().collect();
         let fate = [Fate::Lost, Fate::Stayed, Fate::InDoubt]
             .into_iter()
             .find(|&fate| accounts.iter().any(|account| account.fate == fate))?;
+        // The VM went down with its source only once the destination is known not to have it.
+        let fate = if self.source_lost && destination_failed { Fate::Lost } else { fate };
         // A host that merely lost its peer knows less than the peer does.
         let ours = self.refusal.is_some();
         accounts.sort_by_key(|account| !ours && account.kind == FailureKind::PeerLost);
@@ -180,6 +185,7 @@ impl Moves {
                 destination: None,
                 ordering: false,
                 refusal: None,
+                source_lost: false,
                 awaited: !attempt.phase.is_over(),
                 number: self.count,
             }
@@ -193,14 +199,16 @@ impl Moves {
     }
 
     /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its records.
-    pub fn forgotten(&mut self, host: &str, id: MigrationId) {
+    /// `holds` says whether it still has a live copy of a VM.
+    pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        // Only a destination's own word may release a held copy, so nothing certain is put in its mouth.
-        let fate = if host == record.attempt.source { Fate::Lost } else { Fate::InDoubt };
+        // Nothing certain is put in a host's mouth: the move may have gone further than its last report.
+        let fate = Fate::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = format!("host `{host}` lost its records, as in a reboot");
             view.phase = Phase::Failed;
             view.failure = Some(Failure { kind: FailureKind::PeerLost, fate, message });
+            record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
         }
     }
 

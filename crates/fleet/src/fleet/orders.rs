@@ -47,7 +47,7 @@ pub struct Boot {
 pub enum Repair {
     /// Cancel an attempt that only its destination knows of, which frees the room.
     Cancel(MigrationId),
-    /// Settle this VM's held copy.
+    /// Settle this VM's held copy, or clear away a dead one.
     Release(String, Release),
 }
 
@@ -58,7 +58,8 @@ impl Fleet {
         match order {
             Order::Move(outgoing) => {
                 let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
-                self.unexpect(destination, vm);
+                let may_move = refusal.as_ref().is_none_or(|it| it.fate != Fate::Stayed);
+                self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
                     host.summoned.retain(|name| *name != vm.name);
                 }
@@ -75,12 +76,15 @@ impl Fleet {
     /// Closes a boot, on the same terms as an order.
     pub fn booted(&mut self, boot: &Boot) {
         self.stale = true;
-        self.unexpect(&boot.host, &boot.spec);
+        self.unexpect(&boot.host, &boot.spec, true);
     }
 
-    fn unexpect(&mut self, host: &str, vm: &VmSpec) {
+    fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
         if let Some(host) = self.hosts.get_mut(host) {
             host.expected.retain(|spec| spec.name != vm.name);
+            if may_run && !host.reachable {
+                host.unconfirmed.push(vm.name.clone());
+            }
         }
     }
 
@@ -115,8 +119,14 @@ impl Fleet {
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.answers(&it.attempt.source))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
-        let held = self.copies().filter(|copy| copy.state == VmState::Held).filter_map(|copy| {
-            let release = Release { epoch: copy.epoch, resume: self.should_resume(copy)? };
+        let held = self.copies().filter_map(|copy| {
+            let resume = match copy.state {
+                VmState::Held => self.should_resume(copy)?,
+                // Left there, it would pass for the VM whenever the real one is out of sight.
+                VmState::Failed if self.is_complete_elsewhere(copy) => false,
+                _ => return None,
+            };
+            let release = Release { epoch: copy.epoch, resume };
             Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
         });
         let orders: Vec<_> = (orphans.chain(held))
@@ -128,14 +138,17 @@ impl Fleet {
         orders
     }
 
+    fn is_complete_elsewhere(&self, copy: &Vm) -> bool {
+        self.copies_of(&copy.spec.name).any(|other| match other.state {
+            VmState::Running => other.epoch >= copy.epoch,
+            VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
+            _ => false,
+        })
+    }
+
     /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the only one.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
-        let complete_elsewhere = self.copies_of(&held.spec.name).any(|other| match other.state {
-            VmState::Running => other.epoch >= held.epoch,
-            VmState::Leaving | VmState::Held => other.epoch > held.epoch,
-            _ => false,
-        });
-        if complete_elsewhere {
+        if self.is_complete_elsewhere(held) {
             return Some(false);
         }
         let handover = self.moves.all().filter(|it| {

@@ -2,7 +2,7 @@
 
 use decant_api::agent::{Outgoing, Release};
 use decant_api::controller::{AddHost, MigrateVm, ReleaseVm, StartVm};
-use decant_api::{MigrationId, Problem, ProblemKind, VmState};
+use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmState};
 use decant_trust::Principal;
 
 use super::{Boot, Change, Fleet, Host, HostIntent};
@@ -93,7 +93,7 @@ impl Fleet {
         }
         self.handle_silence(name);
         for id in self.hosts.remove(name).into_iter().flat_map(|host| host.listed) {
-            self.moves.forgotten(name, id);
+            self.moves.forgotten(name, id, |_| false);
             self.retire_if_unlisted(id);
         }
         self.journal.record(Change::Host(name.into(), None));
@@ -134,14 +134,13 @@ impl Fleet {
         if spec.memory_mib > u64::from(u32::MAX) {
             return Err(Error::Invalid(format!("no host has {} MiB", spec.memory_mib)));
         }
-        for (name, known) in &self.hosts {
+        for known in self.hosts.values() {
             let copies = known.copies().iter().chain(&known.casualties).map(|copy| &copy.spec);
             if copies.chain(&known.expected).any(|other| other.name == spec.name) {
                 return Err(Error::NameTaken(spec.name));
-            } else if known.is_unknown() {
-                return Err(Error::Silent { host: name.clone(), vm: spec.name });
             }
         }
+        self.check_not_hidden(&spec.name)?;
         let host = self.choose(&spec, None, host.as_deref())?;
         self.host_mut(&host).expected.push(spec.clone());
         Ok(Boot { host, spec })
@@ -182,7 +181,7 @@ impl Fleet {
         self.setbacks.forgive(vm);
         let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
         if holders.is_empty() && buried == 0 {
-            Err(Error::NoSuchVm(vm.into()))
+            self.check_not_hidden(vm).and(Err(Error::NoSuchVm(vm.into())))
         } else {
             Ok(holders)
         }
@@ -191,7 +190,7 @@ impl Fleet {
     /// Fails unless a VM is gone from every host.
     pub fn check_stopped(&self, vm: &str) -> Result<(), Error> {
         match self.copies_of(vm).next() {
-            None => Ok(()),
+            None => self.check_not_hidden(vm),
             Some(copy) if self.answers(&copy.host) => Err(Error::Moving(vm.into())),
             Some(copy) => Err(Error::Silent { host: copy.host.clone(), vm: vm.into() }),
         }
@@ -199,19 +198,34 @@ impl Fleet {
 
     /// The host with a VM's held copy, and what to tell it.
     ///
-    /// The operator can vouch for a host that is silent, but not against one that reports a copy.
+    /// The operator can vouch that the VM never ran elsewhere, but not that it never will: a silent
+    /// destination may have the commit in hand, and resume the VM when it wakes.
     pub fn release_vm(&self, vm: &str, request: ReleaseVm) -> Result<(String, Release), Error> {
         self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
         let held = self.copies_of(vm).filter(|copy| copy.state == VmState::Held);
         let held = held.max_by_key(|copy| copy.epoch).ok_or_else(|| Error::NotHeld(vm.into()))?;
-        let rival = self.copies_of(vm).find(|copy| {
-            copy.host != held.host && copy.state != VmState::Failed && self.answers(&copy.host)
-        });
-        match rival {
-            Some(rival) if request.resume => {
-                Err(Error::SecondCopy { vm: vm.into(), host: rival.host.clone() })
-            }
-            _ => Ok((held.host.clone(), Release { epoch: held.epoch, resume: request.resume })),
+        if request.resume {
+            self.check_only_copy(held)?;
+        }
+        Ok((held.host.clone(), Release { epoch: held.epoch, resume: request.resume }))
+    }
+
+    fn check_only_copy(&self, copy: &Vm) -> Result<(), Error> {
+        let vm = copy.spec.name.clone();
+        let rival =
+            self.copies_of(&vm).find(|it| it.host != copy.host && it.state != VmState::Failed);
+        match rival.map(|rival| rival.host.clone()) {
+            Some(host) if self.answers(&host) => Err(Error::SecondCopy { vm, host }),
+            Some(host) => Err(Error::Silent { host, vm }),
+            None => self.check_not_hidden(&vm),
+        }
+    }
+
+    /// Fails if a host may hold a copy of a VM that no report shows.
+    fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
+        match self.hosts.iter().find(|(_, host)| host.may_hide(vm)) {
+            Some((host, _)) => Err(Error::Silent { host: host.clone(), vm: vm.into() }),
+            None => Ok(()),
         }
     }
 

@@ -36,6 +36,14 @@ impl Script {
         (script, attempt)
     }
 
+    fn with_a_new_controller(self) -> Self {
+        let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
+        Self {
+            fleet: Fleet::new(Intent { hosts, rollout: None }, StdRng::seed_from_u64(2)),
+            ..self
+        }
+    }
+
     fn add(&mut self, host: &str) {
         let address = "127.0.0.1:1".parse().unwrap();
         self.fleet.add_host(host, AddHost { address, rack: None }).unwrap();
@@ -198,11 +206,7 @@ fn a_blocked_drain_goes_on_when_its_destination_returns() {
 #[test]
 fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     let (old, attempt) = Script::draining();
-    let hosts = old.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-    let mut script = Script {
-        fleet: Fleet::new(Intent { hosts, rollout: None }, StdRng::seed_from_u64(2)),
-        ..old
-    };
+    let mut script = old.with_a_new_controller();
     script.says("a", Some((Running, 1)), None);
     assert_eq!(script.step(), []);
 
@@ -309,4 +313,61 @@ fn a_long_moves_plot_stays_short_and_even_and_keeps_its_end() {
     assert!((200..=400).contains(&samples.len()), "{}", samples.len());
     assert!(samples.windows(2).all(|pair| pair[1].at_ms - pair[0].at_ms <= 10_000));
     assert_eq!(samples.last().unwrap().phase, Phase::Completed);
+}
+
+#[test]
+fn a_held_copy_is_not_resumed_while_its_destination_could_still_wake() {
+    let (mut script, _) = in_doubt();
+    let resume = ReleaseVm { resume: true };
+    assert!(matches!(script.fleet.release_vm("vm", resume), Err(Error::Silent { .. })));
+    script.fleet.remove_host("b").unwrap();
+    assert!(script.fleet.release_vm("vm", resume).is_ok());
+}
+
+#[test]
+fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
+    let mut script = Script::new();
+    script.says("a", None, None);
+    let start = || StartVm { spec: spec(), host: None };
+    let boot = script.fleet.start_vm(start()).unwrap();
+    script.fleet.handle_silence(&boot.host);
+    script.fleet.booted(&boot);
+    assert!(matches!(script.fleet.start_vm(start()), Err(Error::Silent { .. })));
+    script.says(&boot.host, None, None);
+    assert!(script.fleet.start_vm(start()).is_ok());
+}
+
+#[test]
+fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
+    let (old, attempt) = Script::draining();
+    let mut script = old.with_a_new_controller();
+    script.fleet.handle_silence("a");
+    script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+    assert_eq!(script.fleet.stop_vm("vm"), Ok(vec!["b".into()]));
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert!(matches!(script.fleet.check_stopped("vm"), Err(Error::Silent { .. })));
+    assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
+}
+
+#[test]
+fn a_vm_is_not_called_dead_when_its_source_reboots_and_its_destination_is_silent() {
+    let (mut script, attempt) = Script::draining();
+    let fate = |script: &Script| script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate;
+    script.fleet.handle_silence("b");
+    script.reboots("a");
+    assert_eq!(fate(&script), Fate::InDoubt);
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert_eq!(fate(&script), Fate::Lost);
+}
+
+#[test]
+fn a_dead_copy_that_was_left_behind_does_not_pass_for_the_vm() {
+    let (old, _) = Script::draining();
+    let mut script = old.with_a_new_controller();
+    script.says("a", Some((Failed, 2)), None);
+    script.fleet.handle_silence("b");
+    assert!(script.fleet.vms()[0].reason.as_ref().is_some_and(|it| it.contains("host `b`")));
+    assert_eq!(script.step(), []);
+    script.says("b", Some((Running, 2)), None);
+    assert_eq!(script.step(), release(false));
 }

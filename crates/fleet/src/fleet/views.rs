@@ -39,7 +39,14 @@ impl Fleet {
             let silent = !self.answers(&vm.host);
             let doubt = silent
                 .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
-            Vm { reason: vm.reason.clone().or(doubt), ..vm.clone() }
+            let mut reason = vm.reason.clone().or(doubt);
+            if vm.state == VmState::Failed
+                && let Some(host) = self.other_holder(&vm.spec.name)
+            {
+                let doubt = format!("; but host `{host}` may have another copy");
+                reason.get_or_insert_default().push_str(&doubt);
+            }
+            Vm { reason, ..vm.clone() }
         };
         self.best_copies(|_| true).map(annotate).collect()
     }
@@ -55,6 +62,13 @@ impl Fleet {
             }
         }
         best.into_values().map(|(_, vm)| vm)
+    }
+
+    /// A host that has a live copy of a VM, or may have one that it never reported.
+    fn other_holder(&self, vm: &str) -> Option<&String> {
+        let holder =
+            self.hosts.iter().find(|(_, host)| host.may_hide(vm) || host.live_copy(vm).is_some());
+        holder.map(|(name, _)| name)
     }
 
     /// Migrations under way and lately ended, oldest first.

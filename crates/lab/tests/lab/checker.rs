@@ -131,6 +131,9 @@ fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
             let history = testbed.log.read();
             history.reports["a"].vms[0].state == VmState::Held
         });
+        eventually("b to be given up", || {
+            testbed.runtime.block_on(testbed.api.remove_host("b")).is_ok()
+        });
         let release = ReleaseVm { resume: true };
         eventually("the release", || {
             testbed.insist(async |api| api.release_vm("vm", &release).await).is_ok()
