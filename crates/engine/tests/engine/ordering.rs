@@ -147,6 +147,11 @@ fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
     pair.assert_differs_in(&[]);
 }
 
+/// In a page's contents, so that even a packed frame stays well formed, and only its checksum tells.
+fn flip_a_bit(frame: &mut Frame) {
+    *frame.body.iter_mut().find(|byte| **byte == INITIAL).unwrap() ^= 1;
+}
+
 #[test]
 fn a_stream_that_is_reset_is_replaced() {
     survives(|_| Fate::Reset);
@@ -155,10 +160,30 @@ fn a_stream_that_is_reset_is_replaced() {
 #[test]
 fn a_stream_that_flips_a_bit_is_replaced() {
     survives(|frame| {
-        let middle = frame.body.len() / 2;
-        frame.body[middle] ^= 1;
+        flip_a_bit(frame);
         Fate::Pass
     });
+}
+
+#[test]
+fn three_streams_that_fail_in_one_move_are_all_replaced() {
+    let pair = Pair::new(Postcopy::Never);
+    let [reset, corrupted, stalled, done] = std::array::from_fn(|_| Flag::default());
+    let (struck, unstall) = ([&reset, &corrupted, &stalled].map(Flag::clone), done.clone());
+    let moves = pair.start(move |frame| {
+        if frame.copy_of(100).is_some() && reset.raise() {
+            return Fate::Reset;
+        } else if frame.copy_of(1100).is_some() && corrupted.raise() {
+            flip_a_bit(frame);
+        } else if frame.copy_of(2100).is_some() && stalled.raise() {
+            unstall.wait("the test ends");
+        }
+        Fate::Pass
+    });
+    pair.moved(&moves);
+    done.raise();
+    assert!(struck.iter().all(Flag::is_raised));
+    pair.assert_differs_in(&[]);
 }
 
 #[test]
