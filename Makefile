@@ -8,7 +8,7 @@ RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo package try-package test sabotage fuzz openapi lint packages test-packages rust
+.PHONY: bench build demo package try-package test sabotage fuzz inquest openapi lint packages test-packages rust
 
 build: packages rust
 	cargo build --release --locked
@@ -38,6 +38,10 @@ test: test-packages lint sabotage
 # The programs with deliberate bugs, which the tests expect the lab's checker to catch.
 sabotage: packages rust
 	cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
+
+# The independent check of the promises: six fleets side by side, on fresh seeds. See docs/promises.md.
+inquest: build
+	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab inquest --seed {} --logs target/inquest/{}
 
 # Ten minutes for each target, side by side. For less: make fuzz FUZZ_SECONDS=30
 fuzz: packages rust

@@ -3,6 +3,7 @@
 //! A [`workload`] says what to do. A [`testbed`] sets it up in a [`sandbox`], with a [`guest`] for
 //! each VM, and writes what it sees in a [`history`]. A [`run`] drains it while faults fire, and
 //! the [`verdict`] holds the history against the promises. [`chaos`] does that for random workloads.
+//! An [`inquest`] is a second opinion, with a guest and a judge of its own.
 
 pub mod bench;
 pub mod chaos;
@@ -10,6 +11,7 @@ pub mod clock;
 mod draw;
 pub mod guest;
 pub mod history;
+pub mod inquest;
 pub mod night;
 pub mod qemu;
 pub mod rollout;

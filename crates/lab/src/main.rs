@@ -14,7 +14,7 @@ use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, night, qemu, rollout, up};
+use decant_lab::{bench, chaos, guest, inquest, night, qemu, rollout, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
@@ -64,6 +64,17 @@ enum Command {
         json: bool,
         #[command(flatten)]
         subject: Subject,
+    },
+    /// Check the promises on one long-lived fleet, with a guest and a judge of its own; see docs/promises.md
+    Inquest {
+        /// The seed of the faults and requests
+        #[arg(long)]
+        seed: u64,
+        /// For how long they go on
+        #[arg(long, default_value_t = 150)]
+        seconds: u32,
+        #[command(flatten)]
+        testbed: Testbed,
     },
     /// Move a stock QEMU to and fro while its guest checks itself; see docs/qemu.md
     Qemu {
@@ -158,6 +169,12 @@ enum Command {
         #[arg(long)]
         host: String,
     },
+    /// The VMM of `inquest`
+    #[command(hide = true)]
+    Diary {
+        #[arg(long)]
+        host: String,
+    },
     /// Process 1 of a sandbox
     #[command(hide = true)]
     Init { caller: u32, command: Vec<OsString> },
@@ -211,6 +228,7 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Guest { host } => match guest::main(Path::new(sandbox::DIRECTORY), host)? {},
+        Command::Diary { host } => match inquest::keep_diary(host)? {},
         Command::Init { caller, command } => sandbox::init(caller, &command).map(exit_code),
         Command::Night { hosts, link_share, seed, json } => {
             let report = night::simulate(hosts as usize, link_share, seed)?;
@@ -226,6 +244,10 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Rollout { hosts, seed, json, testbed } => {
             let report = rollout::run(hosts as usize, seed, testbed.options()?)?;
             print(&report, report.ok, json)
+        }
+        Command::Inquest { seed, seconds, testbed } => {
+            let report = inquest::run(seed, seconds.into(), testbed.options()?)?;
+            print(&report, report.is_ok(), false)
         }
         Command::Up { file, testbed } => match up::up(Fleet::read(&file)?, testbed.options()?)? {},
         Command::Chaos { seed, runs, first, jobs, json, subject } => {

@@ -51,7 +51,7 @@ pub struct Blow<'a> {
 }
 
 /// What was in a host's `state_dir`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Records {
     directories: Vec<PathBuf>,
     files: Vec<(PathBuf, Vec<u8>)>,
@@ -74,7 +74,7 @@ impl Host {
 
         let (name, address) = (spec.name.clone(), SocketAddr::from((link.address, API_PORT)));
         let text = |path: &Path| path.display().to_string();
-        let guest = [&text(&options.lab), "guest", "--host", &name].map(String::from).to_vec();
+        let vmm = |which| [&*text(&options.lab), which, "--host", &name].map(String::from).to_vec();
         let mut config = toml::toml! {
             name = (name.clone())
             listen = (address.to_string())
@@ -85,7 +85,10 @@ impl Host {
             zero_pages = (if spec.mismatched { "literal" } else { "markers" })
             [vmm.lab]
             kind = "process"
-            command = guest
+            command = (vmm("guest"))
+            [vmm.diary]
+            kind = "process"
+            command = (vmm("diary"))
         };
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
@@ -207,6 +210,24 @@ impl Host {
             }
         }
         records
+    }
+
+    /// Puts its entries and its records of attempts back to `old` ones, while its guests live on.
+    /// VMs that came since keep their entries, without which its agent would refuse to start.
+    pub fn rewind(&self, old: &Records) -> Result<()> {
+        let _busy = self.busy.lock();
+        let engine = self.state_dir.join("engine");
+        for (path, _) in self.records().files {
+            let is_record = path.starts_with(&engine);
+            match old.files.iter().find(|(of, _)| *of == path) {
+                Some((_, contents)) if is_record || path.ends_with("entry") => {
+                    fs::write(path, contents)?
+                }
+                None if is_record => fs::remove_file(path)?,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Its processes.

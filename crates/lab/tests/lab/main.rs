@@ -3,11 +3,13 @@
 mod chaos;
 mod checker;
 mod cli;
+mod inquest;
 mod leaks;
 mod links;
 mod monitoring;
 mod promises;
 mod qemu;
+mod rewind;
 mod rollout;
 mod sabotage;
 mod stores;

@@ -1,0 +1,59 @@
+//! What operators asked and were told, and what was done to the fleet.
+
+use std::ops::Range;
+
+use decant_api::{Fate, MigrationId, Phase, VmState};
+use parking_lot::Mutex;
+
+use crate::clock::{self, Seconds};
+
+/// One thing that happened.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fact {
+    /// A request, and its answer in brief. This is only for whoever reads the record.
+    Call(String),
+    /// The controller's account of an attempt changed.
+    Attempt {
+        id: MigrationId,
+        vm: String,
+        phase: Phase,
+        fate: Option<Fate>,
+    },
+    /// Its account of a VM changed. `sure` is false if the controller voiced a doubt.
+    Listed {
+        vm: String,
+        host: String,
+        state: VmState,
+        sure: bool,
+    },
+    Cancelled(MigrationId),
+    /// An operator asked to stop a VM in which nothing was wrong.
+    Unwanted(String),
+    Stopped(String),
+    /// From when it was called drained until it was asked to take VMs again.
+    Drained(String),
+    /// Any fault. Unless one of the next two says more, it may cost time but no VM.
+    Fault(String),
+    /// A host was silent past the grace, or its records were put back to older ones.
+    Absent(String),
+    /// A host lost its power.
+    Crashed(String),
+}
+
+/// Facts, each with the time that it took.
+#[derive(Default)]
+pub struct Record(Mutex<Vec<(Range<Seconds>, Fact)>>);
+
+impl Record {
+    /// Notes what lasted from `since` until now.
+    pub fn note(&self, since: Seconds, fact: Fact) {
+        self.0.lock().push((since..clock::now(), fact));
+    }
+
+    /// In the order in which they began.
+    pub fn into_facts(self) -> Vec<(Range<Seconds>, Fact)> {
+        let mut facts = self.0.into_inner();
+        facts.sort_by(|a, b| a.0.start.total_cmp(&b.0.start));
+        facts
+    }
+}
