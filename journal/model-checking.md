@@ -72,7 +72,8 @@ that still survives merges a batch into one of an earlier round, which needs a r
   it. `Outbox::hold` now returns the failure, and the VM stays. The model could not have found this: its outbox cannot fail.
 - **An assumption.** If the source's record is rolled back while its paused guest lives, two copies run; the test shows this as one of its bugs. The
   destination's VMM can say whether it has run, but the source's cannot say whether it was committed. So records belong on a tmpfs, where they last exactly as
-  long as the guests, and must never be restored from a copy.
+  long as the guests, and must never be restored from a copy. The [independent check](independent-check.md) later reproduced this on real
+  processes, and the step is now noted on the RAM file too.
 
 ## What is not covered
 

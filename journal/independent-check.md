@@ -1,0 +1,73 @@
+# An independent check of the promises
+
+The tests were written with the code, so they share its blind spots. This check began by reading the engine, the agent and the controller for
+what those tests never do, and then tried the system with a guest, a recorder and a judge of its own. `make inquest` repeats it in three minutes.
+
+## What is promised
+
+The seven [promises](../docs/promises.md). That without an operator: a bad stream is replaced; a cut in postcopy is waited out; either agent may be
+killed at any instant; old or empty records give neither two copies nor a false status; a VM can be moved again after any failure; and an abort
+leaves it at full speed. And from the documents: `stayed` and a successful cancel are binding, `lost` means dead, `vm stop` kills every copy, and a
+name is unique in the fleet.
+
+## How it checks
+
+Chaos starts a fresh fleet for each run, drains it once, and has its guest judge its own pages. `decant-lab inquest` differs in each:
+
+- **One fleet lives on.** Six VMs of 12 MiB move among four hosts without a break, so each fault meets second attempts, old records and a
+  controller that has been restarted. Operators cancel, hurry, stop and boot, knowing only the API. A host that is called drained loses its power at once.
+- **The guest judges nothing.** It writes down every read and write. The judge replays them across all of a VM's copies, and each read must give
+  the last write. It then holds every answer of the API against those diaries, and reads `/proc/PID/smaps` for tracking left on or huge mappings missing.
+- **Up to three faults overlap,** aimed at a handover. New ones are: an agent killed four times while it recovers; records put back under live
+  guests; a host that the controller cannot hear, but that hears it; and a controller that is frozen, or returns with an old or empty store.
+
+The judge can fail: with the last scan skipped, a zero marker dropped, or the source resumed after the commit, ten seconds were enough.
+
+## What it found
+
+On the code as it stood, all eight runs of 150 s failed.
+
+1. **Two copies ran, in six of the eight.** Each time, a source's records had been put back to before its commit, so it resumed a guest that it had
+   handed over. A destination put back likewise killed a VM that had arrived whole. The model had shown the first, and the answer had been a rule:
+   never restore `state_dir`. The options were to keep the rule, to refuse to start (which strands every VM on the host), or to keep the step where it
+   cannot be older than the guest. Each step is now also an extended attribute of the RAM file, and a new agent takes the later of the two.
+2. **`vm stop` succeeded while the VM ran on.** A new controller had never heard from the source, and killed only the incoming copy. It now refuses
+   while a silent host may have the VM.
+3. **A living VM was called `lost`,** in two ways. A source that forgot an attempt was taken to have lost the VM, though the destination might have
+   it. And a destination that returned to a record from postcopy called a guest dead that had long since moved on. Both are now `in-doubt`.
+4. **A living VM was listed as `failed`.** A dead copy from an earlier move stayed on its host for ever, and was all that a new controller could see.
+   Such copies are now cleared away, and the list says when another host may have one.
+5. **An agent aborted,** once. Its link had measured a rate of zero, and the pacer divided by it. The paced rate now has a floor.
+
+Two more came from reading, and have tests, but no run met them:
+
+6. **A boot that went unanswered could be repeated on another host,** so that two VMs of one name shared their disks.
+7. **`vm release --resume` was accepted while the destination was silent.** An operator can know that the VM never ran there, but a frozen
+   destination with the commit in its socket runs it on waking. That host must now answer, or be removed.
+
+Without records put back under live guests, no run read a wrong page or had two copies, and no host was falsely called drained.
+AFTER
+
+## Changed fault tests
+
+Each was run against an engine with its safeguard taken out.
+
+| test | without | result |
+| --- | --- | --- |
+| `with_postcopy_forbidden_every_page_comes_before_the_commit` | the wait for the last page | Fails, as it should. |
+| `a_round_5_copy_held_back_until_round_6_was_sent_does_not_win` | the fence | Fails. |
+| `a_stream_that_stalls_is_replaced` | the watchdog | Fails. |
+| `a_stream_that_flips_a_bit_is_replaced` | the checksum | **Passed 5 times in 25.** Since frames are compressed, its flip could spoil the LZ4 block, which is refused anyway. It now flips a page's contents, and failed 20 times in 20. |
+
+The tests of a reset, a flip and a stall had been one test, with all three in one move. That case is back beside them.
+
+Chaos's newer draw has more kinds of fault and more pairs. It is narrower in one way: a fault in precopy comes in the first 50 ms, not 100. The
+inquest strikes at any time. The verdict's excuse for a guest that dies on a full tmpfs is a real loosening, but a narrow one: it needs holes, a full
+tmpfs at the moment of death, and no engine that gave the guest up. It does not check that the signal was `SIGBUS`.
+
+## What is left
+
+- A VM that went down with its host is listed as `failed` only until the controller restarts.
+- Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
+- The inquest's seed fixes its draws, not its timing, so a failure is read from `_record.txt` and not replayed.
+- It leaves QEMU, etcd, rollouts, corrupt packets, mismatched peers and a full tmpfs to the other tests.
