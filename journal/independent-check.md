@@ -25,9 +25,9 @@ The judge can fail: with the last scan skipped, a zero marker dropped, or the so
 
 ## What it found
 
-On the code as it stood, all eight runs of 150 s failed.
+On the code as it stood, all eight runs of 150 s failed. Some of what follows showed only once the first finding was fixed.
 
-1. **Two copies ran, in six of the eight.** Each time, a source's records had been put back to before its commit, so it resumed a guest that it had
+1. **Two copies ran, in six of the eight.** In each, a source's records had been put back to before its commit, so it resumed a guest that it had
    handed over. A destination put back likewise killed a VM that had arrived whole. The model had shown the first, and the answer had been a rule:
    never restore `state_dir`. The options were to keep the rule, to refuse to start (which strands every VM on the host), or to keep the step where it
    cannot be older than the guest. Each step is now also an extended attribute of the RAM file, and a new agent takes the later of the two.
@@ -45,8 +45,9 @@ Two more came from reading, and have tests, but no run met them:
 7. **`vm release --resume` was accepted while the destination was silent.** An operator can know that the VM never ran there, but a frozen
    destination with the commit in its socket runs it on waking. That host must now answer, or be removed.
 
-Without records put back under live guests, no run read a wrong page or had two copies, and no host was falsely called drained.
-AFTER
+Every wrong page came with such a second copy, and no host was ever falsely called drained.
+
+After the fixes, six runs on fresh seeds found no breach: 633 faults, 8,646 requests, 2,443 handovers, 140 drains and 13.9 million reads.
 
 ## Changed fault tests
 
