@@ -37,3 +37,8 @@ fifth, which does not reach the bar, and it is not code that we want to own. Ker
 
 LZ4 is offered in the handshake, and tried only while the link is the bottleneck. Each frame tries one page from its middle first, so memory
 that does not compress cost 0.2% in the Xeon's profile. `compressible` drains in 0.47 of the wire limit (EPYC, one run).
+
+## The allocator
+
+With frames of 512 KiB, an agent's heap stood at 29 MiB after twenty moves instead of 9, and the test for leaks failed. The C library keeps freed
+buffers in an arena for each thread. jemalloc gives an arena's memory back when its threads end, and the test passes with it, unchanged.

@@ -37,7 +37,11 @@ wrong page in 12 runs. So a broken fence would pass most workloads, and `orderin
 | workload, postcopy forbidden | caught | sound runs `ok` |
 | --- | --- | --- |
 | 5 VMs of 16 MiB, one slow stream each | 6 of 6, once in one VM only | 21 of 24 |
-| 3 VMs of 64 MiB, two slow streams each (chosen) | 42 of 42; 41 as promise 1 | 72 of 74 |
+| 3 VMs of 64 MiB, two slow streams each | 42 of 42; 41 as promise 1 | 72 of 74 |
+| 1 VM of 512 MiB, six slow streams (chosen) | 12 of 12, with 35 to 63 wrong pages | 6 of 6 |
+
+The second stopped working when the engine learnt to rest a slow stream: there were no stragglers left to overtake. The sabotage now turns
+that resting off too, which by itself can harm no page.
 
 These were taken on a crowded machine (load up to 140, on 32 cores). In each sound run that was not `ok`, every page was right, but a limit "found nothing to act
 on": the lab sets limits one after another, and a migration can end first. At a load of 300, a third workload missed the bug altogether in one run of three.

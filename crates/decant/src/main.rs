@@ -19,6 +19,10 @@ use commands::{certs, events, host, migration, rollout, vm};
 use error::Error;
 use session::SessionArgs;
 
+/// The C library's allocator keeps a migration's buffers, in an arena for each thread, for ever.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const EXAMPLES: &str = "\
 Examples:
   decant host list

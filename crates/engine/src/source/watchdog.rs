@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use decant_protocol::BatchId;
+use decant_sabotage::Sabotage;
 
 /// Above TCP's shortest retransmission timeout, so that one lost packet retires nothing.
 const LEAST_PATIENCE: Duration = Duration::from_millis(300);
@@ -30,7 +31,7 @@ impl Watchdog {
         let is_slow = took > PROMPT.max(4 * self.usual);
         // Steps of one size up and down find the median, whatever the stragglers take.
         self.usual = self.usual.mul_f64(if took > self.usual { 1.1 } else { 1.0 / 1.1 });
-        if is_slow { 20 * took } else { Duration::ZERO }
+        if is_slow && !Sabotage::FenceRemoved.is_on() { 20 * took } else { Duration::ZERO }
     }
 
     /// Whether `oldest` has been the oldest for too long.
