@@ -271,7 +271,8 @@ impl<'a> Streams<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.state.lock().closed || self.outbox.is_closed()
+        // In this order, so that the streams' lock is not held while waiting for the outbox's.
+        self.outbox.is_closed() || self.state.lock().closed
     }
 }
 

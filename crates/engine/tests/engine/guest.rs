@@ -30,6 +30,8 @@ pub struct Puppet {
     pub on_pause: Mutex<Option<Hook>>,
     /// What loading its device state does.
     pub on_load: Mutex<Option<Hook>>,
+    /// What it does each time that pages have been protected, before they are read.
+    pub on_protect: Mutex<Option<Hook>>,
 }
 
 impl Puppet {
@@ -46,6 +48,7 @@ impl Puppet {
             killed: false.into(),
             on_pause: None.into(),
             on_load: None.into(),
+            on_protect: None.into(),
         })
     }
 
@@ -113,7 +116,7 @@ impl Vmm for Puppet {
     }
 
     fn await_device_writes(&self) -> Result<(), Error> {
-        Ok(())
+        self.on_protect.lock().as_ref().map_or(Ok(()), |hook| hook(self))
     }
 
     fn kill(&self) {

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use decant_api::{FailureKind, Postcopy};
 use decant_engine::ZeroPages;
@@ -22,36 +23,48 @@ fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
     let mut pair = Pair::new(Postcopy::Never);
     // So the rounds go on for as long as the guest writes.
     pair.attempt.goals.max_pause_ms = 0;
-    let copies = Arc::new(Mutex::new(Vec::new()));
-    let (overtaken, released) = (Flag::default(), Flag::default());
-    let tap = {
-        let (guest, copies) = (pair.old.clone(), copies.clone());
-        let (overtaken, released) = (overtaken.clone(), released.clone());
-        move |frame: &mut Frame| {
-            let Some(byte) = frame.copy_of(PAGE) else { return Fate::Pass };
-            let Round(round) = frame.header.round;
-            if round <= 5 {
-                // Fewer pages each time, so that the rounds look worth while.
-                (PAGE..PAGE + (2048 >> (round - 1))).for_each(|page| guest.write(page, round + 1));
-            }
-            if round == 5 {
-                overtaken.wait("round 6's copy is on the wire");
-                std::thread::sleep(std::time::Duration::from_millis(50));
-                released.raise();
-            } else if round == 6 {
-                overtaken.raise();
-            }
-            copies.lock().push((round, byte, frame.lane));
-            Fate::Pass
+    pair.attempt.goals.streams = 16;
+    let [held, overtaken] = std::array::from_fn(|_| Flag::default());
+
+    // Pages are protected once before round 1 and once in each round. The guest writes the round's
+    // number at once, so each round carries its number and calls for another, until round 6.
+    let (round, is_held) = (AtomicU8::new(0), held.clone());
+    *pair.old.on_protect.lock() = Some(Box::new(move |guest| {
+        let round = round.fetch_add(1, SeqCst);
+        if round == 6 {
+            is_held.wait("round 5's copy has been read");
         }
-    };
-    let moves = pair.start(tap);
-    released.wait("round 5's copy is released");
+        (PAGE..PAGE + 300).filter(|_| round <= 6).for_each(|page| guest.write(page, round));
+        Ok(())
+    }));
+
+    let copies = Arc::new(Mutex::new(Vec::new()));
+    let passed = copies.clone();
+    let moves = pair.start(move |frame| {
+        let Some(byte) = frame.copy_of(PAGE) else { return Fate::Pass };
+        let Round(round) = frame.header.round;
+        if round == 5 {
+            held.raise();
+            // Round 7 repeats round 6's copy. If it came last, it would cover up a stale page.
+            overtaken.wait("the later copies are on the wire");
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        if round >= 5 {
+            passed.lock().push((round, byte, frame.lane));
+        }
+        if round >= 7 {
+            overtaken.raise();
+        }
+        Fate::Pass
+    });
     let (out, _) = pair.moved(&moves);
+    until("round 5's copy is released", || copies.lock().iter().any(|copy| copy.0 == 5));
 
     let copies = copies.lock();
-    let [(6, 6, fast), (5, 5, slow), ..] = copies[4..] else { panic!("not forced: {copies:?}") };
-    assert_ne!(fast, slow);
+    let find =
+        |wanted| copies.iter().position(|&(round, byte, _)| (round, byte) == (wanted, wanted));
+    let (Some(new), Some(old)) = (find(6), find(5)) else { panic!("not forced: {copies:?}") };
+    assert!(new < old && copies[new].2 != copies[old].2, "not forced: {copies:?}");
     assert_eq!(pair.new.read(PAGE), 6);
     pair.assert_differs_in(&[]);
     assert!((5..=out.figures.rounds.len() as u64 + 1).contains(&out.figures.fences));
