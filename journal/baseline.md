@@ -1,0 +1,29 @@
+# The baseline
+
+Commit ec512c2 is the first that drained `workloads/host.toml` correctly. Gains in speed are quoted against it.
+
+These are three runs of each workload, with TLS and with that commit's own lab, on the machine of [the results](../docs/results.md),
+alternating with the runs there. All were `ok`, with no wrong page. Each cell is the median, with the worst run in brackets; for
+host, it is of the worst of its twelve VMs.
+
+| workload | drain s | wire ratio | wire GB | pause ms | postcopy s | lost work s | fault p99 ms | CPU-s a GiB | agent MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| quiet | 3.03 (3.05) | 1.102 (1.109) | 8.89 (8.92) | 4.9 (5.9) | 0.001 (0.006) | 0.00 (0.00) | 1.9 (2.2) | 4.54 (4.58) | 21 (21) |
+| hot | 4.64 (4.74) | 1.689 (1.724) | 12.72 (12.79) | 6.8 (8.8) | 0.084 (0.092) | 0.19 (0.21) | 9.2 (12.3) | 6.28 (6.74) | 25 (25) |
+| overrun | 9.84 (9.88) | 1.432 (1.437) | 11.93 (11.96) | 13.9 (15.6) | 0.935 (0.936) | 1.05 (1.07) | 11.3 (11.3) | 5.99 (6.17) | 23 (23) |
+| fault-storm | 4.01 (4.94) | 1.461 (1.795) | 11.39 (11.40) | 11.5 (18.8) | 0.860 (1.336) | 1.24 (1.83) | 37.9 (208.9) | 6.42 (6.67) | 30 (30) |
+| host | 10.86 (11.23) | 1.332 (1.378) | 31.98 (32.17) | 16.2 (17.8) | 0.095 (0.136) | 0.37 (0.46) | 9.7 (12.0) | 6.58 (6.62) | 52 (52) |
+
+## From there to 1e8f94e
+
+| workload | drain s | wire GB | pause ms | postcopy s | lost work s | fault p99 ms | CPU-s a GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| quiet | 3.03 to 2.94 | 8.89 to 8.81 | 4.9 to 13.1 | 0.001 to 0.005 | 0.00 to 0.01 | 1.9 to 1.5 | 4.54 to 4.43 |
+| hot | 4.64 to 3.11 | 12.72 to 9.17 | 6.8 to 6.2 | 0.08 to 0.35 | 0.19 to 0.39 | 9.2 to 0.9 | 6.28 to 4.82 |
+| overrun | 9.84 to 7.22 | 11.93 to 8.85 | 13.9 to 9.3 | 0.94 to 1.27 | 1.05 to 1.28 | 11.3 to 0.8 | 5.99 to 5.30 |
+| fault-storm | 4.01 to 3.37 | 11.39 to 9.80 | 11.5 to 7.4 | 0.86 to 1.43 | 1.24 to 1.45 | 37.9 to 1.1 | 6.42 to 5.63 |
+| host | 10.86 to 9.05 | 31.98 to 26.91 | 16.2 to 12.2 | 0.10 to 0.40 | 0.37 to 0.45 | 9.7 to 2.0 | 6.58 to 4.77 |
+
+The drains are shorter because less is sent twice ([cold-first](cold-first.md)), and the faults because queues are kept short
+([link-scheduler](link-scheduler.md)). Not all of it is gain: busy guests spend longer in postcopy and lose more work there, and
+quiet's pause is worse, though it spreads from 2.9 to 14.8 ms.
