@@ -155,6 +155,19 @@ fn a_vm_that_cannot_move_blocks_only_its_own_host() {
 }
 
 #[test]
+fn a_draining_host_keeps_its_turn_through_a_blip_but_not_through_an_outage() {
+    let mut rehearsal = one_at_a_time();
+    rehearsal.handovers(1);
+    let cut_off = rehearsal.cordoned().remove(0);
+    rehearsal.set_reachable(&cut_off, false);
+    assert_eq!((rehearsal.handovers(20), rehearsal.stage(&cut_off)), (vec![], Stage::Draining));
+    assert_eq!(rehearsal.handovers(40).len(), 1);
+    assert!(
+        matches!(rehearsal.stage(&cut_off), Stage::Waiting { obstacles } if !obstacles.is_empty())
+    );
+}
+
+#[test]
 fn room_is_made_when_no_host_has_it() {
     let crowded: [(u64, &[u64]); 4] = [(10, &[5, 1, 1]); 4];
     let mut rehearsal = start(fleet(&crowded), Policy::default());
