@@ -42,7 +42,7 @@ pub struct Driver {
     step: Step,
     guest: Option<Guest>,
     arrival: Option<Arc<Arrival>>,
-    helpers: Vec<JoinHandle<()>>,
+    workers: Vec<JoinHandle<()>>,
     inbox: Inbox,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
@@ -67,7 +67,7 @@ impl Driver {
         let started = stage.map(|stage| {
             Arrival::start(this.clone(), stage, host.link.clone(), inbox.clone(), ear.clone())
         });
-        let (arrival, helpers) = started.unzip();
+        let (arrival, workers) = started.unzip();
         if let Some(arrival) = &arrival {
             host.arrivals.lock().insert(this.id(), arrival.clone());
         }
@@ -77,7 +77,7 @@ impl Driver {
             step,
             guest,
             arrival,
-            helpers: helpers.unwrap_or_default(),
+            workers: workers.unwrap_or_default(),
             inbox,
             inputs,
             silence: Silence::new(ear),
@@ -256,8 +256,8 @@ impl Driver {
         }
         self.conclude();
         self.host.arrivals.lock().remove(&self.this.id());
-        for helper in self.helpers.drain(..) {
-            helper.join().expect("a helper thread panicked");
+        for worker in self.workers.drain(..) {
+            worker.join().expect("a worker thread panicked");
         }
         if let Some(guest) = self.guest.as_ref().filter(|_| self.step == Step::Completed) {
             guest.restore();

@@ -52,7 +52,9 @@ pub struct Driver {
     control: Option<Sender>,
     precopy: Option<JoinHandle<()>>,
     precopied: bool,
+    /// What the destination has told.
     loaded: bool,
+    running: bool,
     paused_at: Option<Instant>,
     /// Why there is no session.
     last_trouble: Option<Error>,
@@ -82,6 +84,7 @@ impl Driver {
             precopy: None,
             precopied: false,
             loaded: false,
+            running: false,
             paused_at: None,
             last_trouble: None,
             cause: Error::Restarted,
@@ -129,9 +132,8 @@ impl Driver {
             Input::Disconnected(error) => self.disconnected(error),
             Input::Heard(peer, reason) => {
                 self.loaded |= peer == Peer::Loaded;
-                if let Some(paused_at) =
-                    self.paused_at.filter(|_| matches!(peer, Peer::Running | Peer::Completed))
-                {
+                self.running |= matches!(peer, Peer::Running | Peer::Completed);
+                if let Some(paused_at) = self.paused_at.filter(|_| self.running) {
                     let pause = paused_at.elapsed().as_micros() as u64;
                     self.this.figures(|figures| *figures.pause_us.get_or_insert(pause));
                 }
@@ -189,7 +191,6 @@ impl Driver {
             }
             Step::Pausing if self.is_ready() && self.this.try_commit() => {
                 self.apply(Event::Ready);
-                self.outbox().push_missing();
                 self.this.mark(Milestone::Committed);
                 self.this.set_phase(Phase::PostcopyActive);
                 self.this.save();
@@ -199,6 +200,11 @@ impl Driver {
             _ => {}
         }
         if let Some(outbox) = self.outbox.as_ref().filter(|_| self.step == Step::Committed) {
+            // The last scan wakes every stream on both hosts, which would delay the handover's few
+            // threads. So it waits until the guest runs, unless that is slow in coming.
+            if self.running || self.paused_at.is_none_or(|at| at.elapsed() > TICK) {
+                outbox.push_missing();
+            }
             let remaining = outbox.owed_bytes();
             self.this.figures(|figures| figures.remaining_bytes = remaining);
         }

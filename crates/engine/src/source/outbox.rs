@@ -47,7 +47,7 @@ enum Stage {
     Precopy(Vec<Span>),
     /// Nowhere: the guest is about to be paused.
     Held,
-    /// The last scan of these stretches; then, once there is a cursor, what is owed from there on.
+    /// Once there is a cursor: the last scan of these stretches, then what is owed from there on.
     Paused {
         unscanned: Vec<Span>,
         cursor: Option<Page>,
@@ -205,7 +205,7 @@ impl Outbox {
 
 /// For the handover.
 impl Outbox {
-    /// The guest is paused: the streams start on the last scan.
+    /// The guest is paused, so its pages can be fetched.
     pub fn pause(&self) {
         self.change(|state| {
             if matches!(state.stage, Stage::Precopy(_) | Stage::Held) {
@@ -222,7 +222,7 @@ impl Outbox {
         matches!(state.stage, Stage::Paused { .. })
     }
 
-    /// Lets the streams send the pages that the last scan leaves missing.
+    /// Starts the streams on the last scan, and then on the pages that it leaves missing.
     pub fn push_missing(&self) {
         self.change(|state| {
             if let Stage::Paused { cursor, .. } = &mut state.stage {
@@ -285,7 +285,7 @@ impl Outbox {
     fn find_work(&self, state: &mut State) -> Option<Work> {
         let backlog = &mut state.backlog;
         match &mut state.stage {
-            Stage::Held | Stage::Closed => return None,
+            Stage::Held | Stage::Paused { cursor: None, .. } | Stage::Closed => return None,
             Stage::Paused { unscanned, .. } if !unscanned.is_empty() => return Some(Work::Scan),
             _ if backlog.peek().is_some() => {}
             Stage::Paused { cursor: Some(cursor), .. } if backlog.is_judged() => {

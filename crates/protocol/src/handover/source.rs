@@ -51,7 +51,7 @@ pub enum Event {
 /// What a source does to its guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    /// Pause it, send its device state, and start the last scan.
+    /// Pause it, and send its device state.
     Pause,
     /// Let it run.
     Resume,
