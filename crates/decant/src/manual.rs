@@ -32,7 +32,7 @@ mod tests {
         let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
         let lines = help.lines().map(|line| line.trim().trim_start_matches("sudo "));
         let calls = lines.filter(|line| line.starts_with("decant "));
-        calls.map(|line| line.split(['#', '&', '>']).next().unwrap().into()).collect()
+        calls.map(|line| line.split(['#', '&', '|', '>']).next().unwrap().into()).collect()
     }
 
     fn check(command: &clap::Command) {
