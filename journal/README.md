@@ -1,0 +1,31 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and what we got wrong.
+
+## Right pages
+
+- [Atomic page install](atomic-page-install.md), and why most pages are never published.
+- [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
+- [VMMs outlive the agent](vmms-outlive-the-agent.md).
+- QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md).
+
+## Speed
+
+- [The baseline](baseline.md) that later versions are measured against.
+- [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
+- [The last scan](last-scan.md), in the pause or after it.
+- [One scheduler for the link](link-scheduler.md), with four wrong guesses.
+- [Where the processor time goes](cpu.md).
+
+## The fleet
+
+- [Planning the night](planning-the-night.md).
+- [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
+- [What 400 real agents broke](four-hundred-agents.md).
+- For operators: [the package](packaging.md), [renewing certificates](renewing-certificates.md), [events and metrics](watching-the-fleet.md).
+
+## Proof, and what it broke
+
+- The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
+- [Model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
+- [An independent check of the promises](independent-check.md), which found the most.
