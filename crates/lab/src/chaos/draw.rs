@@ -57,7 +57,14 @@ impl Dice {
     fn host(&mut self, name: &str) -> Host {
         let (link_gbit, delay_ms) =
             (self.pick([0.5, 1.0, 1.0, 2.0, 5.0]), self.pick([0.0, 0.0, 0.0, 0.0, 0.3, 2.0]));
-        Host { name: name.into(), capacity_mib: 1024, link_gbit, delay_ms, mismatched: false }
+        Host {
+            name: name.into(),
+            capacity_mib: 1024,
+            link_gbit,
+            cap_gbit: None,
+            delay_ms,
+            mismatched: false,
+        }
     }
 
     fn vm(&mut self, index: usize, host: &str) -> Vm {

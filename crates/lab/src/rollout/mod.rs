@@ -124,6 +124,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
         name: name.clone(),
         capacity_mib: CAPACITY_MIB,
         link_gbit: 0.2,
+        cap_gbit: None,
         delay_ms: 0.0,
         mismatched: false,
     };

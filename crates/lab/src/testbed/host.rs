@@ -93,6 +93,9 @@ impl Host {
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
         }
+        if let Some(cap) = spec.cap_gbit {
+            config.insert("bandwidth".into(), format!("{cap}gbit").into());
+        }
         trust.configure(&mut config, &decant_trust::Principal::Host(name.clone()))?;
         let (config, log_file) = ((directory.join("agent.toml"), config), options.log_file(&name));
         let agent = Daemon::new(&options.decant, "agent", config, log_file)?;

@@ -253,7 +253,8 @@ fn problems(fleet: &Fleet, evidence: &Evidence, vms: &[VmReport]) -> Vec<String>
 /// The lesser of the sources' and the destinations' total rate, in bytes a second.
 fn wire_rate(fleet: &Fleet) -> Option<f64> {
     let sources = fleet.hosts.iter().filter(|host| fleet.drains(&host.name));
-    let out: f64 = sources.map(|host| host.link_gbit).sum();
+    let out: f64 =
+        sources.map(|host| host.link_gbit.min(host.cap_gbit.unwrap_or(f64::INFINITY))).sum();
     let gbit = out.min(fleet.destinations().map(|host| host.link_gbit).sum());
     (gbit > 0.0).then_some(gbit * 1e9 / 8.0)
 }

@@ -34,10 +34,9 @@ fn large_workloads_are_ok() {
 
 fn files() -> impl Iterator<Item = PathBuf> {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    fs::read_dir(directory)
-        .unwrap()
-        .map(|entry| entry.unwrap().path())
-        .filter(|path| path.is_file())
+    let directories = [directory.join("more"), directory];
+    let entries = directories.into_iter().flat_map(|directory| fs::read_dir(directory).unwrap());
+    entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file())
 }
 
 fn memory_mib(file: &Path) -> u64 {
