@@ -285,29 +285,6 @@ impl Scheduler {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_absurd_measurement_does_not_close_the_link() {
-        let now = Instant::now();
-        let mut scheduler = Scheduler::new(None, now);
-        let flow = scheduler.open(IpAddr::from([192, 0, 2, 1]), None, now);
-        scheduler.pace = Some(Pace::new(400.0, Duration::ZERO, now));
-        scheduler.sent(flow, 256 << 10, now);
-        assert_eq!(scheduler.ask(flow, now + Duration::from_secs(1)), Turn::Now);
-    }
-
-    #[test]
-    fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {
-        let (now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
-        let mut scheduler = Scheduler::new(None, now);
-        let (capped, younger) =
-            (scheduler.open(to, Some(1000), now), scheduler.open(to, None, now));
-        scheduler.sent(capped, 2000, now);
-        assert_eq!(scheduler.ask(capped, now), Turn::At(now + Duration::from_secs(2)));
-        assert_eq!(scheduler.ask(younger, now), Turn::Now);
-        scheduler.set_urgent(capped, true);
-        assert_eq!(scheduler.ask(capped, now), Turn::Now);
-    }
-}
+mod network;
+#[cfg(test)]
+mod tests;
