@@ -12,6 +12,9 @@ use decant_protocol::Round;
 /// A postcopy this short is not worth another round.
 const BRIEF: Duration = Duration::from_millis(3);
 
+/// A pause is more than its sending: the guest stops and starts, and the link has to fill.
+const PAUSE_MARGIN: f64 = 1.25;
+
 /// The shortest time over which a rate is believed.
 const SAMPLE: Duration = Duration::from_millis(20);
 
@@ -99,10 +102,11 @@ impl Policy {
             Postcopy::Auto if wasteful => switch("the guest rewrote too much of what was sent"),
             Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
             Postcopy::Never if outlook.round_over => {
-                if rest <= Duration::from_millis(self.goals.max_pause_ms) && !outlook.straggling {
+                let pause = rest.mul_f64(PAUSE_MARGIN);
+                if pause <= Duration::from_millis(self.goals.max_pause_ms) && !outlook.straggling {
                     switch("the rest fitted in the pause")
                 } else {
-                    self.persevere(rest, outlook.yielded || outlook.straggling)
+                    self.persevere(pause, outlook.yielded || outlook.straggling)
                 }
             }
             _ => Decision::Continue,
@@ -180,8 +184,8 @@ mod tests {
     #[test]
     fn without_postcopy_it_waits_for_the_pause_to_fit_or_gives_up() {
         let rounds = Outlook { round_over: true, ..Outlook::default() };
-        assert_eq!(first_stop(Postcopy::Never, rounds, &[900, 400, 51, 50]), Some(3));
+        assert_eq!(first_stop(Postcopy::Never, rounds, &[900, 400, 41, 40]), Some(3));
         let last = decisions(Postcopy::Never, rounds, &[2000; 9]).pop();
-        assert_eq!(last, Some(Decision::GiveUp { pause: Duration::from_secs(2) }));
+        assert_eq!(last, Some(Decision::GiveUp { pause: Duration::from_millis(2500) }));
     }
 }
