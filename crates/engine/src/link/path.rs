@@ -11,12 +11,16 @@ const LEAST_WINDOW_BYTES: usize = 1 << 20;
 /// How much more than the path holds is kept in flight. It covers the hosts' own work on each frame,
 /// which depends on their processors, so it is steered: up until a queue forms, and down again.
 const SLACK: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(12);
+const FIRST_SLACK: Duration = Duration::from_millis(6);
 
 /// The queue that keeps the link busy when a thread is late.
 const WANTED_QUEUE: Duration = Duration::from_millis(2);
 
 /// A queue this long is not a thread that woke late.
 const SATURATED: Duration = Duration::from_micros(500);
+
+/// Pings without a queue that show room on the network. A full one's queue can be empty for a moment.
+const CLEAR_PINGS: u8 = 3;
 
 #[derive(Debug)]
 pub struct Path {
@@ -31,6 +35,8 @@ pub struct Path {
     idle_trip: Option<Duration>,
     /// The last few pings, the latest first.
     trips: [Duration; 8],
+    /// How many more pings must meet no queue before it is clear.
+    doubt: u8,
 }
 
 impl Path {
@@ -39,10 +45,11 @@ impl Path {
             in_flight: 0,
             was_full: false,
             rate: Meter::new(now),
-            slack: *SLACK.end() / 2,
+            slack: FIRST_SLACK,
             latency: None,
             idle_trip: None,
             trips: Default::default(),
+            doubt: 0,
         }
     }
 
@@ -67,9 +74,9 @@ impl Path {
         self.in_flight >= LEAST_WINDOW_BYTES.max(window as usize)
     }
 
-    /// Whether the network plainly has room. A full one's queue can be empty for a moment.
+    /// Whether the network plainly has room.
     pub fn is_clear(&self) -> bool {
-        self.trips[..3].iter().all(|trip| trip.saturating_sub(self.idle_trip()) < SATURATED)
+        self.doubt == 0
     }
 
     /// Whether the network is the bottleneck.
@@ -102,9 +109,15 @@ impl Path {
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }
+        self.doubt = if self.is_saturated() { CLEAR_PINGS } else { self.doubt.saturating_sub(1) };
         let queue = self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip());
         let slack = (self.slack + WANTED_QUEUE / 4).saturating_sub(queue / 4);
         self.slack = slack.clamp(*SLACK.start(), *SLACK.end());
+    }
+
+    /// Pacing has ended. It kept the queue empty, which was no sign that the network has room.
+    pub fn unpace(&mut self) {
+        (self.slack, self.doubt) = (self.slack.min(FIRST_SLACK), CLEAR_PINGS);
     }
 
     /// The queue has been acted on, and only new pings can show that it is still there.

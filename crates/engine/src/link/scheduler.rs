@@ -229,7 +229,12 @@ impl Scheduler {
     /// Starts or stops pacing. Call it after every change.
     pub fn review(&mut self, now: Instant) {
         let hurried = self.flows.values().find(|flow| self.is_hurried(flow));
-        let Some(to) = hurried.map(|flow| flow.to) else { return self.pace = None };
+        let Some(to) = hurried.map(|flow| flow.to) else {
+            if self.pace.take().is_some() {
+                self.paths.values_mut().for_each(Path::unpace);
+            }
+            return;
+        };
         // A link that has never had a queue needs no pacing.
         if let Some(capacity) = self.capacity.median().filter(|_| self.pace.is_none()) {
             let path = &self.paths[&to];

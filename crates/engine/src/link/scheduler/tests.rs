@@ -83,6 +83,19 @@ fn the_link_goes_to_an_urgent_flow_and_otherwise_to_the_oldest() {
 }
 
 #[test]
+fn the_end_of_pacing_lets_no_burst_loose() {
+    let mut network = Network::new(25.0, NEAR);
+    let [first, second, urgent] = [40, 100, 40].map(|gbit| network.open(gbit));
+    network.run(200);
+    network.scheduler.set_urgent(urgent, true);
+    network.run(200);
+    network.close(urgent);
+    let shares = network.run(50);
+    assert!(shares[&first].queue < Duration::from_millis(5), "{shares:?}");
+    assert_eq!(shares[&second].gbit, 0.0);
+}
+
+#[test]
 fn a_flow_passes_one_that_a_slow_destination_holds_back() {
     let mut network = Network::new(25.0, NEAR);
     let [slow, fast] = [1, 25].map(|gbit| network.open(gbit));
