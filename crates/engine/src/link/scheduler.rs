@@ -235,10 +235,9 @@ impl Scheduler {
             }
             return;
         };
-        let path = &self.paths[&to];
-        if self.pace.is_none()
-            && let Some(capacity) = self.bottleneck(path)
-        {
+        // A link that has never had a queue needs no pacing.
+        if let Some(capacity) = self.capacity.median().filter(|_| self.pace.is_none()) {
+            let path = &self.paths[&to];
             self.pace = Some(Pace::new(capacity, path.idle_trip(), now));
             if !self.is_idle() {
                 self.clock.drain(path.latest_queue().min(path.interval()), now);
@@ -262,18 +261,6 @@ impl Scheduler {
 
     fn is_hurried(&self, flow: &Flow) -> bool {
         flow.urgent || flow.asked_to_hurry || self.arrivals > 0
-    }
-
-    /// The rate above which a queue forms on `path`. A link that has never had one needs no pacing.
-    fn bottleneck(&self, path: &Path) -> Option<f64> {
-        // A queue that a faster path lacks is not at this host, and the link's rate would not empty it.
-        let outruns = |other: &Path| {
-            !other.is_idle()
-                && other.rate() > path.rate()
-                && path.queue() > other.queue() + OVERLOADED
-        };
-        let is_narrow = path.rate() > 0.0 && self.paths.values().any(outruns);
-        if is_narrow { Some(path.rate()) } else { self.capacity.median() }
     }
 
     fn is_idle(&self) -> bool {

@@ -105,19 +105,6 @@ fn a_flow_passes_one_that_a_slow_destination_holds_back() {
 }
 
 #[test]
-fn a_guest_that_waits_on_a_slow_destination_gets_a_short_queue_beside_a_fast_flow() {
-    for gbit in [1, 10] {
-        let mut network = Network::new(25.0, NEAR);
-        let [slow, _] = [gbit, 25].map(|gbit| network.open(gbit));
-        network.run(500);
-        network.scheduler.set_urgent(slow, true);
-        network.run(50);
-        let share = &network.run(1000)[&slow];
-        assert!(share.gbit > 0.95 * f64::from(gbit) && share.queue < SHORT, "{share:?}");
-    }
-}
-
-#[test]
 fn the_operators_cap_holds_for_all_flows_together_even_when_a_guest_waits() {
     let mut network = Network::new(25.0, NEAR).capped(5.0);
     let [_, younger] = [25, 40].map(|gbit| network.open(gbit));
