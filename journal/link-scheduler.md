@@ -48,3 +48,17 @@ round trip of 5 us TCP's loss detection allows for none of that.
 Pacing gives back in idle link about what it saves in duplicates, and would make all of precopy depend on the pings. We kept the window.
 We also left the lab's links alone: changing the rig until the number is right would prove nothing. Headers and duplicates together put the
 floor of `wire_ratio` on this rig at about 1.035 before a single page is sent twice.
+
+## What a simulated link showed
+
+`link/scheduler/tests.rs` runs the scheduler against a fake clock and link, from 1 to 100 Gbit/s and with round trips up to 20 ms. It
+found two flaws that the lab's totals had hidden.
+
+**A burst when pacing ends.** Pacing empties the queue, so every path's slack crept up to 12 ms and every path looked clear. When a
+postcopy ended, two flows let their whole windows go, and the simulated queue reached 25 ms. Now the slack is cut back, and a flow passes
+only after three new pings. On `more/two-hot.toml` that made no difference that three runs could show (`wire_ratio` 1.08 before, 1.09 after).
+
+**One pace for the whole link.** A guest in postcopy on a slow destination, beside a fast flow, still meets that destination's queue: 9 ms
+in the simulation. We tried pacing at the slow path's rate whenever its queue was 1.5 ms longer than a faster path's. That cured the
+simulation and did nothing in the lab: on `more/slow-postcopy.toml` fault p99 was 11.8 ms with it and 11.0 without (medians of three
+alternating runs). It was taken out again. The cure is probably a pace for each path under the link's, which is not built.
