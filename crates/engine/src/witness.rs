@@ -57,6 +57,12 @@ pub fn catch_up(record: &Record, recorded: Step) -> Step {
         Some((epoch, step)) if epoch == record.attempt.epoch && step.byte() > recorded.byte() => {
             step
         }
+        // A later attempt began on this copy, so it had arrived.
+        Some((epoch, _))
+            if epoch > record.attempt.epoch && matches!(recorded, Step::Destination(_)) =>
+        {
+            Step::Destination(Destination::Completed)
+        }
         // The attempt has ended since, and the guest may have arrived whole and moved on.
         None if recorded == Step::Destination(Destination::Running) && !ram.exists() => {
             Step::Destination(Destination::Unknown)
