@@ -62,6 +62,10 @@ Each was run against an engine with its safeguard taken out.
 
 The tests of a reset, a flip and a stall had been one test, with all three in one move. That case is back beside them.
 
+On an overloaded machine the round-5 test often failed to force its case: 12 times in 96, with 48 at once on 12 cores. The fault was the engine's.
+A stuck stream acknowledges nothing, so it was never rested, and while the others rested it was given all the work. It now counts as slow, and the
+unchanged test failed 4 times in 192. Those four are not explained.
+
 Chaos's newer draw has more kinds of fault and more pairs. It is narrower in one way: a fault in precopy comes in the first 50 ms, not 100. The
 inquest strikes at any time. The verdict's excuse for a guest that dies on a full tmpfs is a real loosening, but a narrow one: it needs holes, a full
 tmpfs at the moment of death, and no engine that gave the guest up. It does not check that the signal was `SIGBUS`.

@@ -65,11 +65,15 @@ struct Live {
     last_batch: BatchId,
     /// It was slow, so until then it gets work only if all the others are slow too.
     resting_until: Instant,
+    /// When it last had a batch acknowledged, or nothing in flight.
+    moved_at: Instant,
 }
 
 impl Live {
     fn load(&self, now: Instant) -> (bool, usize) {
-        (now < self.resting_until, self.in_flight)
+        // One that is stuck earns no rest, and must not pass for the only quick one.
+        let is_stuck = self.in_flight > 0 && now > self.moved_at + TICK;
+        (is_stuck || now < self.resting_until, self.in_flight)
     }
 }
 
@@ -108,6 +112,7 @@ impl<'a> Streams<'a> {
             in_flight: 0,
             last_batch: BatchId::default(),
             resting_until: Instant::now(),
+            moved_at: Instant::now(),
         };
         let mut state = self.state.lock();
         if !state.closed {
@@ -244,6 +249,7 @@ impl<'a> Streams<'a> {
         let rest = state.watchdog.rest_after(permit.delivered());
         if let Some(live) = state.live.get_mut(&stream) {
             live.in_flight -= 1;
+            live.moved_at = Instant::now();
             live.resting_until = live.resting_until.max(Instant::now() + rest);
         }
     }
@@ -279,8 +285,11 @@ impl<'a> Streams<'a> {
 impl State {
     fn depart(&mut self, stream: StreamId, id: BatchId, permit: Permit) {
         self.in_flight.insert(id, (stream, permit));
-        self.live
-            .entry(stream)
-            .and_modify(|live| (live.in_flight, live.last_batch) = (live.in_flight + 1, id));
+        if let Some(live) = self.live.get_mut(&stream) {
+            if live.in_flight == 0 {
+                live.moved_at = Instant::now();
+            }
+            (live.in_flight, live.last_batch) = (live.in_flight + 1, id);
+        }
     }
 }
