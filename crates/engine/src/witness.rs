@@ -43,8 +43,7 @@ impl Guest {
 
     /// It takes no room on the tmpfs. If it fails, the record still stands.
     pub(crate) fn witness(&self, epoch: u64, step: Step) {
-        let value = [&epoch.to_le_bytes()[..], &[step.byte()]].concat();
-        if let Err(error) = setxattr(&self.ram, ATTRIBUTE, &value, XattrFlags::empty()) {
+        if let Err(error) = testify(&self.ram, epoch, step) {
             tracing::warn!(%error, "cannot note the handover's step on the RAM file");
         }
     }
@@ -59,7 +58,8 @@ pub fn catch_up(record: &Record, recorded: Step) -> Step {
         }
         // A later attempt began on this copy, so it had arrived.
         Some((epoch, _))
-            if epoch > record.attempt.epoch && matches!(recorded, Step::Destination(_)) =>
+            if epoch > record.attempt.epoch
+                && matches!(recorded, Step::Destination(step) if !step.is_over()) =>
         {
             Step::Destination(Destination::Completed)
         }
@@ -71,9 +71,35 @@ pub fn catch_up(record: &Record, recorded: Step) -> Step {
     }
 }
 
+fn testify(ram: &Path, epoch: u64, step: Step) -> rustix::io::Result<()> {
+    let value = [&epoch.to_le_bytes()[..], &[step.byte()]].concat();
+    setxattr(ram, ATTRIBUTE, &value, XattrFlags::empty())
+}
+
 fn testimony(ram: &Path) -> Option<(u64, Step)> {
     let mut value = [0; 9];
     getxattr(ram, ATTRIBUTE, &mut value).ok()?;
     let [epoch @ .., step] = value;
     Some((u64::from_le_bytes(epoch), Step::from_byte(step)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_arrival_was_completed_if_a_later_attempt_began_on_its_copy() {
+        let ram = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        let attempt = serde_json::json!({
+            "id": "1", "ticket": "", "epoch": 7, "source": "a", "destination": "b", "goals": {},
+            "vm": { "name": "vm", "memory_mib": 1, "vmm": "any" },
+        });
+        let mut record = Record::new(serde_json::from_value(attempt).unwrap(), None, 0);
+        record.ram = Some(ram.path().into());
+        let rewound = Step::Destination(Destination::Running);
+        testify(ram.path(), 7, rewound).unwrap();
+        assert_eq!(catch_up(&record, rewound), rewound);
+        testify(ram.path(), 8, Step::Source(Source::Precopy)).unwrap();
+        assert_eq!(catch_up(&record, rewound), Step::Destination(Destination::Completed));
+    }
 }

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, RUN_BYTES, Run};
+use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, RUN_BYTES, Run};
 use crate::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
 
 /// The pages of one frame.
@@ -45,6 +45,9 @@ impl Batch {
 
     /// Adds as much of `run` as fits with `limit` pages to read, and gives back the rest.
     fn add(&mut self, run: Run, limit: u32) -> Span {
+        if self.runs.len() == MAX_RUNS {
+            return run.span;
+        }
         let mut len = run.span.len().min(MAX_PAGES - self.pages);
         if run.fill == Fill::Data {
             len = len.min(limit.saturating_sub(self.data_pages));
@@ -247,7 +250,10 @@ impl Backlog {
         written.iter().for_each(|&span| self.written(span));
         let mut verdict = Batch::empty(Round::FINAL);
         for span in self.owed.gaps(stretch) {
-            verdict.add(Run { span, fill: Fill::Keep }, 0);
+            assert!(
+                verdict.add(Run { span, fill: Fill::Keep }, 0).is_empty(),
+                "a verdict fits a frame"
+            );
         }
         verdict
     }
@@ -302,6 +308,19 @@ mod tests {
         let verdict = backlog.judge(ALL, &[Span::page(199)]);
         assert_eq!(kept(&verdict), [Span::new(0, 64), Span::new(128, 199)]);
         assert_eq!(backlog.owed().len(), 65);
+    }
+
+    #[test]
+    fn a_verdict_on_every_other_page_fits_one_frame() {
+        let all = Span::new(0, MAX_PAGES);
+        let mut backlog = Backlog::new(PageSet::of(all.end, [all]));
+        backlog.cut(all);
+        let holes = backlog.take().unwrap();
+        let id = backlog.launch(STREAM, holes);
+        backlog.placed(id);
+        backlog.pause();
+        let written: Vec<_> = all.split(1).step_by(2).collect();
+        assert_eq!(backlog.judge(all, &written).runs.len(), MAX_RUNS);
     }
 
     #[test]

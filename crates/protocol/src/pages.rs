@@ -19,12 +19,16 @@ pub const MAX_DATA_PAGES: u32 = 128;
 /// The most pages that one frame speaks of.
 pub const MAX_PAGES: u32 = 1 << 15;
 
+/// The most runs in a batch: enough for a verdict on every other page.
+pub const MAX_RUNS: usize = MAX_PAGES as usize / 2;
+
 /// Bytes in a run.
 pub const RUN_BYTES: usize = size_of::<WireRun>();
 
-/// The longest body.
-pub const MAX_BODY_BYTES: usize =
-    MAX_DATA_PAGES as usize * PAGE_BYTES + MAX_PAGES as usize * RUN_BYTES + size_of::<U32>();
+/// The longest body. Each page that is read may turn out to be a run of its own.
+pub const MAX_BODY_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES
+    + (MAX_RUNS + MAX_DATA_PAGES as usize) * RUN_BYTES
+    + size_of::<U32>();
 
 /// What a run of pages holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -37,8 +37,13 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let life = last.hello.at..last.exited.unwrap_or(f64::INFINITY);
     let handovers = [arrival(vm, last), departure(vm, last)];
     let needs = |outage: &Outage| {
-        let in_handover =
-            |it: &Handover| it.hosts.contains(&&*outage.host) && it.span.contains(&outage.from);
+        let in_handover = |it: &Handover| {
+            // A crash is noted before its signals land, and a state may still be loaded in between.
+            let was_landing = outage.harm == Harm::Crashed
+                && (outage.from..outage.from + DYING).contains(&it.span.start)
+                && it.span.start < outage.until;
+            it.hosts.contains(&&*outage.host) && (it.span.contains(&outage.from) || was_landing)
+        };
         (outage.host == last.hello.host && life.contains(&outage.from))
             || handovers.iter().flatten().any(in_handover)
     };

@@ -135,6 +135,16 @@ fn a_source_in_doubt_may_stay_paused_but_not_let_go() {
 }
 
 #[test]
+fn a_destination_may_load_the_state_as_its_crash_lands() {
+    let crashed = |from, until| {
+        Story::until(21.0).harmed("b", Harm::Crashed, from, until).dies(DESTINATION, 21.1)
+    };
+    assert!(crashed(20.999, 25.0).broken().is_empty());
+    assert_eq!(crashed(20.8, 20.9).broken(), [4]);
+    assert_eq!(crashed(20.0, 25.0).broken(), [4]);
+}
+
+#[test]
 fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
     let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
     assert_eq!(lost().broken(), [4]);
