@@ -1,6 +1,7 @@
 //! An agent, a controller or a member of etcd, as a process: starting it, killing it and keeping its accounts.
 
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -52,7 +53,8 @@ impl Daemon {
         if state.child.is_none() {
             let program = Path::new(command.get_program()).display().to_string();
             let advice = || format!("starting {program}: {}", self.advice);
-            state.child = Some(command.spawn().with_context(advice)?);
+            // In the lab's group, a frozen daemon would be hung up on when the lab's shell exits.
+            state.child = Some(command.process_group(0).spawn().with_context(advice)?);
         }
         Ok(())
     }
