@@ -35,6 +35,8 @@ On the code as it stood, all eight runs of 150 s failed. Some of what follows sh
    while a silent host may have the VM.
 3. **A living VM was called `lost`,** in two ways. A source that forgot an attempt was taken to have lost the VM, though the destination might have
    it. And a destination that returned to a record from postcopy called a guest dead that had long since moved on. Both are now `in-doubt`.
+   A third way was found later: a rewound destination called an old, completed move `lost`. It now counts an arrival as completed once a later
+   attempt has begun on its copy (`witness.rs`).
 4. **A living VM was listed as `failed`.** A dead copy from an earlier move stayed on its host for ever, and was all that a new controller could see.
    Such copies are now cleared away, and the list says when another host may have one.
 5. **An agent aborted,** once. Its link had measured a rate of zero, and the pacer divided by it. The paced rate now has a floor.
@@ -64,11 +66,37 @@ The tests of a reset, a flip and a stall had been one test, with all three in on
 
 On an overloaded machine the round-5 test often failed to force its case: 12 times in 96, with 48 at once on 12 cores. The fault was the engine's.
 A stuck stream acknowledges nothing, so it was never rested, and while the others rested it was given all the work. It now counts as slow, and the
-unchanged test failed 4 times in 192. Those four are not explained.
+unchanged test failed 4 times in 192. The test was at fault too: it wrote from the wiretap, and a late thread made the rounds skip its page.
+It has since been rewritten so that the guest writes as each round protects, and forcing the case no longer relies on timing.
 
 Chaos's newer draw has more kinds of fault and more pairs. It is narrower in one way: a fault in precopy comes in the first 50 ms, not 100. The
 inquest strikes at any time. The verdict's excuse for a guest that dies on a full tmpfs is a real loosening, but a narrow one: it needs holes, a full
 tmpfs at the moment of death, and no engine that gave the guest up. It does not check that the signal was `SIGBUS`.
+
+## The repeat, by a second reader
+
+After the last fixes, a second reader ran six fresh seeds on the release build of `f2f6cee`, at a load of up to 180: 717 faults, 12,420 requests,
+4,616 handovers, 222 drains and 16.0 million reads. No page was wrong, no second copy ran, and no host was falsely called drained. The judge covers
+every promise but the fifth, since no peer is mismatched. Of the fourth it does not time the grace.
+
+**Five runs were `ok`. Seed 909970 broke promise 7: a living VM was listed as `failed`, with no word of doubt, in one answer.** It had moved from `a` to
+`c`. Then `a` crashed back to old records, and the controller lost its store. The list was answered when `a` and `b` had been added again and `c`
+had not, so `a`'s dead copy was all that the controller could see. The next answer, 48 ms later, was right, and nothing acted on the wrong one.
+But it would stand for as long as `c` was left out, and `a` had reported an `in-doubt` move to `c`, so the controller could have known better.
+
+The same reader went through the other changed tests:
+
+| change | as strict? |
+| --- | --- |
+| The round-5 test, rewritten | Stricter: the old copy now waits for round 7 too, which could have covered it up. It passed 20 times in 20 under that load. |
+| The bit flip | Stricter: only the checksum can catch it. |
+| `stragglers.toml` | The assertions are the same. But the sabotage now also stops slow streams resting, and the sound run does not, so the pair differ in two things. It shows that the checker sees a stale page; the round-5 test is what holds the fence. |
+| A crash that is still landing excuses a loss | Looser, and rightly. In chaos run 1554 the state was loaded 0.17 ms after the crash was noted, and the guest died 4 ms later. The excuse needs a crash of one of the two hosts, under 0.5 s old and not yet healed; a test holds both limits. |
+| QEMU's links at 0.4 Gbit/s, not 1 | Yes. No assertion changed, and each fault waits for its phase. |
+| The full tmpfs | Stricter. With no fault, its postcopy took 0.69 to 0.84 s in three runs, so only a real wait passes 5 s. |
+| `host remove` before the wrongful resume | Yes. The controller now demands it, and the checker must still find the second copy. |
+| The drain test without its overtaken report | No, but that case is gone: reports come on one ordered stream, and `link.rs` drops those of a stream that it has given up. No unit test holds that guard. |
+| The frozen leader | Only one version was ever committed. Nothing makes sure that its request is in the socket before the leader wakes. |
 
 ## What is left
 
