@@ -83,6 +83,7 @@ every promise but the fifth, since no peer is mismatched. Of the fourth it does 
 `c`. Then `a` crashed back to old records, and the controller lost its store. The list was answered when `a` and `b` had been added again and `c`
 had not, so `a`'s dead copy was all that the controller could see. The next answer, 48 ms later, was right, and nothing acted on the wrong one.
 But it would stand for as long as `c` was left out, and `a` had reported an `in-doubt` move to `c`, so the controller could have known better.
+It now names such a host in the reason. Records too old to name it cannot help, and [the promises](../docs/promises.md) say so.
 
 The same reader went through the other changed tests:
 

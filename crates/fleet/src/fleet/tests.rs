@@ -371,3 +371,14 @@ fn a_dead_copy_that_was_left_behind_does_not_pass_for_the_vm() {
     script.says("b", Some((Running, 2)), None);
     assert_eq!(script.step(), release(false));
 }
+
+#[test]
+fn a_vm_is_not_simply_called_dead_while_it_may_have_moved_to_a_host_that_is_not_known() {
+    let (old, attempt) = Script::draining();
+    let mut script = old.with_a_new_controller();
+    let attempt = Attempt { destination: "c".into(), ..attempt };
+    script.says("b", None, None);
+    script.says("a", Some((VmState::Failed, 2)), failed(&attempt, Fate::InDoubt));
+    let reason = script.fleet.vms().remove(0).reason.unwrap_or_default();
+    assert!(reason.contains("host `c` may have another copy"), "{reason}");
+}

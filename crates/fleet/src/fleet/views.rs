@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use decant_api::agent::{Report, Stamp};
 use decant_api::controller::{self, Drain, DrainPlan};
-use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
+use decant_api::{Fate, Migration, MigrationId, Phase, Vm, VmState};
 
 use super::moves::Move;
 use super::{Error, Fleet, Host, Intent};
@@ -68,7 +68,17 @@ impl Fleet {
     fn other_holder(&self, vm: &str) -> Option<&String> {
         let holder =
             self.hosts.iter().find(|(_, host)| host.may_hide(vm) || host.live_copy(vm).is_some());
-        holder.map(|(name, _)| name)
+        holder.map(|(name, _)| name).or_else(|| self.unknown_heir(vm))
+    }
+
+    /// A host that a VM may have moved to, and that this controller has not been told of.
+    fn unknown_heir(&self, vm: &str) -> Option<&String> {
+        let may_have_moved = |record: &&Move| {
+            record.attempt.vm == vm
+                && !self.hosts.contains_key(&record.attempt.destination)
+                && self.merged(record).failure.is_none_or(|it| it.fate == Fate::InDoubt)
+        };
+        self.moves.all().find(may_have_moved).map(|record| &record.attempt.destination)
     }
 
     /// Migrations under way and lately ended, oldest first.
