@@ -27,5 +27,5 @@ One file for each key decision: the problem, the options with their numbers, the
 ## Proof, and what it broke
 
 - The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
-- [Model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
+- [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [An independent check of the promises](independent-check.md), which found the most.

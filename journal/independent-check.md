@@ -84,6 +84,7 @@ every promise but the fifth, since no peer is mismatched. Of the fourth it does 
 had not, so `a`'s dead copy was all that the controller could see. The next answer, 48 ms later, was right, and nothing acted on the wrong one.
 But it would stand for as long as `c` was left out, and `a` had reported an `in-doubt` move to `c`, so the controller could have known better.
 It now names such a host in the reason. Records too old to name it cannot help, and [the promises](../docs/promises.md) say so.
+After that fix, the same seed and five fresh ones were all `ok`: 674 faults, 12,577 requests, 4,386 handovers, 184 drains and 16.0 million reads.
 
 The same reader went through the other changed tests:
 
