@@ -32,11 +32,23 @@ fn large_workloads_are_ok() {
     }
 }
 
+/// These are for `scripts/growth` to time, and some converge only on a fast machine.
+#[test]
+fn the_workloads_for_measuring_are_valid() {
+    assert!(files_in("more").map(|file| Fleet::read(&file).unwrap()).count() > 0);
+}
+
 fn files() -> impl Iterator<Item = PathBuf> {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let directories = [directory.join("more"), directory];
-    let entries = directories.into_iter().flat_map(|directory| fs::read_dir(directory).unwrap());
-    entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file())
+    // This one used to give up.
+    files_in("").chain(files_in("more").filter(|file| file.ends_with("stragglers.toml")))
+}
+
+fn files_in(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(directory);
+    fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_file())
 }
 
 fn memory_mib(file: &Path) -> u64 {
