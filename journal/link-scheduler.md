@@ -59,6 +59,6 @@ postcopy ended, two flows let their whole windows go, and the simulated queue re
 only after three new pings. On `more/two-hot.toml` that made no difference that three runs could show (`wire_ratio` 1.08 before, 1.09 after).
 
 **One pace for the whole link.** A guest in postcopy on a slow destination, beside a fast flow, still meets that destination's queue: 9 ms
-in the simulation. We tried pacing at the slow path's rate whenever its queue was 1.5 ms longer than a faster path's. That cured the
+in the simulation. We tried pacing at the slow path's rate whenever its queue was 1.5 ms longer than a faster path's (`517618a`). That cured the
 simulation and did nothing in the lab: on `more/slow-postcopy.toml` fault p99 was 11.8 ms with it and 11.0 without (medians of three
 alternating runs). It was taken out again. The cure is probably a pace for each path under the link's, which is not built.
