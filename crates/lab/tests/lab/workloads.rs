@@ -35,7 +35,8 @@ fn large_workloads_are_ok() {
 /// These are for `scripts/growth` to time, and some converge only on a fast machine.
 #[test]
 fn the_workloads_for_measuring_are_valid() {
-    assert!(files_in("more").map(|file| Fleet::read(&file).unwrap()).count() > 0);
+    let fleets: Result<Vec<_>, _> = files_in("more").map(|file| Fleet::read(&file)).collect();
+    assert!(!fleets.unwrap().is_empty());
 }
 
 fn files() -> impl Iterator<Item = PathBuf> {
