@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use crate::delta::Delta;
-use crate::{Goals, Migration, MigrationId, Vm, VmSpec};
+use crate::{Figures, Goals, Migration, MigrationId, Phase, Vm, VmSpec};
 
 /// The whole truth about one host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -75,6 +75,25 @@ pub struct Attempt {
     pub destination: String,
     /// What is asked of it.
     pub goals: Goals,
+}
+
+impl Attempt {
+    /// Its story before anything has happened.
+    pub fn unstarted(&self, figures: Figures) -> Migration {
+        Migration {
+            id: self.id,
+            vm: self.vm.name.clone(),
+            epoch: self.epoch,
+            source: self.source.clone(),
+            destination: self.destination.clone(),
+            goals: self.goals,
+            phase: Phase::Setup,
+            failure: None,
+            timeline: Vec::new(),
+            figures,
+            streams: Vec::new(),
+        }
+    }
 }
 
 /// Tells the source to start.

@@ -12,7 +12,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_api::agent::Attempt;
-use decant_api::{Figures, Migration, Phase};
+use decant_api::{Figures, Migration};
 use decant_protocol::handover::{destination, source};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -56,19 +56,8 @@ pub struct Record {
 
 impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
-        let migration = Migration {
-            id: attempt.id,
-            vm: attempt.vm.name.clone(),
-            epoch: attempt.epoch,
-            source: attempt.source.clone(),
-            destination: attempt.destination.clone(),
-            goals: attempt.goals,
-            phase: Phase::Setup,
-            failure: None,
-            timeline: Vec::new(),
-            figures: Figures { total_bytes, remaining_bytes: total_bytes, ..Figures::default() },
-            streams: Vec::new(),
-        };
+        let figures = Figures { total_bytes, remaining_bytes: total_bytes, ..Figures::default() };
+        let migration = attempt.unstarted(figures);
         Self { attempt, address, ram: None, migration, acknowledged: false }
     }
 }

@@ -170,17 +170,5 @@ impl Fleet {
 
 /// An attempt that no host has heard of yet.
 pub(crate) fn ordered(attempt: &Attempt) -> Migration {
-    Migration {
-        id: attempt.id,
-        vm: attempt.vm.name.clone(),
-        epoch: attempt.epoch,
-        source: attempt.source.clone(),
-        destination: attempt.destination.clone(),
-        goals: attempt.goals,
-        phase: Phase::Setup,
-        failure: None,
-        timeline: Vec::new(),
-        figures: Figures { total_bytes: attempt.vm.memory_mib << 20, ..Figures::default() },
-        streams: Vec::new(),
-    }
+    attempt.unstarted(Figures { total_bytes: attempt.vm.memory_mib << 20, ..Figures::default() })
 }
