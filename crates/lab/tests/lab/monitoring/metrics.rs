@@ -113,6 +113,12 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
 }
 
 #[test]
+fn each_alert_fires_when_it_should_and_no_sooner() {
+    let cases = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/monitoring/alert-cases.yml");
+    run(Command::new("promtool").args(["test", "rules", cases]));
+}
+
+#[test]
 fn a_monitor_gets_metrics_alone_and_a_host_not_even_those() {
     sandboxed(|| {
         let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
