@@ -19,4 +19,10 @@ the key matches, the certificate is valid now and it names the same holder; othe
 a paused guest to resume, and expiry comes with time alone, with no one having changed anything. So it logs an error, starts, and heals
 when the files are renewed. The controller shows the reason in `host list`.
 
-**Left open.** The authority lasts ten years and cannot be rolled over: a directory trusts one.
+**Replacing the authority.** Cross-signing would save one round of copying, but needs chains, and a stolen key stays trusted until a last
+round anyway. So `ca.pem` simply holds old and new for a while: trust both, renew, trust one. The last step is refused while a certificate
+in the directory still needs the old one.
+
+Its test found a poor error. In TLS 1.3 a client finishes its handshake before the server has judged it, so a refused certificate showed as
+"channel closed". Until then both ends had always had the same `ca.pem`, and a client could judge its own certificate first. The doctor now
+waits for the server's verdict, and other commands point to the doctor.

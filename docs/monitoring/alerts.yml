@@ -59,4 +59,4 @@ groups:
         expr: decant_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. See `decant certs --renew`."
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. See `decant certs DIR --renew`."

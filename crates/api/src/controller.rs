@@ -54,14 +54,14 @@ pub enum Drain {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrainPlan {
     /// The moves still to start, those that only make room on other hosts included.
-    pub moves: Vec<DrainMove>,
+    pub moves: Vec<ProposedMove>,
     /// What would be left.
     pub obstacles: Vec<Obstacle>,
 }
 
-/// One move of a [`DrainPlan`].
+/// A move that a dry run would have made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DrainMove {
+pub struct ProposedMove {
     /// The VM.
     pub vm: String,
     /// The size of its RAM.

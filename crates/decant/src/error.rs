@@ -65,7 +65,7 @@ fn hint(error: &decant_http::Error) -> &'static str {
     match error {
         decant_http::Error::Refused(_) => "",
         decant_http::Error::Unanswered { .. } => {
-            "\nCheck that it runs (`systemctl status decant-controller`), and that --controller and --certs or --plaintext match its configuration."
+            "\nCheck that it runs (`systemctl status decant-controller`), and that --controller and --certs or --plaintext match its configuration. `decant doctor` may tell more."
         }
     }
 }

@@ -12,7 +12,8 @@ mod units;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::error::{ContextKind, ContextValue};
+use clap::{CommandFactory, Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller};
 
 use commands::{certs, events, host, migration, rollout, vm};
@@ -86,13 +87,27 @@ enum Command {
 /// The control plane waits far more than it works, and threads are better spent on pages.
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
-    match run(Cli::parse()).await {
+    match run(Cli::try_parse().unwrap_or_else(|error| with_noun(error).exit())).await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("decant: {error}");
             error.exit_code()
         }
     }
+}
+
+/// Points those who say `decant drain`, as they would with kubectl or virsh, to `decant host drain`.
+fn with_noun(mut error: clap::Error) -> clap::Error {
+    let Some(ContextValue::String(verb)) = error.get(ContextKind::InvalidSubcommand) else {
+        return error;
+    };
+    let cli = Cli::command();
+    let nouns = cli.get_subcommands().filter(|noun| noun.find_subcommand(verb).is_some());
+    let meant: Vec<_> = nouns.map(|noun| format!("decant {} {verb}", noun.get_name())).collect();
+    if !meant.is_empty() {
+        error.insert(ContextKind::SuggestedSubcommand, ContextValue::Strings(meant));
+    }
+    error
 }
 
 async fn run(Cli { session, command }: Cli) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use hyper::Uri;
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls};
 
@@ -43,13 +43,21 @@ impl Connector {
     }
 }
 
-/// When the certificate of the `server` at `address` expires.
+/// When the certificate of the `server` at `address` expires. Fails too if it refuses ours.
 pub async fn certificate_expiry(
     address: SocketAddr,
     server: &Principal,
     identity: &Identity,
 ) -> io::Result<SystemTime> {
-    let connecting = async { secure(TcpStream::connect(address).await?, server, identity).await };
+    let connecting = async {
+        let mut stream = secure(TcpStream::connect(address).await?, server, identity).await?;
+        // A server refuses a client after the client's side of the handshake is over, so hear it out.
+        let _ = stream.shutdown().await;
+        match stream.read_u8().await {
+            Err(error) if tls_cause(&error).is_some() => Err(explain(error)),
+            _ => Ok(stream),
+        }
+    };
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     let chain = stream.get_ref().1.peer_certificates().expect("the server has been verified");
     identity.expiry_of(&chain[0]).map_err(io::Error::other)
@@ -66,13 +74,20 @@ async fn secure(
     tls.connect(server.server_name(), socket).await.map_err(explain)
 }
 
+fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
+    error.get_ref()?.downcast_ref()
+}
+
 fn explain(error: io::Error) -> io::Error {
-    let Some(cause) = error.get_ref().and_then(|it| it.downcast_ref()) else { return error };
+    let Some(cause) = tls_cause(&error) else { return error };
     match (Flaw::of(cause), cause) {
         (Some(flaw), _) => io::Error::other(format!("its certificate {flaw}")),
         (None, rustls::Error::InvalidMessage(_)) => {
             io::Error::other("it does not speak TLS; if it has `plaintext = true`, so must callers")
         }
+        (None, rustls::Error::AlertReceived(alert)) => io::Error::other(format!(
+            "it does not trust our certificate ({alert:?}); check its `ca.pem` and its clock"
+        )),
         (None, _) => error,
     }
 }

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::controller::{
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm,
+};
 use decant_api::events::Event;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_api::{Console, Migration, MigrationId, Vm};
@@ -106,6 +108,11 @@ impl ControllerClient {
     /// Starts to move a VM, once.
     pub async fn migrate_vm(&self, name: &str, migrate: &MigrateVm) -> Result<Migration, Error> {
         self.0.post(&["vms", name, "migrate"], migrate).await
+    }
+
+    /// Where [`Self::migrate_vm`] would send it now.
+    pub async fn plan_move(&self, name: &str, migrate: &MigrateVm) -> Result<ProposedMove, Error> {
+        self.0.post(&["vms", name, "migrate", "dry-run"], migrate).await
     }
 
     /// Migrations under way and lately ended, oldest first.

@@ -7,11 +7,14 @@ use std::path::Path;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rcgen::{ExtendedKeyUsagePurpose as Purpose, KeyUsagePurpose};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
+use crate::credentials::Credentials;
 use crate::{CA, CERT, Error, KEY, Principal};
 
 const CA_KEY: &str = "ca-key.pem";
+const PEM_START: &str = "-----BEGIN CERTIFICATE-----";
 const AUTHORITY_LIFE: Duration = Duration::days(3650);
 const CERTIFICATE_LIFE: Duration = Duration::days(730);
 /// A certificate is valid from this long ago, for hosts whose clocks are behind.
@@ -22,7 +25,8 @@ const SECRET: u32 = 0o600;
 /// Signs certificates. Whoever can read its directory can speak as anyone.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
-    certificate_pem: String,
+    /// The certificates of the authorities that the fleet trusts, in PEM. This one's is the last.
+    trusted: String,
     life: Duration,
 }
 
@@ -31,19 +35,41 @@ impl Authority {
     pub fn open_or_create(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let dir = dir.as_ref();
         if !dir.join(CA).exists() {
-            let key = KeyPair::generate()?;
-            write(dir, CA_KEY, &key.serialize_pem(), SECRET)?;
-            write(dir, CA, &authority_params().self_signed(&key)?.pem(), PUBLIC)?;
+            create(dir, "")?;
         }
-        let read = |path: &Path| fs::read_to_string(path).map_err(|e| Error::unusable(path, e));
         let key_path = dir.join(CA_KEY);
         let key =
             KeyPair::from_pem(&read(&key_path)?).map_err(|e| Error::unusable(&key_path, e))?;
         Ok(Self {
             issuer: Issuer::new(authority_params(), key),
-            certificate_pem: read(&dir.join(CA))?,
+            trusted: read(&dir.join(CA))?,
             life: CERTIFICATE_LIFE,
         })
+    }
+
+    /// Puts a new authority in the place of the one in a directory. The old one's key is gone, but
+    /// it is trusted until [`Self::retire_predecessors`].
+    pub fn replace(dir: &Path) -> Result<Self, Error> {
+        create(dir, &read(&dir.join(CA))?)?;
+        Self::open_or_create(dir)
+    }
+
+    /// Stops trusting earlier authorities, unless one of `holders` has its certificate from one.
+    pub fn retire_predecessors(dir: &Path, holders: &[&Path]) -> Result<Self, Error> {
+        let mut this = Self::open_or_create(dir)?;
+        this.trusted.drain(..this.trusted.rfind(PEM_START).unwrap_or_default());
+        let own = CertificateDer::from_pem_slice(this.trusted.as_bytes())
+            .map_err(|cause| Error::unusable(&dir.join(CA), cause))?;
+        for &holder in holders {
+            let alone = Credentials::trusting(vec![own.clone()], holder)?;
+            alone.judge(&alone.certificate).or(Err(Error::NotRenewed(holder.into())))?;
+        }
+        write(dir, CA, &this.trusted, PUBLIC).map(|()| this)
+    }
+
+    /// Tells a holder's directory which authorities to trust.
+    pub fn introduce(&self, dir: &Path) -> Result<(), Error> {
+        write(dir, CA, &self.trusted, PUBLIC)
     }
 
     /// Makes its certificates valid for this long instead of two years, but for ten at most.
@@ -65,10 +91,18 @@ impl Authority {
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
 
-        write(dir.as_ref(), CA, &self.certificate_pem, PUBLIC)?;
+        self.introduce(dir.as_ref())?;
         write(dir.as_ref(), KEY, &key.serialize_pem(), SECRET)?;
         write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)
     }
+}
+
+/// Makes an authority, to be trusted along with its `predecessors`.
+fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
+    let key = KeyPair::generate()?;
+    let own = authority_params().self_signed(&key)?.pem();
+    write(dir, CA_KEY, &key.serialize_pem(), SECRET)?;
+    write(dir, CA, &format!("{predecessors}{own}"), PUBLIC)
 }
 
 fn authority_params() -> CertificateParams {
@@ -84,6 +118,10 @@ fn params(common_name: &str, life: Duration) -> CertificateParams {
     params.distinguished_name.push(DnType::CommonName, common_name);
     (params.not_before, params.not_after) = (now - BACKDATING, now + life);
     params
+}
+
+fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|cause| Error::unusable(path, cause))
 }
 
 fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls::{client::Resumption, version::TLS13};
@@ -26,20 +26,25 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(dir: &Path) -> Result<Self, Error> {
+        Self::trusting(authorities(&dir.join(CA))?, dir)
+    }
+
+    /// Loads a directory as if its `ca.pem` held `authorities`.
+    pub fn trusting(authorities: Vec<CertificateDer<'static>>, dir: &Path) -> Result<Self, Error> {
         let certificate = read(&dir.join(CERT))?;
         let principal = Principal::of(&certificate)?;
-        Self::new(principal, read(&dir.join(CA))?, certificate, read(&dir.join(KEY))?)
+        Self::new(principal, authorities, certificate, read(&dir.join(KEY))?)
             .map_err(|cause| Error::unusable(dir, cause))
     }
 
     fn new(
         principal: Principal,
-        authority: CertificateDer<'static>,
+        authorities: Vec<CertificateDer<'static>>,
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, rustls::Error> {
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
+        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
@@ -81,6 +86,13 @@ fn provider() -> CryptoProvider {
     use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
+}
+
+/// There are several while one authority takes over from another, and never none.
+fn authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
+        .map_err(|cause| Error::unusable(path, cause))
 }
 
 fn read<T: PemObject>(path: &Path) -> Result<T, Error> {

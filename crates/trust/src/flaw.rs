@@ -11,7 +11,7 @@ use crate::Principal;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
     /// It was valid until then.
-    #[error("expired at {}; make a new one with `decant certs --renew`", date(*.0))]
+    #[error("expired at {}; make a new one with `decant certs DIR --renew`", date(*.0))]
     Expired(SystemTime),
     /// It will be valid from then.
     #[error("is not valid before {}; set the clocks right", date(*.0))]

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::credentials::Credentials;
 use crate::{CA, CERT, Error, Flaw, KEY, Principal};
 
-/// A certificate with its key, and the authority that peers must come from. Cheap to clone.
+/// A certificate with its key, and the authorities that peers must come from. Cheap to clone.
 ///
 /// Ask it for settings anew for each connection: if the files have been renewed, it takes them up. Connections that
 /// are open carry on as they are.
@@ -64,7 +64,7 @@ impl Identity {
         self.current().judge(certificate)
     }
 
-    /// Settings that admit any client of the same authority. The server must then check its [`Principal`].
+    /// Settings that admit any client of a trusted authority. The server must then check its [`Principal`].
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.current().server.clone()
     }

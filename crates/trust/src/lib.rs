@@ -53,6 +53,12 @@ pub enum Error {
         /// Whom it should.
         wanted: Principal,
     },
+    /// An earlier authority is still needed.
+    #[error(
+        "the certificate in {0} is not a valid one of the newest authority; \
+         run `decant certs DIR --renew`, and copy the files out, before you retire the old"
+    )]
+    NotRenewed(PathBuf),
     /// A file could not be written.
     #[error("cannot write {path}: {cause}; choose a directory that this user may write to")]
     Write {

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use self::builder::Document;
 use crate::agent::{Attempt, Delta, Outgoing, Release, Report, Stamp};
-use crate::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
+use crate::controller::{AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm};
 use crate::events::Event;
 use crate::overview::{Overview, Sample};
 use crate::rollout::{DryRun, Forecast, Rollout, StartRollout};
@@ -37,6 +37,8 @@ pub fn controller() -> Value {
     api.delete("/v1/vms/{name}", "Kill every copy of a VM").gives_nothing();
     api.get("/v1/vms/{name}/console/{from}", "Read a console from an offset").gives::<Console>();
     api.post("/v1/vms/{name}/migrate", "Move a VM once").takes::<MigrateVm>().gives::<Migration>();
+    api.post("/v1/vms/{name}/migrate/dry-run", "Show where it would go")
+        .takes::<MigrateVm>().gives::<ProposedMove>();
     api.post("/v1/vms/{name}/release", "Settle a held copy").takes::<ReleaseVm>().gives_nothing();
 
     api.get("/v1/migrations", "List migrations under way and lately ended").lists::<Migration>();

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::controller::{AddHost, Drain, DrainMove, DrainPlan, Host};
+use decant_api::controller::{AddHost, Drain, DrainPlan, Host};
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
@@ -30,20 +30,30 @@ pub enum Command {
     },
     /// Forget a host that is empty, or switched off for good
     #[command(after_help = "Example:\n  decant host remove a")]
-    Remove { name: String },
+    Remove {
+        /// The host
+        name: String,
+    },
     /// List the hosts
     List,
     /// Close a host to further VMs
     #[command(after_help = "Example:\n  decant host cordon a")]
-    Cordon { name: String },
+    Cordon {
+        /// The host
+        name: String,
+    },
     /// Open a host to VMs, and end its drain
     #[command(after_help = "Example:\n  decant host uncordon a")]
-    Uncordon { name: String },
+    Uncordon {
+        /// The host
+        name: String,
+    },
     /// Cordon a host and move every VM off it; exit code 0 means that it may be rebooted
     #[command(after_help = "Examples:
   decant host drain a --dry-run
   decant host drain a --timeout 30m && ssh a reboot")]
     Drain {
+        /// The host
         name: String,
         /// Wait on while the drain is blocked, instead of exiting with code 3
         #[arg(long, conflicts_with = "no_wait")]
@@ -93,11 +103,7 @@ impl Command {
 async fn rehearse(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
     session.output.result(&plan, |DrainPlan { moves, obstacles }| {
-        let row = |it: &DrainMove| {
-            [it.vm.clone(), units::mib(it.memory_mib), it.source.clone(), it.destination.clone()]
-        };
-        let moves = table(["VM", "MEMORY", "FROM", "TO"], moves.iter().map(row));
-        format!("{moves}\n{}", show::obstacles(obstacles, "\n")).trim_end().into()
+        format!("{}\n{}", show::planned(moves), show::obstacles(obstacles, "\n")).trim_end().into()
     });
     match plan.obstacles[..] {
         [] => Ok(()),
@@ -122,7 +128,9 @@ async fn drain(session: &Session, name: &str, patient: bool, wait: Wait) -> Resu
     });
     match host.drain {
         Some(Drain::Drained) => Ok(()),
-        Some(_) => Err(Error::Blocked(format!("host {name} is blocked for now; {goes_on}"))),
+        Some(_) => Err(Error::Blocked(format!(
+            "host {name} is not drained, so do not reboot it; {goes_on}"
+        ))),
         None => Err(Error::Failed(format!("host {name} was uncordoned before it was drained"))),
     }
 }

@@ -25,7 +25,10 @@ pub enum Command {
     Abort,
     /// Say that a host has been patched, if no hook does
     #[command(after_help = "Example:\n  decant rollout done a")]
-    Done { host: String },
+    Done {
+        /// The host
+        host: String,
+    },
 }
 
 #[derive(clap::Args)]

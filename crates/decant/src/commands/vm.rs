@@ -9,7 +9,7 @@ use decant_api::{Goals, Postcopy, Vm, VmSpec};
 
 use super::migration::see_through;
 use crate::session::{Session, Wait};
-use crate::show::{table, word};
+use crate::show::{planned, table, word};
 use crate::{Error, units};
 
 #[derive(clap::Subcommand)]
@@ -24,32 +24,43 @@ pub enum Command {
     /// Print the latest output of a VM's serial console
     #[command(after_help = "Example:\n  decant vm console web --follow")]
     Console {
+        /// The VM
         name: String,
         /// Go on printing, wherever the VM moves
         #[arg(long, short, conflicts_with = "json")]
         follow: bool,
     },
-    /// Move a VM to another host
+    /// Move a running VM to another host; exit code 0 means that it runs there
     #[command(after_help = "Examples:
+  decant vm migrate web --dry-run
   decant vm migrate web --bandwidth 10gbit
   decant vm migrate web --to b --postcopy never --max-pause 50ms")]
+    #[command(override_usage = "decant vm migrate [OPTIONS] <NAME> [--to <HOST>]")]
     Migrate {
+        /// The VM
         name: String,
         /// The destination; by default the controller chooses
         #[arg(long, value_name = "HOST")]
         to: Option<String>,
+        /// Show where it would go, and change nothing; exit code 3 if it has nowhere to
+        #[arg(long, conflicts_with_all = ["wait", "no_wait", "timeout"])]
+        dry_run: bool,
         #[command(flatten)]
         goals: GoalArgs,
         #[command(flatten)]
         wait: Wait,
     },
-    /// Kill a VM, or clear away a failed one
+    /// Kill a VM at once, with no shutdown of its guest; or clear away a failed one
     #[command(after_help = "Example:\n  decant vm stop web")]
-    Stop { name: String },
+    Stop {
+        /// The VM
+        name: String,
+    },
     /// Settle a held copy, which may or may not have run on its last destination
     #[command(group = clap::ArgGroup::new("verdict").required(true))]
     #[command(after_help = "Example:\n  decant vm release web --discard")]
     Release {
+        /// The VM
         name: String,
         /// Run it again: you vouch that it never ran elsewhere, and never will
         #[arg(long, group = "verdict")]
@@ -62,6 +73,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Start {
+    /// A name that no other VM has
     name: String,
     /// The size of its RAM, such as 4GiB
     #[arg(long, value_name = "SIZE", value_parser = units::parse_mib)]
@@ -85,16 +97,16 @@ pub struct Start {
 /// Each replaces one of a VM's goals.
 #[derive(clap::Args)]
 pub struct GoalArgs {
-    /// Whether the guest may resume before all its pages have arrived
+    /// Whether the guest may resume before all its pages have arrived [a new VM's: auto]
     #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
     postcopy: Option<Postcopy>,
-    /// With `--postcopy never`, the longest pause to aim for, such as 50ms
+    /// With `--postcopy never`, the longest pause to aim for [a new VM's: 50ms]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     max_pause: Option<u64>,
-    /// How long to wait for a silent host in postcopy, such as 30s; or `forever`
+    /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
     #[arg(long, value_name = "TIME", value_parser = parse_grace)]
     grace: Option<Grace>,
-    /// How many connections carry its pages
+    /// How many connections carry its pages [a new VM's: 16]
     #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
     /// A cap on its precopy, such as 10gbit; it is lifted at the pause
@@ -131,7 +143,12 @@ impl Command {
                 output.result(&console, |console| console.text.trim_end().into());
             }
             Self::Console { name, follow: true } => follow_console(session, &name).await?,
-            Self::Migrate { name, to, goals, wait } => {
+            Self::Migrate { name, to, dry_run: true, .. } => {
+                let request = MigrateVm { destination: to, goals: None };
+                let plan = controller.plan_move(&name, &request).await?;
+                output.result(&plan, |plan| planned(std::slice::from_ref(plan)));
+            }
+            Self::Migrate { name, to, goals, wait, .. } => {
                 let own = controller.vms().await?.into_iter().find(|vm| vm.spec.name == name);
                 let goals = own.map(|vm| goals.over(vm.spec.goals));
                 let migration =

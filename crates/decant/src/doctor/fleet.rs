@@ -1,5 +1,7 @@
 //! The checks of the controllers and the hosts, as an operator reaches them from here.
 
+use std::fmt::Display;
+use std::io;
 use std::net::SocketAddr;
 
 use decant_api::agent::Report;
@@ -26,7 +28,10 @@ pub async fn examine(session: &SessionArgs) -> Vec<Finding> {
     let (identity, mut findings) = (identity.as_ref(), Vec::new());
     findings.extend(identity.map(|it| it.expiry().map_or_else(failed, lasts_until).of("operator")));
     for &address in &session.controller {
-        let outcome = server(address, &Principal::controller(), identity).await;
+        let outcome = greet(address, &Principal::controller(), identity).await;
+        let outcome = outcome.unwrap_or_else(|error| {
+            failed(format!("{error}; run `decant doctor` on that machine"))
+        });
         findings.push(outcome.of(format!("controller {address}")));
     }
     match ControllerClient::any_of(&session.controller, identity).hosts().await {
@@ -63,24 +68,27 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     if !host.reachable {
         return Err(failed(crate::show::silence(host)));
     }
-    let report = AgentClient::new(&host.name, host.address, identity).report().await;
-    let report = report.map_err(|error| {
+    let not_from_here = |error: &dyn Display| {
         warning(format!("{error}; the controller reaches it, so check from there"))
-    })?;
+    };
+    let certificate = greet(host.address, &Principal::Host(host.name.clone()), identity).await;
+    let certificate = certificate.map_err(|error| not_from_here(&error))?;
+    let report = AgentClient::new(&host.name, host.address, identity).report().await;
+    let report = report.map_err(|error| not_from_here(&error))?;
     let streams = SocketAddr::new(host.address.ip(), report.stream_port);
     knock(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
     })?;
-    match server(host.address, &Principal::Host(host.name.clone()), identity).await {
-        Outcome { verdict: Verdict::Ok, .. } => Ok(report),
-        trouble => Err(trouble),
-    }
+    if certificate.verdict == Verdict::Ok { Ok(report) } else { Err(certificate) }
 }
 
-async fn server(address: SocketAddr, who: &Principal, identity: Option<&Identity>) -> Outcome {
-    let outcome = match identity {
+async fn greet(
+    address: SocketAddr,
+    who: &Principal,
+    identity: Option<&Identity>,
+) -> io::Result<Outcome> {
+    match identity {
         Some(identity) => certificate_expiry(address, who, identity).await.map(lasts_until),
         None => knock(address).await.map(|()| ok("it takes connections")),
-    };
-    outcome.unwrap_or_else(|error| failed(format!("{error}; run `decant doctor` on that machine")))
+    }
 }

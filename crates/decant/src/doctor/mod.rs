@@ -109,7 +109,9 @@ fn lasts_until(expiry: SystemTime) -> Outcome {
         expiry.duration_since(SystemTime::now()).unwrap_or_default().as_secs() / DAY.as_secs();
     match days {
         RENEWAL_DAYS.. => ok(format!("the certificate lasts {days} more days")),
-        _ => warning(format!("the certificate lasts {days} more days; run `decant certs --renew`")),
+        _ => warning(format!(
+            "the certificate lasts {days} more days; run `decant certs DIR --renew`"
+        )),
     }
 }
 

@@ -7,9 +7,11 @@ pub mod rollout;
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
-use decant_api::controller::{Host, Obstacle};
+use decant_api::controller::{Host, Obstacle, ProposedMove};
 pub use decant_api::word;
 use serde::Serialize;
+
+use crate::units;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -44,6 +46,13 @@ pub fn table<const N: usize>(
         column.set_padding((0, 3));
     }
     table.trim_fmt()
+}
+
+pub fn planned(moves: &[ProposedMove]) -> String {
+    let row = |it: &ProposedMove| {
+        [it.vm.clone(), units::mib(it.memory_mib), it.source.clone(), it.destination.clone()]
+    };
+    table(["VM", "MEMORY", "FROM", "TO"], moves.iter().map(row))
 }
 
 pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {

@@ -83,8 +83,11 @@ fn standing(phase: Phase, figures: &Figures, goals: &Goals) -> String {
         _ => false,
     };
     if let Some(ms) = left.saturating_mul(1000).checked_div(rate).filter(|_| holds) {
-        let time = units::time(Duration::from_millis(ms));
-        text += &format!(" at {}, about {time}", units::rate(rate));
+        let time = match ms {
+            ..1000 => "under a second".into(),
+            _ => format!("about {}", units::time(Duration::from_millis(ms))),
+        };
+        text += &format!(" at {}, {time}", units::rate(rate));
     }
     text
 }

@@ -39,6 +39,33 @@ fn an_agent_whose_certificate_has_expired_starts_and_takes_up_a_new_one_as_it_ru
 }
 
 #[test]
+fn the_authority_is_replaced_under_running_daemons_one_machine_at_a_time() {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    site.copy("certs", "authority");
+    site.copy("certs/operator", "stolen");
+    let step = |flag| {
+        site.expect(&format!("certs authority {flag}"), 0, "");
+        for holder in ["hosts/a", "operator", "controller"] {
+            site.copy(&format!("authority/{holder}"), &format!("certs/{holder}"));
+            // So that the controller connects anew, as the doctor does to both.
+            site.expect("host remove a", 0, "removed");
+            site.expect("host add a IP:7401", 0, "open");
+            site.expect("doctor", 0, "1 of 1 passed");
+        }
+    };
+    step("--new-authority");
+    site.expect("certs authority --retire-old-authority", 2, "run `decant certs DIR --renew`");
+    step("--renew");
+    site.copy("authority/ca.pem", "stolen/ca.pem");
+    site.expect("host list --certs stolen", 0, "open");
+    step("--retire-old-authority");
+    site.expect("host list --certs stolen", 4, "`decant doctor`");
+    site.expect("doctor --certs stolen", 1, "does not trust our certificate");
+}
+
+#[test]
 fn the_doctor_passes_a_sound_site_and_finds_each_flaw() {
     let mut site = Site::start();
     let doctor = "doctor --controller-config controller.toml --agent-config";

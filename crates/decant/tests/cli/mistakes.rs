@@ -22,6 +22,9 @@ fn in_typing() {
     #[rustfmt::skip]
     check(&Site::start(), &[
         ("host drian a", 2, "unrecognized subcommand 'drian'", "'drain'"),
+        ("drain a", 2, "unrecognized subcommand 'drain'", "'decant host drain'"),
+        ("migrate web", 2, "unrecognized subcommand 'migrate'", "'decant vm migrate'"),
+        ("vm migrate web b", 2, "unexpected argument 'b'", "--to <HOST>"),
         ("host drain a --dryrun", 2, "unexpected argument '--dryrun'", "'--dry-run'"),
         ("host drain nowhere", 2, "no host `nowhere`", "decant host list"),
         ("vm migrate ghost", 2, "no VM `ghost`", "decant vm list"),
@@ -43,7 +46,7 @@ fn with_certificates() {
     site.expect("certs other", 0, "made");
     #[rustfmt::skip]
     check(&site, &[
-        ("host list --certs old/operator", 2, "expired at", "decant certs --renew"),
+        ("host list --certs old/operator", 2, "expired at", "decant certs DIR --renew"),
         ("host list --certs other/operator", 4, "from another authority", "one `decant certs` directory"),
         ("host list --certs certs", 2, "certs/cert.pem", "a directory that `decant certs` made"),
         ("host list --certs certs/hosts/a", 2, "host `a` does not allow", "operators command"),
@@ -75,12 +78,12 @@ fn in_starting_a_daemon() {
 fn in_running_a_fleet() {
     let mut site = Site::start();
     let start = "vm start web --memory 32MiB --vmm mine";
-    check(&site, &[(start, 3, "no other host is open", "add, uncordon")]);
+    check(&site, &[(start, 3, "no host is open", "add, uncordon")]);
     site.launch("agent");
     site.expect("host add a IP:7401", 0, "open");
     #[rustfmt::skip]
     check(&site, &[
-        ("vm start web --memory 4GiB --vmm mine", 3, "room for 64 MiB, not 4096 MiB", "Make room"),
+        ("vm start web --memory 4GiB --vmm mine", 3, "room for 64 MiB, not 4096 MiB", "add a host"),
         ("vm start web --memory 32MiB --vmm qemu", 3, "no VMM called `qemu`", "`[vmm.qemu]` table"),
         ("host add b IP:7401", 4, "that of host `a`", "check the address"),
         ("host add c IP:7409", 4, "Connection refused", "decant doctor"),

@@ -53,6 +53,12 @@ impl Site {
         fs::write(self.path(name), text.replace("IP", &self.ip.to_string())).unwrap();
     }
 
+    /// Copies a file or a directory over another.
+    pub fn copy(&self, from: &str, to: &str) {
+        let status = Command::new("cp").args(["-rT", from, to]).current_dir(&self.dir).status();
+        assert!(status.unwrap().success());
+    }
+
     /// Writes `name` as the agent's file with one change.
     pub fn mistype(&self, name: &str, right: &str, wrong: &str) {
         let text = fs::read_to_string(self.path("agent.toml")).unwrap();
@@ -129,7 +135,7 @@ impl Site {
     pub fn make_expired_certificates(&self) {
         fs::create_dir(self.path("old")).unwrap();
         for file in ["ca.pem", "ca-key.pem"] {
-            fs::copy(self.path("certs").join(file), self.path("old").join(file)).unwrap();
+            self.copy(&format!("certs/{file}"), &format!("old/{file}"));
         }
         self.expect("certs old --host a --valid-for 0s", 0, "made");
         // Certificates count whole seconds.

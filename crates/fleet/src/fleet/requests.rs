@@ -1,7 +1,7 @@
 //! What operators may ask for, and why they may be refused.
 
 use decant_api::agent::{Outgoing, Release};
-use decant_api::controller::{AddHost, MigrateVm, ReleaseVm, StartVm};
+use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ReleaseVm, StartVm};
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmState};
 use decant_trust::Principal;
 
@@ -146,8 +146,14 @@ impl Fleet {
         Ok(Boot { host, spec })
     }
 
-    /// Finds a destination for a VM. Carry the result out as an [`Order::Move`](super::Order::Move).
+    /// Books a VM's move. Carry the result out as an [`Order::Move`](super::Order::Move).
     pub fn migrate_vm(&mut self, vm: &str, request: MigrateVm) -> Result<Outgoing, Error> {
+        let planned = self.plan_move(vm, request.destination.as_deref())?;
+        Ok(self.order_move(vm, &planned.source, &planned.destination, request.goals))
+    }
+
+    /// Finds a destination for a VM, or checks the `wanted` one.
+    pub fn plan_move(&self, vm: &str, wanted: Option<&str>) -> Result<ProposedMove, Error> {
         self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
         let occupants = self.hosts.iter().flat_map(|(name, host)| {
             host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
@@ -161,11 +167,12 @@ impl Fleet {
             }
             Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
             Motion::Held => Err(Error::NotRunning(vm.into())),
-            Motion::Still => {
-                let destination =
-                    self.choose(spec, Some(source), request.destination.as_deref())?;
-                Ok(self.order_move(vm, &source.clone(), &destination, request.goals))
-            }
+            Motion::Still => Ok(ProposedMove {
+                vm: vm.into(),
+                memory_mib: spec.memory_mib,
+                source: source.clone(),
+                destination: self.choose(spec, Some(source), wanted)?,
+            }),
         }
     }
 

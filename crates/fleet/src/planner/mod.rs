@@ -16,7 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, HashSet};
 
 use decant_api::VmSpec;
-use decant_api::controller::{DrainMove, DrainPlan, Obstacle};
+use decant_api::controller::{DrainPlan, Obstacle, ProposedMove};
 
 use rooms::{Booked, Fit, Misfit, Rooms, Traveller, Trust};
 pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
@@ -77,7 +77,7 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> Drain
         Motion::Still => booked.iter().all(|it| it.vm.spec.name != vm.spec.name),
         motion => motion == Motion::Held,
     };
-    let named = |booked: &&Booked| DrainMove {
+    let named = |booked: &&Booked| ProposedMove {
         vm: booked.vm.spec.name.clone(),
         memory_mib: booked.vm.spec.memory_mib,
         source: snapshot.hosts[booked.source].name.into(),

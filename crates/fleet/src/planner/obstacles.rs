@@ -45,11 +45,13 @@ impl<'a> Rooms<'a> {
             .filter(|&host| Some(host) != traveller.source)
             .filter_map(|host| self.why_not(traveller, host))
             .collect();
-        let none_open = "no other host is open and answers; add, uncordon or bring back one";
+        let other = if traveller.source.is_some() { "other " } else { "" };
+        let none_open =
+            format!("no {other}host is open and answers; add, uncordon or bring back one");
         match (&examples[..], traveller.vm.setbacks.last()) {
-            ([], None) => none_open.into(),
+            ([], None) => none_open,
             ([], Some(last)) => format!("{none_open} (its last move failed: {})", last.reason),
-            _ => format!("no host can take it: {}. Make room, or add a host", examples.join("; ")),
+            _ => format!("no host can take it: {}. Mend that, or add a host", examples.join("; ")),
         }
     }
 

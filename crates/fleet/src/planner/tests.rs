@@ -140,7 +140,7 @@ fn what_fits_leaves_and_the_rest_is_explained() {
     assert_eq!(routes(&moves), ["a1>b"]);
     assert_eq!(
         reason(&plan),
-        "no host can take it: host `b` has room for 4 MiB, not 8 MiB. Make room, or add a host"
+        "no host can take it: host `b` has room for 4 MiB, not 8 MiB. Mend that, or add a host"
     );
 }
 

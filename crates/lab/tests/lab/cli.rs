@@ -98,6 +98,7 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
         ("vm start new --memory 1MiB --vmm lab --settings @/absent.json", 2, "/absent.json"),
         ("vm start new --memory 1GiB --vmm lab", 3, "room"),
         ("vm migrate vm --to b", 3, "room"),
+        ("vm migrate vm --dry-run", 3, "room"),
         ("host drain a --dry-run", 3, "room"),
         ("host drain a", 3, "room"),
     ] {
@@ -117,7 +118,9 @@ fn a_dry_run_changes_nothing_and_ctrl_c_ends_only_the_waiting() {
     let up = Up::start();
     let plan = up.json("host drain a --dry-run");
     assert_eq!([&plan["moves"][0]["vm"], &plan["moves"][0]["destination"]], ["vm", "b"]);
-    assert_eq!(up.json("host list")[0]["cordoned"], false);
+    assert_eq!(up.json("vm migrate vm --dry-run"), plan["moves"][0]);
+    let hosts = up.json("host list");
+    assert!(hosts[0]["cordoned"] == false && hosts[1]["used_mib"] == 0, "{hosts}");
 
     // At this cap precopy takes minutes.
     let mut migrate = up.command("vm migrate vm --bandwidth 1mbit");

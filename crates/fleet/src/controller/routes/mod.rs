@@ -12,7 +12,9 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
-use decant_api::controller::{AddHost, DrainPlan, Host, MigrateVm, ReleaseVm, StartVm};
+use decant_api::controller::{
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm,
+};
 use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, ProblemKind, Vm};
 use decant_http::{Caller, Json, Path, Refusal, Reply, audited, lines};
@@ -43,6 +45,7 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
         .route("/v1/vms/{name}", delete(stop_vm))
         .route("/v1/vms/{name}/console/{from}", get(console))
         .route("/v1/vms/{name}/migrate", post(migrate_vm))
+        .route("/v1/vms/{name}/migrate/dry-run", post(plan_move))
         .route("/v1/vms/{name}/release", post(release_vm))
         .route("/v1/migrations", get(migrations))
         .route("/v1/migrations/{id}", get(migration))
@@ -185,6 +188,14 @@ async fn migrate_vm(
     let id = outgoing.attempt.id;
     leader.start_move(outgoing).await?;
     migration(Leading(leader), Path(id)).await
+}
+
+async fn plan_move(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    Json(request): Json<MigrateVm>,
+) -> Reply<ProposedMove> {
+    Ok(Json(leader.read(|fleet| fleet.plan_move(&name, request.destination.as_deref()))?))
 }
 
 async fn release_vm(

@@ -139,6 +139,7 @@ fn the_controller_is_as_its_document_says() {
             eventually("the VM to run", || runs(api.call("GET /v1/vms", NONE)));
             eventually("room", || api.call("GET /v1/hosts/b", NONE)["vms"] == 0);
             let order = json!({ "destination": "b", "goals": crawling() });
+            api.call("POST /v1/vms/vm/migrate/dry-run", order.clone());
             id = api.call("POST /v1/vms/vm/migrate", order)["id"].as_str().unwrap().into();
             api.call(&format!("POST /v1/migrations/{id}/{verb}"), NONE);
             await_phase(testbed, id.clone().try_into().unwrap(), end);
