@@ -87,9 +87,8 @@ impl Chronicle {
         }
         news.extend(now.iter().filter(|vm| !before.contains(vm)).cloned().map(News::Vm));
         let lists = |list: &[VmSummary], name: &str| list.iter().any(|it| it.vm == name);
-        let recovered =
-            fleet.best_copies(|vm| lists(&before, &vm.spec.name) && !lists(now, &vm.spec.name));
-        news.extend(recovered.map(summarise_vm).map(News::Vm));
+        let recovered = fleet.best_copies(|name| lists(&before, name) && !lists(now, name));
+        news.extend(recovered.iter().map(|vm| News::Vm(summarise_vm(vm))));
     }
 
     fn look_at_migrations(&mut self, fleet: &Fleet, news: &mut Vec<News>) {

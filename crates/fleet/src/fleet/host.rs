@@ -25,8 +25,6 @@ pub(super) struct Host {
     pub report: Option<Report>,
     /// The migrations that its agent still remembers.
     pub listed: BTreeSet<MigrationId>,
-    /// VMs that ran here until the host rebooted.
-    pub casualties: Vec<Vm>,
     /// VMs that an unfinished order may put here.
     pub expected: Vec<VmSpec>,
     /// VMs that an order may have put here since it fell silent.
@@ -37,7 +35,7 @@ pub(super) struct Host {
 
 impl Host {
     pub fn new(intent: HostIntent) -> Self {
-        let (report, listed, casualties, expected, unconfirmed, summoned) = Default::default();
+        let (report, listed, expected, unconfirmed, summoned) = Default::default();
         Self {
             intent,
             changed: 0,
@@ -47,7 +45,6 @@ impl Host {
             silence: None,
             report,
             listed,
-            casualties,
             expected,
             unconfirmed,
             summoned,

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use decant_api::Vm;
 use decant_api::rollout::{Policy, State};
 use serde::{Deserialize, Serialize};
 
 /// The whole content of the store.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Intent {
     /// The known hosts, by name.
     pub hosts: BTreeMap<String, HostIntent>,
+    /// The VMs that were booted and not stopped since, by name, as last seen at rest.
+    pub vms: BTreeMap<String, Vm>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
 }
@@ -79,10 +82,12 @@ pub struct RolloutIntent {
 }
 
 /// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// Replaces or removes a host.
     Host(String, Option<HostIntent>),
+    /// Replaces or removes a VM.
+    Vm(String, Option<Box<Vm>>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
 }

@@ -10,6 +10,7 @@ mod moves;
 mod orders;
 mod overview;
 mod requests;
+mod roll;
 mod rollout;
 mod setbacks;
 #[cfg(test)]
@@ -19,7 +20,7 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Fate, MigrationId, Vm, VmState};
+use decant_api::{Fate, MigrationId, Vm};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Plan, Snapshot};
@@ -39,6 +40,7 @@ pub struct Fleet {
     hosts: BTreeMap<String, Host>,
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
+    roll: BTreeMap<String, Vm>,
     rollout: Option<RolloutIntent>,
     moves: Moves,
     setbacks: Setbacks,
@@ -55,6 +57,7 @@ impl Fleet {
         Self {
             unheard: intent.hosts.keys().cloned().collect(),
             hosts: intent.hosts.into_iter().map(|(name, host)| (name, Host::new(host))).collect(),
+            roll: intent.vms,
             rollout: intent.rollout,
             moves: Moves::default(),
             setbacks: Setbacks::default(),
@@ -69,10 +72,6 @@ impl Fleet {
     /// Takes in a host's whole report. Reports and deltas must come in the order in which the host made them.
     pub fn handle_report(&mut self, report: Report) {
         let Some(host) = self.hosts.get_mut(&report.host) else { return };
-        if host.report.as_ref().is_some_and(|last| last.boot != report.boot) {
-            let dead: Vec<_> = host.live_copies().filter_map(casualty).collect();
-            host.casualties.extend(dead);
-        }
         let listed = report.migrations.iter().map(|view| view.id).collect();
         let migrations_gone = host.listed.difference(&listed).copied().collect();
         (host.report, host.reachable, self.stale) = (None, true, true);
@@ -84,7 +83,11 @@ impl Fleet {
     /// Takes in what has changed on a host since its last report or delta.
     pub fn handle_delta(&mut self, Delta { mut report, vms_gone, migrations_gone }: Delta) {
         let name = report.host.clone();
-        let Some(host) = self.hosts.get_mut(&name) else { return };
+        if !self.hosts.contains_key(&name) {
+            return;
+        }
+        report.vms.iter().for_each(|copy| self.enrol(copy));
+        let host = self.hosts.get_mut(&name).expect("the host is known");
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
         host.listed.retain(|id| !migrations_gone.contains(id));
@@ -229,10 +232,4 @@ impl Fleet {
     fn copies_of(&self, vm: &str) -> impl Iterator<Item = &Vm> {
         self.copies().filter(move |copy| copy.spec.name == vm)
     }
-}
-
-/// What is left of a copy whose host rebooted.
-fn casualty(copy: &Vm) -> Option<Vm> {
-    let reason = Some(format!("it was on host `{}` when that rebooted", copy.host));
-    (copy.state != VmState::Incoming).then(|| Vm { state: VmState::Failed, reason, ..copy.clone() })
 }

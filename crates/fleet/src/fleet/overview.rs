@@ -27,7 +27,7 @@ impl Fleet {
 
     /// The state of every VM.
     pub fn vm_states(&self) -> Vec<VmState> {
-        self.best_copies(|_| true).map(|vm| vm.state).collect()
+        self.best_copies(|_| true).iter().map(|vm| vm.state).collect()
     }
 
     pub(super) fn host_summaries(&self) -> impl Iterator<Item = HostSummary> {
@@ -71,11 +71,14 @@ impl Fleet {
 
     pub(super) fn troubled_vms(&self) -> Vec<VmSummary> {
         let is_troubled = |vm: &&Vm| matches!(vm.state, VmState::Held | VmState::Failed);
-        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
-        let suspects = self.copies().chain(casualties).filter(is_troubled);
-        let suspects: BTreeSet<_> = suspects.map(|vm| &vm.spec.name).collect();
-        let best = self.best_copies(|vm| suspects.contains(&vm.spec.name));
-        best.filter(is_troubled).map(summarise_vm).collect()
+        let missing = self.missing();
+        let suspects = self.copies().chain(&missing).filter(is_troubled);
+        let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();
+        if suspects.is_empty() {
+            return Vec::new();
+        }
+        let best = self.best_copies(|name| suspects.contains(name));
+        best.iter().map(AsRef::as_ref).filter(is_troubled).map(summarise_vm).collect()
     }
 
     fn latest_migrations(&self) -> Vec<MigrationSummary> {

@@ -2,7 +2,7 @@
 
 use decant_api::agent::{Outgoing, Release};
 use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ReleaseVm, StartVm};
-use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmState};
+use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
 use decant_trust::Principal;
 
 use super::{Boot, Change, Fleet, Host, HostIntent};
@@ -134,13 +134,13 @@ impl Fleet {
         if spec.memory_mib > u64::from(u32::MAX) {
             return Err(Error::Invalid(format!("no host has {} MiB", spec.memory_mib)));
         }
-        for known in self.hosts.values() {
-            let copies = known.copies().iter().chain(&known.casualties).map(|copy| &copy.spec);
-            if copies.chain(&known.expected).any(|other| other.name == spec.name) {
-                return Err(Error::NameTaken(spec.name));
-            }
+        if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
+            return Err(Error::NameTaken(spec.name));
         }
         self.check_not_hidden(&spec.name)?;
+        if self.roll.contains_key(&spec.name) {
+            return Err(Error::NameTaken(spec.name));
+        }
         let host = self.choose(&spec, None, host.as_deref())?;
         self.host_mut(&host).expected.push(spec.clone());
         Ok(Boot { host, spec })
@@ -176,18 +176,15 @@ impl Fleet {
         }
     }
 
-    /// The hosts that must be told to kill their copy of a VM.
+    /// The hosts that must be told to kill their copy of a VM. Answer with [`Self::confirm_stopped`].
     pub fn stop_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
-        if self.hosts.values().flat_map(|host| &host.expected).any(|spec| spec.name == vm) {
+        if self.is_expected(vm) {
             return Err(Error::Moving(vm.into()));
         }
-        let mut buried = 0;
-        for host in self.hosts.values_mut() {
-            buried += host.casualties.extract_if(.., |copy| copy.spec.name == vm).count();
-        }
+        let was_enrolled = self.strike_off(vm);
         self.setbacks.forgive(vm);
         let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
-        if holders.is_empty() && buried == 0 {
+        if holders.is_empty() && !was_enrolled {
             self.check_not_hidden(vm).and(Err(Error::NoSuchVm(vm.into())))
         } else {
             Ok(holders)
@@ -195,12 +192,18 @@ impl Fleet {
     }
 
     /// Fails unless a VM is gone from every host.
-    pub fn check_stopped(&self, vm: &str) -> Result<(), Error> {
-        match self.copies_of(vm).next() {
-            None => self.check_not_hidden(vm),
-            Some(copy) if self.answers(&copy.host) => Err(Error::Moving(vm.into())),
-            Some(copy) => Err(Error::Silent { host: copy.host.clone(), vm: vm.into() }),
+    pub fn confirm_stopped(&mut self, vm: &str) -> Result<(), Error> {
+        if let Some(host) = self.copies_of(vm).next().map(|copy| copy.host.clone()) {
+            let vm = vm.into();
+            return Err(if self.answers(&host) {
+                Error::Moving(vm)
+            } else {
+                Error::Silent { host, vm }
+            });
         }
+        // One copy may have been reported dead, and so enrolled again, while another was being killed.
+        self.strike_off(vm);
+        self.check_not_hidden(vm)
     }
 
     /// The host with a VM's held copy, and what to tell it.
@@ -228,6 +231,10 @@ impl Fleet {
         }
     }
 
+    fn is_expected(&self, vm: &str) -> bool {
+        self.hosts.values().flat_map(|host| &host.expected).any(|spec| spec.name == vm)
+    }
+
     /// Fails if a host may hold a copy of a VM that no report shows.
     fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
         match self.hosts.iter().find(|(_, host)| host.may_hide(vm)) {
@@ -238,7 +245,7 @@ impl Fleet {
 
     fn choose(
         &self,
-        spec: &decant_api::VmSpec,
+        spec: &VmSpec,
         source: Option<&str>,
         wanted: Option<&str>,
     ) -> Result<String, Error> {

@@ -2,7 +2,7 @@
 
 use decant_api::agent::{Attempt, Release, Stamp};
 use decant_api::controller::{AddHost, Drain, ReleaseVm, StartVm};
-use decant_api::{Failure, FailureKind, Fate, Migration, Phase, VmSpec};
+use decant_api::{Failure, FailureKind, Fate, Migration, Phase, VmSpec, VmState};
 use rand::SeedableRng;
 
 use super::*;
@@ -38,10 +38,8 @@ impl Script {
 
     fn with_a_new_controller(self) -> Self {
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        Self {
-            fleet: Fleet::new(Intent { hosts, rollout: None }, StdRng::seed_from_u64(2)),
-            ..self
-        }
+        let intent = Intent { hosts, vms: self.fleet.roll, rollout: None };
+        Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 
     fn add(&mut self, host: &str) {
@@ -281,6 +279,35 @@ fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
 }
 
 #[test]
+fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
+    let listed = |script: &Script| {
+        let [vm] = script.fleet.vms().try_into().unwrap();
+        (vm.state, vm.reason.unwrap())
+    };
+    let mut script = Script::new().with_a_new_controller();
+    script.says("b", None, None);
+    script.fleet.handle_silence("a");
+    assert!(matches!(listed(&script), (Running, reason) if reason.contains("does not answer")));
+    script.reboots("a");
+    assert!(matches!(listed(&script), (Failed, reason) if reason.contains("no longer has it")));
+    script.fleet.remove_host("a").unwrap();
+    assert!(matches!(listed(&script), (Failed, reason) if reason.contains("removed")));
+}
+
+#[test]
+fn a_vm_is_not_called_failed_while_its_destinations_report_lags() {
+    let mut script = Script::new();
+    script.drain("a");
+    let orders = script.step();
+    let [Order::Move(outgoing)] = &orders[..] else { panic!("{orders:?}") };
+    script.says("a", None, Some(going(&outgoing.attempt, Phase::Completed)));
+    assert_eq!(script.fleet.troubled_vms(), []);
+    script.says("b", Some((Incoming, 2)), Some(going(&outgoing.attempt, Phase::Handover)));
+    script.fleet.finished(&orders[0], None);
+    assert_eq!(script.fleet.troubled_vms(), []);
+}
+
+#[test]
 fn a_move_that_falls_between_two_looks_is_told_once_and_an_old_one_never() {
     let (mut script, attempt) = Script::draining();
     let done = going(&attempt, Phase::Completed);
@@ -345,7 +372,7 @@ fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
     assert_eq!(script.fleet.stop_vm("vm"), Ok(vec!["b".into()]));
     script.says("b", None, failed(&attempt, Fate::Stayed));
-    assert!(matches!(script.fleet.check_stopped("vm"), Err(Error::Silent { .. })));
+    assert!(matches!(script.fleet.confirm_stopped("vm"), Err(Error::Silent { .. })));
     assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
 }
 

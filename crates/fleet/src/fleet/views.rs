@@ -1,5 +1,6 @@
 //! What operators are shown.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use decant_api::agent::{Report, Stamp};
@@ -29,13 +30,13 @@ impl Fleet {
 
     /// The host of a VM's copy that counts.
     pub fn host_of(&self, vm: &str) -> Result<String, Error> {
-        let best = self.copies_of(vm).max_by_key(|copy| rank(copy, true));
+        let best = self.copies_of(vm).max_by_key(|copy| rank(copy));
         best.map(|copy| copy.host.clone()).ok_or_else(|| Error::NoSuchVm(vm.into()))
     }
 
     /// The copy that counts of every VM, by name.
     pub fn vms(&self) -> Vec<Vm> {
-        let annotate = |vm: &Vm| {
+        let annotate = |vm: Cow<Vm>| {
             let silent = !self.answers(&vm.host);
             let doubt = silent
                 .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
@@ -46,22 +47,19 @@ impl Fleet {
                 let doubt = format!("; but host `{host}` may have another copy");
                 reason.get_or_insert_default().push_str(&doubt);
             }
-            Vm { reason, ..vm.clone() }
+            Vm { reason, ..vm.into_owned() }
         };
-        self.best_copies(|_| true).map(annotate).collect()
+        self.best_copies(|_| true).into_iter().map(annotate).collect()
     }
 
-    pub(super) fn best_copies(&self, wanted: impl Fn(&Vm) -> bool) -> impl Iterator<Item = &Vm> {
-        let mut best: BTreeMap<&str, (_, &Vm)> = BTreeMap::new();
-        let casualties = self.hosts.values().flat_map(|host| &host.casualties);
-        let all = self.copies().map(|vm| (vm, true)).chain(casualties.map(|vm| (vm, false)));
-        for (vm, reported) in all.filter(|(vm, _)| wanted(vm)) {
-            let rank = rank(vm, reported);
-            if best.get(&*vm.spec.name).is_none_or(|(other, _)| *other < rank) {
-                best.insert(&vm.spec.name, (rank, vm));
-            }
-        }
-        best.into_values().map(|(_, vm)| vm)
+    /// Of each VM whose name is `wanted`, in order.
+    pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
+        let all =
+            self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
+        let mut best: Vec<_> = all.filter(|vm| wanted(&vm.spec.name)).collect();
+        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name).then_with(|| rank(b).cmp(&rank(a))));
+        best.dedup_by(|a, b| a.spec.name == b.spec.name);
+        best
     }
 
     /// A host that has a live copy of a VM, or may have one that it never reported.
@@ -112,7 +110,8 @@ impl Fleet {
     /// The intent, and the reports of the hosts that answer, as they will be if every move under way completes.
     pub fn at_rest(&self) -> (Intent, Vec<Report>) {
         let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
-        let intent = Intent { hosts: hosts.collect(), rollout: self.rollout.clone() };
+        let intent =
+            Intent { hosts: hosts.collect(), vms: BTreeMap::new(), rollout: self.rollout.clone() };
         let settle = |copy: &Vm| match copy.state {
             VmState::Leaving | VmState::Failed => None,
             VmState::Held => Some(copy.clone()),
@@ -174,7 +173,7 @@ impl Fleet {
 }
 
 /// Of a VM's copies, the one with the highest rank is the VM.
-fn rank(copy: &Vm, reported: bool) -> impl Ord + use<> {
+pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     let liveliness = match copy.state {
         VmState::Running => 4,
         VmState::Arriving => 3,
@@ -182,7 +181,7 @@ fn rank(copy: &Vm, reported: bool) -> impl Ord + use<> {
         VmState::Leaving | VmState::Held => 1,
         VmState::Starting | VmState::Incoming => 0,
     };
-    (copy.state != VmState::Incoming, copy.epoch, reported, liveliness)
+    (copy.state != VmState::Incoming, copy.epoch, liveliness)
 }
 
 /// Known only of attempts that an earlier controller ordered.

@@ -1,6 +1,6 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `rollout`, and `hosts/NAME` for each host.
+//! Records are JSON under plain keys: `term`, `rollout`, `hosts/NAME` and `vms/NAME`.
 
 mod embedded;
 mod etcd;
@@ -21,6 +21,7 @@ use gateway::Gateway;
 const TERM: &str = "term";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
+const VMS: &str = "vms/";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -130,6 +131,7 @@ impl Tenure {
     pub async fn save(&self, changes: Vec<Change>) -> Result<(), Error> {
         let records = changes.into_iter().map(|change| match change {
             Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
+            Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.as_ref().map(encode)),
             Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         });
         self.write(records.collect()).await
@@ -160,6 +162,8 @@ fn decode(records: Vec<(String, Vec<u8>)>) -> Result<(u64, Intent), Error> {
             intent.rollout = Some(parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(HOSTS) {
             intent.hosts.insert(name.into(), parse(&key, &value)?);
+        } else if let Some(name) = key.strip_prefix(VMS) {
+            intent.vms.insert(name.into(), parse(&key, &value)?);
         }
     }
     Ok((term, intent))

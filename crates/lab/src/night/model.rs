@@ -104,7 +104,7 @@ pub fn stage(machines: &[Machine], link_rate: f64) -> Rehearsal<'static> {
     let work: HashMap<_, _> =
         vms.map(|(name, _, load)| (name.clone(), load.work(link_rate))).collect();
     let reports = machines.iter().map(Machine::report).collect();
-    Rehearsal::new(Intent { hosts, rollout: None }, reports, link_rate as u64, move |vm| {
+    Rehearsal::new(Intent { hosts, ..Intent::default() }, reports, link_rate as u64, move |vm| {
         work[&vm.name]
     })
 }

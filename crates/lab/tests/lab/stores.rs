@@ -8,7 +8,7 @@ use std::sync::Arc;
 use decant_api::agent::Fence;
 use decant_api::controller::{Drain, MigrateVm};
 use decant_api::rollout::{Stage, StartRollout, State};
-use decant_api::{Phase, ProblemKind};
+use decant_api::{Phase, ProblemKind, VmState};
 use decant_http::{AgentClient, ControllerClient, Error};
 use decant_lab::history::Harm;
 use decant_lab::sandbox::DIRECTORY;
@@ -34,6 +34,7 @@ macro_rules! on_both_stores {
 
 on_both_stores!(
     an_acknowledged_drain_outlives_a_power_cut,
+    a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped,
     losing_the_leader_disturbs_no_migration,
     agents_refuse_an_earlier_leader,
     a_hook_runs_once_even_if_its_leader_dies,
@@ -125,6 +126,18 @@ fn an_acknowledged_drain_outlives_a_power_cut(store: Store) {
     call(&testbed, async |api| api.uncordon("b").await);
     await_drained(&testbed);
     assert_eq!(attempts(&testbed), 1);
+}
+
+fn a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped(store: Store) {
+    let testbed = start(store, 5.0, "");
+    let states = || -> Vec<_> {
+        call(&testbed, async |api| api.vms().await).iter().map(|vm| vm.state).collect()
+    };
+    power_cut(&testbed, || reboot(&testbed, "a"));
+    eventually("the VM to be missed", || states() == [VmState::Failed]);
+    call(&testbed, async |api| api.stop_vm("vm").await);
+    power_cut(&testbed, || ());
+    assert_eq!(states(), []);
 }
 
 fn losing_the_leader_disturbs_no_migration(store: Store) {

@@ -153,7 +153,10 @@ async fn vms(Leading(leader): Leading) -> Json<Vec<Vm>> {
 
 async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Reply<Vm> {
     let boot = leader.update(|fleet| fleet.start_vm(request))?;
-    Ok(Json(leader.boot(boot).await?))
+    let vm = leader.boot(boot).await?;
+    // If the lead is lost first, the VM runs all the same, and the next leader enrols it.
+    let _ = leader.saved().await;
+    Ok(Json(vm))
 }
 
 async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
@@ -162,7 +165,8 @@ async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(
         // Killing one copy of a moving VM may end the other, so the outcome is judged by what is left.
         let _ = leader.command(&host, async |agent| agent.stop_vm(&name).await).await;
     }
-    Ok(leader.read(|fleet| fleet.check_stopped(&name))?)
+    leader.update(|fleet| fleet.confirm_stopped(&name))?;
+    leader.saved().await
 }
 
 async fn console(

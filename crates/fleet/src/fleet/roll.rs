@@ -1,0 +1,65 @@
+//! The roll: every VM that was booted and not stopped since, as it was last seen at rest.
+//!
+//! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So the roll is kept in
+//! the store, and read only for VMs of which no host reports a copy.
+
+use std::collections::HashSet;
+
+use decant_api::{Vm, VmState};
+
+use super::views::rank;
+use super::{Change, Fleet, Host};
+
+impl Fleet {
+    /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one write.
+    pub(super) fn enrol(&mut self, copy: &Vm) {
+        let name = &copy.spec.name;
+        let supersedes = |last: &Vm| match last.host == copy.host {
+            true => last != copy,
+            false => rank(copy) > rank(last),
+        };
+        if matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed)
+            && self.roll.get(name).is_none_or(supersedes)
+        {
+            self.roll.insert(name.clone(), copy.clone());
+            self.journal.record(Change::Vm(name.clone(), Some(copy.clone().into())));
+        }
+    }
+
+    /// Returns whether the VM was on the roll.
+    pub(super) fn strike_off(&mut self, vm: &str) -> bool {
+        let was_enrolled = self.roll.remove(vm).is_some();
+        if was_enrolled {
+            self.journal.record(Change::Vm(vm.into(), None));
+        }
+        was_enrolled
+    }
+
+    /// What can be said of the VMs on the roll that no host reports, or is about to.
+    pub(super) fn missing(&self) -> Vec<Vm> {
+        let is_in_place = |vm: &&Vm| {
+            let copies = self.hosts.get(&vm.host).map_or(&[][..], Host::copies);
+            copies.iter().any(|copy| copy.spec.name == vm.spec.name)
+        };
+        let mut missing: Vec<_> = self.roll.values().filter(|vm| !is_in_place(vm)).collect();
+        if !missing.is_empty() {
+            let expected = self.hosts.values().flat_map(|host| &host.expected);
+            let specs = self.copies().map(|copy| &copy.spec).chain(expected);
+            let elsewhere: HashSet<_> = specs.map(|spec| &spec.name).collect();
+            missing.retain(|vm| !elsewhere.contains(&vm.spec.name));
+        }
+        missing.into_iter().map(|vm| self.presume(vm.clone())).collect()
+    }
+
+    /// While its host has not been heard, the last word stands.
+    fn presume(&self, vm: Vm) -> Vm {
+        let name = &vm.host;
+        let reason = match self.hosts.get(name) {
+            _ if vm.state == VmState::Failed => return vm,
+            Some(host) if host.is_unknown() => return vm,
+            Some(_) => format!("it was last seen on host `{name}`, which no longer has it"),
+            None => format!("it was last seen on host `{name}`, which was removed"),
+        };
+        Vm { state: VmState::Failed, reason: Some(reason), ..vm }
+    }
+}
