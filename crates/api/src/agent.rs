@@ -40,6 +40,9 @@ pub struct Stamp {
     pub clock_us: u64,
     /// The highest [`Fence::term`] that the agent has seen.
     pub term: u64,
+    /// The highest [`Fence::saves`] that it has seen in that term.
+    #[serde(default)]
+    pub saves: u64,
     /// Commands being carried out, whose effects the report may not show yet.
     pub busy: usize,
 }
@@ -52,6 +55,9 @@ pub struct Stamp {
 pub struct Fence {
     /// Raised by each new leader.
     pub term: u64,
+    /// How often the leader has saved to its store in this term. A store that shows fewer was put back.
+    #[serde(default)]
+    pub saves: u64,
     /// The host's [`Report::boot`].
     pub boot: String,
     /// The last [`Stamp::clock_us`] at which the command may be accepted.

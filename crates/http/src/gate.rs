@@ -1,7 +1,7 @@
 //! Keeps a deposed controller's commands from an agent.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -10,6 +10,7 @@ use axum::response::Response;
 use decant_api::ProblemKind;
 use decant_api::agent::{Fence, Stamp};
 use decant_trust::Principal;
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Caller, Refusal};
@@ -23,14 +24,15 @@ pub(crate) const FENCE_HEADER: &str = "decant-fence";
 #[derive(Debug)]
 pub struct Gate {
     boot: String,
-    term: AtomicU64,
+    /// The latest term, and the most saves in it.
+    latest: Mutex<(u64, u64)>,
     busy: AtomicUsize,
 }
 
 impl Gate {
     /// `boot` is what the agent reports as such.
     pub fn new(boot: String) -> Arc<Self> {
-        Arc::new(Self { boot, term: AtomicU64::new(0), busy: AtomicUsize::new(0) })
+        Arc::new(Self { boot, latest: Mutex::default(), busy: AtomicUsize::new(0) })
     }
 
     /// Puts the gate before all of a router's routes.
@@ -40,11 +42,12 @@ impl Gate {
 
     /// The stamp for a report. Take it before reading anything else for that report.
     pub fn stamp(&self) -> Stamp {
-        Stamp { clock_us: clock_us(), term: self.term.load(SeqCst), busy: self.busy.load(SeqCst) }
+        let (clock_us, (term, saves)) = (clock_us(), *self.latest.lock());
+        Stamp { clock_us, term, saves, busy: self.busy.load(SeqCst) }
     }
 
     fn check(&self, fence: &Fence) -> Result<(), Refusal> {
-        let latest = self.term.load(SeqCst);
+        let (latest, _) = *self.latest.lock();
         let cause = if fence.term < latest {
             format!(
                 "it is from term {}, and a controller of term {latest} has taken over",
@@ -70,7 +73,8 @@ async fn admit(
     let fence = fence_of(&request)?;
     if let Some(fence) = &fence {
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
-        gate.term.fetch_max(fence.term, SeqCst);
+        let mut latest = gate.latest.lock();
+        *latest = (fence.term, fence.saves).max(*latest);
     }
     if request.method().is_safe() {
         return Ok(next.run(request).await);

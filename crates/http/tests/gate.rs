@@ -17,7 +17,7 @@ async fn only_a_current_fence_gets_through() {
     tokio::spawn(async { serve(listener, None, router).await });
 
     let command = async |term, boot: &str, until_us| {
-        let fence = Fence { term, boot: boot.into(), until_us };
+        let fence = Fence { term, saves: 10 - term, boot: boot.into(), until_us };
         client.fenced(&fence).stop_vm("vm").await.map_err(|error| error.to_string())
     };
     let past = gate.stamp().clock_us;
@@ -26,5 +26,6 @@ async fn only_a_current_fence_gets_through() {
     assert_eq!(command(1, "boot", u64::MAX).await, Ok(()));
     assert_eq!(command(2, "boot", u64::MAX).await, Ok(()));
     assert!(command(1, "boot", u64::MAX).await.unwrap_err().contains("taken over"));
-    assert_eq!((gate.stamp().term, gate.stamp().busy), (2, 0));
+    let stamp = gate.stamp();
+    assert_eq!((stamp.term, stamp.saves, stamp.busy), (2, 8, 0));
 }

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::ProblemKind;
-use decant_http::Refusal;
+use decant_http::{AgentClient, Refusal};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::sync::{Notify, SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Setup;
 use super::link::Link;
-use crate::fleet::{Chronicle, Fleet, Intent};
+use crate::fleet::{Change, Chronicle, Fleet, Intent};
 use crate::store::{self, Tenure};
 
 /// With no news, a step is still taken this often, for waits that have run out.
@@ -22,6 +24,23 @@ const TICK: Duration = Duration::from_millis(250);
 /// a bounded share of one core, while a small fleet's steps seldom add up to a rest.
 const REST: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
+/// How many agents are told of each save, so that a store that is put back to before it can be found out.
+const WITNESSES: usize = 3;
+/// How long a save waits for the first of them.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+/// A leader that hears no agent for this long may be the one that is cut off, so it lets another try.
+const LONELINESS: Duration = Duration::from_secs(10);
+
+/// Why a term ended.
+#[derive(Debug)]
+pub(super) enum End {
+    /// The store failed, or has another leader.
+    Store(store::Error),
+    /// An agent knows more of this term than the store does.
+    Outranked(u64),
+    /// No agent answers, and there are other controllers.
+    Lonely,
+}
 
 #[derive(Debug)]
 pub(super) struct Leader {
@@ -34,7 +53,7 @@ pub(super) struct Leader {
     unsaved: Notify,
     /// Signals that what operators are shown may have changed.
     news: watch::Sender<()>,
-    /// The term of a leader that an agent has obeyed, and the store does not know of.
+    /// A term of which an agent knows more than the store does.
     pub outranked: SetOnce<u64>,
     /// Ends all that was started in this term.
     pub over: CancellationToken,
@@ -66,26 +85,33 @@ impl Leader {
         leader
     }
 
-    /// Leads until the store fails or deposes it, or an agent shows a later term, which is returned.
-    pub async fn run(self: &Arc<Self>) -> Result<u64, store::Error> {
+    pub async fn run(self: &Arc<Self>) -> End {
         let _over = self.over.drop_guard_ref();
         tokio::select! {
             never = self.keep_planning() => never,
-            error = self.keep_saving() => Err(error),
-            () = self.tenure.lost() => Err(store::Error::Deposed),
-            term = self.give_way() => Ok(term),
+            error = self.keep_saving() => End::Store(error),
+            () = self.tenure.lost() => End::Store(store::Error::Deposed),
+            term = self.give_way() => End::Outranked(term),
+            () = self.grow_lonely(), if self.tenure.is_contested() => End::Lonely,
         }
     }
 
-    /// If this controller can still save after an agent has shown a later term, the store was restored from an old
-    /// copy. Hosts that it believes to be in service may then be rebooting.
+    /// Either this controller was deposed, and can save nothing, or the store was restored from an old copy.
     async fn give_way(&self) -> u64 {
         let term = *self.outranked.wait().await;
-        let reason =
-            "the store is older than what agents remember; check which hosts are being patched";
-        let _ = self.update(|fleet| fleet.pause_rollout(reason));
+        self.update(Fleet::handle_old_store);
         let _ = self.saved().await;
         term
+    }
+
+    async fn grow_lonely(&self) {
+        let mut last_company = Instant::now();
+        while last_company.elapsed() < LONELINESS {
+            tokio::time::sleep(TICK).await;
+            if !self.read(Fleet::hears_nobody) {
+                last_company = Instant::now();
+            }
+        }
     }
 
     async fn keep_planning(self: &Arc<Self>) -> ! {
@@ -110,12 +136,30 @@ impl Leader {
             self.unsaved.notified().await;
             let (changes, count) = self.fleet.lock().take_changes();
             if !changes.is_empty() {
+                // Agents' reports would put the roll right again, but nothing else.
+                let irreplaceable = changes.iter().any(|it| !matches!(it, Change::Vm(..)));
                 if let Err(error) = self.tenure.save(changes).await {
                     return error;
+                }
+                if irreplaceable {
+                    self.tell_witnesses().await;
                 }
                 self.update(|fleet| fleet.handle_saved(count));
             }
         }
+    }
+
+    /// Shows a few agents a fence, which counts the saves. Returns when one has seen it; the others get it meanwhile.
+    async fn tell_witnesses(&self) {
+        let hosts: Vec<_> = self.read(|fleet| {
+            let chosen = fleet.reachable().sample(&mut rand::rng(), WITNESSES);
+            chosen.into_iter().map(String::from).collect()
+        });
+        let agents = hosts.iter().filter_map(|host| self.link(host)?.commander(self));
+        let tell = |agent: AgentClient| tokio::spawn(async move { agent.stamp().await });
+        let told: FuturesUnordered<_> = agents.map(tell).collect();
+        let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
+        let _ = tokio::time::timeout(WITNESS_PATIENCE, any).await;
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {

@@ -61,8 +61,14 @@ impl Link {
         }
     }
 
+    /// A client for commands, once the agent has been heard. Any sooner, a fence would spoil [`Self::check_store`].
+    pub fn commander(&self, leader: &Leader) -> Option<AgentClient> {
+        let heard = self.clock.lock().is_some();
+        heard.then(|| self.fenced(leader))
+    }
+
     /// A client whose requests the agent accepts only while this controller is sure to lead.
-    pub fn fenced(&self, leader: &Leader) -> AgentClient {
+    fn fenced(&self, leader: &Leader) -> AgentClient {
         // The agent's clock has run at least as long as ours since it was read, so this errs on the early side.
         let (boot, until_us) = match &*self.clock.lock() {
             Some((boot, clock_us, heard)) => {
@@ -71,7 +77,8 @@ impl Link {
             }
             None => (String::new(), 0),
         };
-        self.client.fenced(&Fence { term: leader.tenure.term(), boot, until_us })
+        let (term, saves) = (leader.tenure.term(), leader.tenure.saves());
+        self.client.fenced(&Fence { term, saves, boot, until_us })
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
@@ -80,8 +87,9 @@ impl Link {
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
-                if std::mem::take(&mut first) {
-                    self.check_term(leader).await?;
+                if first {
+                    self.check_store(leader).await?;
+                    first = false;
                 }
                 let mut deltas = timeout(SILENCE, self.fenced(leader).deltas()).await??;
                 let mut whole = true;
@@ -99,11 +107,11 @@ impl Link {
         }
     }
 
-    /// Asks without a fence, since once it has seen ours, the agent cannot tell whether it knew that term before.
-    async fn check_term(&self, leader: &Leader) -> Result<(), Silence> {
-        let term = timeout(SILENCE, self.client.stamp()).await??.term;
-        if term >= leader.tenure.term() {
-            let _ = leader.outranked.set(term);
+    /// Ends the term if the agent knows more than the store. It asks without a fence, which would replace the answer.
+    async fn check_store(&self, leader: &Leader) -> Result<(), Silence> {
+        let stamp = timeout(SILENCE, self.client.stamp()).await??;
+        if leader.tenure.is_behind(&stamp) {
+            let _ = leader.outranked.set(stamp.term);
             std::future::pending().await
         }
         Ok(())

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use crate::store::{self, Store};
 pub use config::Config;
 use events::Events;
-use leader::Leader;
+use leader::{End, Leader};
 
 /// Why the controller could not start, or go on.
 #[derive(Debug, thiserror::Error)]
@@ -89,24 +89,29 @@ impl Controller {
 async fn lead(store: &Store, setup: &Setup, seat: &Seat) -> Result<Infallible, Error> {
     let mut floor = 0;
     loop {
-        let term = async {
-            let (tenure, intent) = store.lead(floor).await?;
-            tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
-            let leader = Leader::start(tenure, intent, setup.clone());
-            seat.send_replace(Some(leader.clone()));
-            leader.run().await
-        };
-        let outcome = term.await;
-        seat.send_replace(None);
-        match outcome {
-            Ok(later_term) => {
-                tracing::warn!(later_term, "an agent has obeyed a later controller");
-                floor = later_term;
+        let end = match store.lead(floor).await {
+            Ok((tenure, intent)) => {
+                tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
+                let leader = Leader::start(tenure, intent, setup.clone());
+                seat.send_replace(Some(leader.clone()));
+                leader.run().await
             }
-            Err(error @ (store::Error::Etcd(_) | store::Error::Deposed)) => {
+            Err(error) => End::Store(error),
+        };
+        seat.send_replace(None);
+        match end {
+            End::Outranked(term) => {
+                tracing::warn!(term, "an agent knows more than the store; if that was restored, empty hosts are now cordoned");
+                floor = term;
+            }
+            End::Lonely => {
+                tracing::warn!("no agent answers; leaving the lead to another controller");
+                tokio::time::sleep(store::LEASE * 2).await;
+            }
+            End::Store(error @ (store::Error::Etcd(_) | store::Error::Deposed)) => {
                 tracing::warn!(%error, "lost the lead");
             }
-            Err(error) => return Err(error.into()),
+            End::Store(error) => return Err(error.into()),
         }
     }
 }

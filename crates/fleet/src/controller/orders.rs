@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{Failure, FailureKind, Fate, Problem, Vm};
+use decant_api::{Failure, FailureKind, Fate, Vm};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -98,8 +98,9 @@ impl Leader {
     }
 
     fn agent(&self, host: &str) -> Result<AgentClient, Error> {
-        let removed = || Error::Refused(Problem::from(fleet::Error::NoSuchHost(host.into())));
-        self.link(host).map(|link| link.fenced(self)).ok_or_else(removed)
+        let refuse = |error: fleet::Error| Error::Refused(error.into());
+        let link = self.link(host).ok_or_else(|| refuse(fleet::Error::NoSuchHost(host.into())))?;
+        link.commander(self).ok_or_else(|| refuse(fleet::Error::Unheard(host.into())))
     }
 
     async fn refresh(&self, host: &str) {

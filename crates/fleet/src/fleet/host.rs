@@ -12,7 +12,7 @@ use crate::planner::{self, Motion, Patch, Service};
 #[derive(Debug)]
 pub(super) struct Host {
     pub intent: HostIntent,
-    /// The number of the last change to `intent`.
+    /// The number of the last change to `intent`. Zero while that is as the store had it.
     pub changed: u64,
     /// Its turn has reached `Patching`, but nobody is told until the store has that.
     pub handover_unsaved: bool,

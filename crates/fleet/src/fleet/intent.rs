@@ -31,12 +31,15 @@ pub struct HostIntent {
     pub drain: bool,
     /// How far it has come in the latest rollout. None until that takes it out.
     pub turn: Option<Turn>,
+    /// This record is from an old copy of the store, and the host has not been heard since that was found.
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 impl HostIntent {
     /// A host in service.
     pub fn new(address: SocketAddr, rack: Option<String>) -> Self {
-        Self { address, rack, cordoned: false, drain: false, turn: None }
+        Self { address, rack, cordoned: false, drain: false, turn: None, outdated: false }
     }
 }
 

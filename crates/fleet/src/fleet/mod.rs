@@ -76,8 +76,14 @@ impl Fleet {
         let migrations_gone = host.listed.difference(&listed).copied().collect();
         (host.report, host.reachable, self.stale) = (None, true, true);
         host.unconfirmed.clear();
-        self.unheard.remove(&report.host);
+        let name = report.host.clone();
+        self.unheard.remove(&name);
         self.handle_delta(Delta { report, vms_gone: Vec::new(), migrations_gone });
+        let host = &self.hosts[&name];
+        if host.intent.outdated {
+            let may_reboot = host.live_copies().next().is_none() && !host.is_out();
+            self.amend(&name, |it| (it.outdated, it.cordoned) = (false, it.cordoned || may_reboot));
+        }
     }
 
     /// Takes in what has changed on a host since its last report or delta.
@@ -109,11 +115,32 @@ impl Fleet {
         }
     }
 
+    /// Notes that the store is older than what agents remember. Any host may have been called drained since, and be
+    /// about to reboot. Such a host is empty, so each that is empty at its next whole report is cordoned.
+    pub fn handle_old_store(&mut self) {
+        let _ = self.pause_rollout(
+            "the store is older than what agents remember; check which hosts are being patched",
+        );
+        for name in self.hosts_where(|host| host.changed == 0) {
+            self.amend(&name, |intent| intent.outdated = true);
+        }
+    }
+
     /// Notes why, for operators.
     pub fn explain_silence(&mut self, name: &str, cause: String) {
         if let Some(host) = self.hosts.get_mut(name) {
             host.silence = Some(cause);
         }
+    }
+
+    /// The hosts whose agents answer.
+    pub fn reachable(&self) -> impl Iterator<Item = &str> {
+        self.hosts.iter().filter(|(_, host)| host.reachable).map(|(name, _)| &**name)
+    }
+
+    /// Whether it knows hosts that should answer, and none does.
+    pub fn hears_nobody(&self) -> bool {
+        self.reachable().next().is_none() && !self.hosts.values().all(Host::is_patching)
     }
 
     /// Whether every host has been heard from, or found silent, since the start.

@@ -51,6 +51,8 @@ pub enum Error {
          or run `decant host remove {host}` if the machine is off for good"
     )]
     Silent { host: String, vm: String },
+    #[error("host `{0}` does not answer; see `decant host list`")]
+    Unheard(String),
 }
 
 impl From<Error> for Problem {
@@ -60,7 +62,7 @@ impl From<Error> for Problem {
             Invalid(_) => ProblemKind::Invalid,
             NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
-            Silent { .. } => ProblemKind::Unavailable,
+            Silent { .. } | Unheard(_) => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
         };
         Self { kind, message: error.to_string() }
@@ -79,8 +81,8 @@ impl Fleet {
             self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
         } else {
             let intent = HostIntent::new(address, rack);
-            self.journal.record(Change::Host(name.into(), Some(intent.clone())));
-            self.hosts.insert(name.into(), Host::new(intent));
+            let changed = self.journal.record(Change::Host(name.into(), Some(intent.clone())));
+            self.hosts.insert(name.into(), Host { changed, ..Host::new(intent) });
         }
         Ok(())
     }

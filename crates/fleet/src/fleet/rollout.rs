@@ -235,7 +235,7 @@ impl Fleet {
         self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
     }
 
-    fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
+    pub(super) fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
         self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
     }
 

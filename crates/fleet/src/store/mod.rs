@@ -1,6 +1,6 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `rollout`, `hosts/NAME` and `vms/NAME`.
+//! Records are JSON under plain keys: `term`, `saves`, `rollout`, `hosts/NAME` and `vms/NAME`.
 
 mod embedded;
 mod etcd;
@@ -8,8 +8,10 @@ mod gateway;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use decant_api::agent::Stamp;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::fleet::{Change, Intent};
@@ -19,6 +21,7 @@ pub use gateway::EtcdConfig;
 use gateway::Gateway;
 
 const TERM: &str = "term";
+const SAVES: &str = "saves";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
@@ -86,9 +89,12 @@ impl Store {
                 (lease.load().await?, Backend::Etcd(lease))
             }
         };
-        let (last_term, intent) = decode(records)?;
-        let tenure = Tenure { term: last_term.max(floor).saturating_add(1), backend };
-        tenure.write(vec![(TERM.into(), Some(encode(&tenure.term)))]).await?;
+        let (inherited, intent) = decode(records)?;
+        let term = inherited.0.max(floor).saturating_add(1);
+        // What agents know of terms up to `floor` has been allowed for already.
+        let inherited = if floor > 0 { inherited.max((floor, u64::MAX)) } else { inherited };
+        let tenure = Tenure { term, saves: AtomicU64::new(0), inherited, backend };
+        tenure.write(vec![number(TERM, term), number(SAVES, 0)]).await?;
         Ok((tenure, intent))
     }
 }
@@ -97,6 +103,9 @@ impl Store {
 #[derive(Debug)]
 pub struct Tenure {
     term: u64,
+    saves: AtomicU64,
+    /// The last leader's term and saves, as the store had them.
+    inherited: (u64, u64),
     backend: Backend<Lease>,
 }
 
@@ -104,6 +113,16 @@ impl Tenure {
     /// Higher than any earlier leader's.
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// How many saves have succeeded in this term.
+    pub fn saves(&self) -> u64 {
+        self.saves.load(Relaxed)
+    }
+
+    /// Whether the store lacks a save that an earlier leader told an agent of.
+    pub fn is_behind(&self, stamp: &Stamp) -> bool {
+        (stamp.term, stamp.saves) > self.inherited
     }
 
     /// Whether other controllers may be waiting to take over.
@@ -127,14 +146,17 @@ impl Tenure {
         }
     }
 
-    /// Returns once the changes would survive a power cut.
+    /// Returns once the changes would survive a power cut. Make one call at a time.
     pub async fn save(&self, changes: Vec<Change>) -> Result<(), Error> {
         let records = changes.into_iter().map(|change| match change {
             Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
             Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.as_ref().map(encode)),
             Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         });
-        self.write(records.collect()).await
+        let saves = self.saves() + 1;
+        self.write(records.chain([number(SAVES, saves)]).collect()).await?;
+        self.saves.store(saves, Relaxed);
+        Ok(())
     }
 
     async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
@@ -145,19 +167,25 @@ impl Tenure {
     }
 }
 
+fn number(key: &str, value: u64) -> Record {
+    (key.into(), Some(encode(&value)))
+}
+
 fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("intent can be written as JSON")
 }
 
-/// The last term, and the intent.
-fn decode(records: Vec<(String, Vec<u8>)>) -> Result<(u64, Intent), Error> {
+/// The last term and its saves, and the intent.
+fn decode(records: Vec<(String, Vec<u8>)>) -> Result<((u64, u64), Intent), Error> {
     fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })
     }
-    let (mut term, mut intent) = (0, Intent::default());
+    let (mut term, mut saves, mut intent) = (0, 0, Intent::default());
     for (key, value) in records {
         if key == TERM {
             term = parse(&key, &value)?;
+        } else if key == SAVES {
+            saves = parse(&key, &value)?;
         } else if key == ROLLOUT {
             intent.rollout = Some(parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(HOSTS) {
@@ -166,5 +194,5 @@ fn decode(records: Vec<(String, Vec<u8>)>) -> Result<(u64, Intent), Error> {
             intent.vms.insert(name.into(), parse(&key, &value)?);
         }
     }
-    Ok((term, intent))
+    Ok(((term, saves), intent))
 }

@@ -9,13 +9,15 @@ use anyhow::{Result, ensure};
 use decant_trust::Principal;
 use serde_json::{Value, json};
 
-use super::link::ROUTER;
+use super::link::{Heal, ROUTER, drop_packets};
 use super::{Daemon, Options, PATIENCE, Testbed, Trust};
 use crate::clock;
 use crate::sandbox::DIRECTORY;
 
 const REPLICAS: u16 = 3;
 const FIRST_PORT: u16 = 7300;
+/// Controllers share an address, so each runs in a group of its own, by which its packets are known.
+const FIRST_GROUP: u32 = 7300;
 
 /// Where the controllers keep their intent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -89,6 +91,16 @@ impl Control {
         self.controllers.iter().try_fold(false, |any, daemon| Ok(daemon.kill()? || any))
     }
 
+    /// Drops all that one controller sends to etcd.
+    pub fn cut_from_etcd(&self, index: usize) -> Result<Heal<'static>> {
+        cut(index, "ip daddr 127.0.0.1")
+    }
+
+    /// Drops all that one controller sends to agents.
+    pub fn cut_from_agents(&self, index: usize) -> Result<Heal<'static>> {
+        cut(index, "oifname != lo")
+    }
+
     /// Starts the controllers that do not run.
     pub fn start_controllers(&self) -> Result<()> {
         self.controllers.iter().try_for_each(Daemon::start)
@@ -147,12 +159,17 @@ fn controller(index: u16, options: &Options, trust: &Trust) -> Result<Daemon> {
     config.insert("patch_hook".into(), options.patch_hook.clone().into());
     trust.configure(&mut config, &Principal::controller())?;
     let config = (Path::new(DIRECTORY).join(format!("controller{index}.toml")), config);
-    Daemon::new(
-        &options.decant,
-        "controller",
-        config,
-        options.log_file(&format!("_controller{index}")),
-    )
+    let log = options.log_file(&format!("_controller{index}"));
+    let daemon = Daemon::new(&options.decant, "controller", config, log)?;
+    daemon.set_group(FIRST_GROUP + u32::from(index));
+    Ok(daemon)
+}
+
+fn cut(controller: usize, packets: &str) -> Result<Heal<'static>> {
+    let group = FIRST_GROUP as usize + controller;
+    drop_packets(&format!(
+        "chain sent {{ type filter hook output priority 0; meta skgid {group} {packets} drop; }}"
+    ))
 }
 
 fn member(index: u16, options: &Options) -> Result<Daemon> {

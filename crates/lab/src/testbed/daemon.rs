@@ -69,6 +69,11 @@ impl Daemon {
         self.command.lock().env(name, value);
     }
 
+    /// Sets its Unix group, from its next start.
+    pub(super) fn set_group(&self, id: u32) {
+        self.command.lock().gid(id);
+    }
+
     /// Kills it, and returns whether it ran.
     pub fn kill(&self) -> Result<bool> {
         let mut state = self.state.lock();

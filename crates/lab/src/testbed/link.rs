@@ -106,20 +106,16 @@ impl Link {
 
     /// Drops every packet, both ways.
     pub fn cut(&self, stream: Option<u16>) -> Result<Heal<'_>> {
-        let (table, address) = (format!("ip cut{}", serial()), self.address);
         let port = |side| stream.map(|port| format!("tcp {side} {port}")).unwrap_or_default();
-        let (from, to) = (port("sport"), port("dport"));
-        nft(&format!(
-            "table {table} {{
-                 chain entering {{
-                     type filter hook prerouting priority 0; ip saddr {address} {from} drop
-                 }}
-                 chain leaving {{
-                     type filter hook postrouting priority 0; ip daddr {address} {to} drop
-                 }}
-             }}\n"
-        ))?;
-        Ok(Box::new(move || nft(&format!("delete table {table}\n"))))
+        let (address, from, to) = (self.address, port("sport"), port("dport"));
+        drop_packets(&format!(
+            "chain entering {{
+                 type filter hook prerouting priority 0; ip saddr {address} {from} drop
+             }}
+             chain leaving {{
+                 type filter hook postrouting priority 0; ip daddr {address} {to} drop
+             }}"
+        ))
     }
 
     /// Limits the rate of the whole link, or of what one connection sends.
@@ -206,6 +202,13 @@ impl Link {
         let arguments = format!("{flags} state connected exclude time-wait {which}");
         Ok(!self.netns.enter(|| tool("ss", &arguments, ""))?.trim().is_empty())
     }
+}
+
+/// Gives the router a table with these chains of `nft`.
+pub(super) fn drop_packets(chains: &str) -> Result<Heal<'static>> {
+    let table = format!("ip cut{}", serial());
+    nft(&format!("table {table} {{\n{chains}\n}}\n"))?;
+    Ok(Box::new(move || nft(&format!("delete table {table}\n"))))
 }
 
 fn bits(gbit: f64) -> u64 {

@@ -40,6 +40,7 @@ on_both_stores!(
     a_hook_runs_once_even_if_its_leader_dies,
     a_failing_hook_pauses_the_rollout,
     a_store_from_an_old_disk_pauses_the_rollout_and_regains_command,
+    a_store_from_before_a_drain_sends_no_vm_to_the_drained_host,
     the_cli_forecasts_runs_and_aborts_a_rollout,
 );
 
@@ -157,7 +158,7 @@ fn agents_refuse_an_earlier_leader(store: Store) {
     let identity = testbed.trust.identity(&Principal::controller()).unwrap();
     let agent = AgentClient::new("a", testbed.host("a").address, identity.as_ref());
     let report = testbed.runtime.block_on(agent.report()).unwrap();
-    let fence = Fence { term: report.stamp.term, boot: report.boot, until_us: u64::MAX };
+    let fence = Fence { term: report.stamp.term, saves: 0, boot: report.boot, until_us: u64::MAX };
     let stop = |vm| testbed.runtime.block_on(agent.fenced(&fence).stop_vm(vm));
     stop("another").unwrap();
 
@@ -217,6 +218,24 @@ fn a_store_from_an_old_disk_pauses_the_rollout_and_regains_command(store: Store)
     migrate(&testbed, &MigrateVm::default());
 }
 
+/// The copy is made under the last leader, so its term is the latest that any agent has seen.
+fn a_store_from_before_a_drain_sends_no_vm_to_the_drained_host(store: Store) {
+    let (testbed, backup) = (start(store, 5.0, ""), Path::new(DIRECTORY).join("backup"));
+    let daemons = || testbed.control.daemons().map(|(_, daemon)| daemon);
+    daemons().for_each(freeze);
+    copy(&Control::disks(), &backup);
+    daemons().for_each(|daemon| signal(daemon, Signal::CONT));
+    call(&testbed, async |api| api.drain("a").await);
+    await_drained(&testbed);
+    assert_eq!(attempts(&testbed), 1);
+    power_cut(&testbed, || copy(&backup, &Control::disks()));
+
+    let hosts = call(&testbed, async |api| api.hosts().await);
+    assert_eq!(hosts.iter().map(|host| host.cordoned).collect::<Vec<_>>(), [true, false]);
+    call(&testbed, async |api| api.uncordon("a").await);
+    migrate(&testbed, &MigrateVm::default());
+}
+
 fn the_cli_forecasts_runs_and_aborts_a_rollout(store: Store) {
     let testbed = start(store, 5.0, "true");
     let expect = |line: &str, code: i32, words: &str| {
@@ -262,6 +281,47 @@ fn a_leader_that_was_frozen_commands_nothing() {
             "{outcome:?}"
         );
         assert_eq!(attempts(&testbed), 0);
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_etcd_commands_nothing_and_is_replaced() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        let old = testbed.leader().unwrap();
+        let heal = testbed.control.cut_from_etcd(old).unwrap();
+        let client = client_of(&testbed, old);
+        let migration = testbed.runtime.block_on(client.migrate_vm("vm", &MigrateVm::default()));
+        assert!(matches!(migration, Err(Error::Refused(_))), "{migration:?}");
+        assert_ne!(testbed.leader().unwrap(), old);
+        assert_eq!(attempts(&testbed), 0);
+
+        call(&testbed, async |api| api.drain("a").await);
+        await_drained(&testbed);
+        heal().unwrap();
+        let answer = testbed.runtime.block_on(client.uncordon("a"));
+        assert!(
+            matches!(&answer, Err(Error::Refused(it)) if it.kind == ProblemKind::NotLeader),
+            "{answer:?}"
+        );
+        assert_eq!(attempts(&testbed), 1);
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_the_agents_leaves_its_drain_to_another() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 0.05, "");
+        let old = testbed.leader().unwrap();
+        call(&testbed, async |api| api.drain("a").await);
+        eventually("precopy", || {
+            let migrations = call(&testbed, async |api| api.migrations().await);
+            migrations.iter().any(|migration| migration.phase == Phase::Active)
+        });
+        let _never_healed = testbed.control.cut_from_agents(old).unwrap();
+        await_drained(&testbed);
+        assert_ne!(testbed.leader().unwrap(), old);
+        assert_eq!(attempts(&testbed), 1);
     });
 }
 
