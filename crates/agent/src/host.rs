@@ -69,6 +69,9 @@ impl Host {
     /// From now on the entry follows what the engine says of it.
     pub fn follow(&mut self, name: &str, moving: Move) {
         self.tenant(name).moving = Some(moving);
+        // Each copy keeps its latest move, by which a controller settles it if it is held.
+        let entries = self.inventory.entries.values();
+        self.engine.forget_old(|id| entries.clone().any(|entry| entry.attempt == Some(id)));
         self.changes.send_replace(());
     }
 

@@ -114,6 +114,25 @@ async fn only_what_fits_and_is_allowed_is_admitted() {
 }
 
 #[tokio::test]
+async fn every_guest_that_was_admitted_can_fill_all_its_holes() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    let outgoing = plan(1, &a.api.start_vm(&spec("moved", 21)).await.unwrap(), &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    let mut admitted = 1;
+    while b.api.start_vm(&spec(&format!("vm{admitted}"), 3)).await.is_ok() {
+        admitted += 1;
+    }
+    assert_eq!(admitted, 10, "of 80 MiB, the first takes 24 and each other 6");
+    a.api.outgoing(&outgoing).await.unwrap();
+    b.report_when(|report| states(report) == [VmState::Running; 10]).await;
+
+    for path in b.files("memory") {
+        let ram = File::options().write(true).open(path).unwrap();
+        ram.write_all_at(&vec![1; ram.metadata().unwrap().len() as usize], 0).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_guest_that_exits_is_shown_as_failed_whether_or_not_the_agent_was_there() {
     let ([mut host], _certs) = hosts(["a"]).await;
     for name in ["one", "two"] {

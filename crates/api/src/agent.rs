@@ -95,6 +95,7 @@ impl Attempt {
             goals: self.goals,
             phase: Phase::Setup,
             failure: None,
+            hindrance: None,
             timeline: Vec::new(),
             figures,
             streams: Vec::new(),

@@ -79,13 +79,16 @@ impl Guest {
     }
 
     /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
-    fn resume(&self) -> Result<(), Error> {
+    fn resume(&self, this: &Move) -> Result<(), Error> {
         loop {
             match self.vmm.resume() {
                 Err(error @ decant_vmm::Error::Failed { .. }) => {
-                    tracing::warn!(%error, "trying again")
+                    this.set_hindrance(Some(error.to_string()))
                 }
-                outcome => return Ok(outcome?),
+                outcome => {
+                    this.set_hindrance(None);
+                    return Ok(outcome?);
+                }
             }
             std::thread::sleep(10 * silence::TICK);
         }
@@ -188,6 +191,21 @@ impl Engine {
     pub fn moves(&self) -> Vec<Move> {
         self.0.moves.lock().values().cloned().collect()
     }
+
+    /// Forgets the oldest migrations that have ended, but none that is `needed`. Only the caller knows which
+    /// [held](Custody::Held) copies have been released.
+    pub fn forget_old(&self, needed: impl Fn(MigrationId) -> bool) {
+        let mut moves = self.0.moves.lock();
+        let mut ended: Vec<_> = moves.values().filter(|it| it.is_finished()).cloned().collect();
+        ended.sort_by_cached_key(|it| std::cmp::Reverse(it.started_us()));
+        for (age, old) in ended.iter().enumerate() {
+            let kept = if old.is_awaited() { UNACKNOWLEDGED } else { HISTORY };
+            if age >= kept && !needed(old.id()) {
+                old.forget();
+                moves.remove(&old.id());
+            }
+        }
+    }
 }
 
 impl Host {
@@ -201,23 +219,14 @@ impl Host {
         Ok(())
     }
 
-    /// Records a new attempt, and forgets the oldest that nobody needs.
+    /// Records a new attempt.
     fn admit(&self, record: Record, step: Step, guest: &Guest) -> Result<Move, Error> {
         let record = Record { ram: Some(guest.ram.clone()), ..record };
         let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
         let this = Move::new(record, step, files, self.settings.on_change.clone());
         let Attempt { source, destination, .. } = this.attempt();
         this.span().in_scope(|| tracing::info!(source, destination, "the migration began"));
-        let mut moves = self.moves.lock();
-        let mut ended: Vec<_> = moves.values().filter(|it| it.is_finished()).cloned().collect();
-        ended.sort_by_cached_key(|it| std::cmp::Reverse(it.started_us()));
-        for (age, old) in ended.iter().enumerate() {
-            if age >= if old.is_awaited() { UNACKNOWLEDGED } else { HISTORY } {
-                old.forget();
-                moves.remove(&old.id());
-            }
-        }
-        moves.insert(this.id(), this.clone());
+        self.moves.lock().insert(this.id(), this.clone());
         Ok(this)
     }
 }

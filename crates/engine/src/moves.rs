@@ -193,6 +193,13 @@ impl Move {
         }
     }
 
+    pub(crate) fn set_hindrance(&self, hindrance: Option<String>) {
+        if self.0.state.lock().record.migration.hindrance != hindrance {
+            hindrance.iter().for_each(|cause| tracing::warn!(cause, "trying again"));
+            self.change(|state| state.record.migration.hindrance = hindrance);
+        }
+    }
+
     pub(crate) fn set_custody(&self, custody: Custody) {
         self.change(|state| state.custody = custody);
     }
@@ -252,9 +259,9 @@ impl Move {
         matches!(state.step, Step::Destination(_)) && !state.record.acknowledged
     }
 
-    /// Whether the engine has nothing more to do or to hold.
+    /// Whether the engine has nothing more to do.
     pub(crate) fn is_finished(&self) -> bool {
-        matches!(self.custody(), Custody::Running | Custody::Gone | Custody::Dead)
+        !matches!(self.custody(), Custody::Leaving | Custody::Incoming | Custody::Arriving)
     }
 
     pub(crate) fn started_us(&self) -> Option<u64> {

@@ -34,6 +34,8 @@ pub fn headline(migration: &Migration) -> String {
             Fate::Lost => "the VM is dead; stop it and start it again".into(),
         };
         line += &format!(": {}; {fate}", failure.message);
+    } else if let Some(hindrance) = &migration.hindrance {
+        line += &format!(": {hindrance}; the VM stays paused, and it is tried again");
     } else if let (Some(took_us), Some(pause_us)) = (duration_us(migration), figures.pause_us) {
         line += &format!(" in {}, paused for {}", micros(took_us), micros(pause_us));
     }

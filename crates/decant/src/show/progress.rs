@@ -48,6 +48,8 @@ impl Progress {
             if is_news {
                 self.say(&headline(migration));
             }
+        } else if migration.hindrance.is_some() && is_news {
+            self.say(&headline(migration));
         } else if self.screen.is_hidden() && is_news {
             self.say(&format!(
                 "{vm}: {source} -> {destination} {}",

@@ -216,7 +216,8 @@ impl Driver {
         self.this.record(record::Step::Destination(step), self.guest.as_ref());
         match (action, &self.guest) {
             (Some(Action::Resume), Some(_)) => {
-                self.ask_vmm("resume", Input::Resumed, Guest::resume);
+                let this = self.this.clone();
+                self.ask_vmm("resume", Input::Resumed, move |guest| guest.resume(&this));
                 self.this.mark(Milestone::Committed);
                 self.this.set_custody(Custody::Arriving);
             }

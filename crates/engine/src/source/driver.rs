@@ -252,7 +252,7 @@ impl Driver {
         self.this.record(record::Step::Source(step), self.guest.as_ref());
         let acted = match (action, self.guest.clone()) {
             (Some(Action::Pause), Some(guest)) => self.pause(&guest),
-            (Some(Action::Resume), Some(guest)) => guest.resume(),
+            (Some(Action::Resume), Some(guest)) => guest.resume(&self.this),
             // This waits for `finish`, to let the outcome be known first.
             (Some(Action::Kill), _) | (None, _) | (_, None) => Ok(()),
         };

@@ -30,6 +30,8 @@ pub struct Puppet {
     pub on_pause: Mutex<Option<Hook>>,
     /// What loading its device state does.
     pub on_load: Mutex<Option<Hook>>,
+    /// While this is set, it cannot resume.
+    pub disk_locked: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
     pub on_protect: Mutex<Option<Hook>>,
 }
@@ -48,6 +50,7 @@ impl Puppet {
             killed: false.into(),
             on_pause: None.into(),
             on_load: None.into(),
+            disk_locked: false.into(),
             on_protect: None.into(),
         })
     }
@@ -105,6 +108,9 @@ impl Vmm for Puppet {
     fn resume(&self) -> Result<(), Error> {
         if !self.is_alive() {
             return Err(Error::Exited);
+        }
+        if self.disk_locked.load(SeqCst) {
+            return Err(Error::Failed { action: "resume", reason: "the disk is locked".into() });
         }
         self.has_run.store(true, SeqCst);
         self.running.store(true, SeqCst);

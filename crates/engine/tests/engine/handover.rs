@@ -1,6 +1,7 @@
 //! The handover, with a message lost or a host failing at each step.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
 use decant_engine::Custody;
@@ -13,7 +14,7 @@ use decant_vmm::{Error, Vmm};
 use parking_lot::Mutex;
 
 use crate::guest::Puppet;
-use crate::pair::{Flag, Pair, until};
+use crate::pair::{Flag, Pair, loopback, until};
 use crate::wiretap::{Fate, Frame};
 
 const PAGE: Page = 700;
@@ -87,6 +88,17 @@ fn device_state_that_does_not_load_resumes_the_source() {
 }
 
 #[test]
+fn a_guest_that_cannot_resume_after_the_commit_says_why_until_it_can() {
+    let pair = Pair::new(Postcopy::Auto);
+    pair.new.disk_locked.store(true, SeqCst);
+    let moves = pair.start(|_| Fate::Pass);
+    let says_why = || moves.into.migration().hindrance.is_some_and(|it| it.contains("is locked"));
+    until("the destination says why", says_why);
+    pair.new.disk_locked.store(false, SeqCst);
+    assert_eq!(pair.moved(&moves).1.hindrance, None);
+}
+
+#[test]
 fn a_guest_that_stayed_can_be_moved_again_with_every_write() {
     let mut pair = with_a_missing_page(Postcopy::Auto);
     let is_state = |frame: &Frame| matches!(frame.message(), Some(ToDestination::State(_)));
@@ -145,6 +157,25 @@ fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
     assert!(pair.old.is_alive() && !pair.old.is_running());
     let fates = [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().fate);
     assert_eq!(fates, [Outcome::InDoubt, Outcome::Lost]);
+}
+
+#[test]
+fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
+    let mut pair = with_a_missing_page(Postcopy::Force);
+    pair.attempt.goals.grace_ms = Some(0);
+    let held = pair.start(cut_at(is_commit, &Flag::default())).out;
+    until("the source gives up", || held.custody() == Custody::Held);
+    for id in 2..70 {
+        (pair.attempt.id.0, pair.attempt.epoch) = (id, 10 + id);
+        let later = pair.send(loopback(1));
+        later.cancel().unwrap();
+        until("the guest is handed back", || later.custody() == Custody::Running);
+    }
+    let is_listed = || pair.source.moves().iter().any(|it| it.id() == held.id());
+    pair.source.forget_old(|id| id == held.id());
+    assert!(is_listed());
+    pair.source.forget_old(|_| false);
+    assert!(!is_listed());
 }
 
 #[test]

@@ -101,7 +101,10 @@ async fn lead(store: &Store, setup: &Setup, seat: &Seat) -> Result<Infallible, E
         seat.send_replace(None);
         match end {
             End::Outranked(term) => {
-                tracing::warn!(term, "an agent knows more than the store; if that was restored, empty hosts are now cordoned");
+                tracing::warn!(
+                    term,
+                    "an agent knows more than the store; if that was restored, empty hosts are now cordoned"
+                );
                 floor = term;
             }
             End::Lonely => {

@@ -54,7 +54,7 @@ impl Leader {
     /// A destination that hears of the attempt only late is harmless: no source will come, and the fleet cancels it.
     async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
         let attempt = &outgoing.attempt;
-        // Without a quorum nothing new may start. With a store of its own, the controller need not wait to know.
+        // A drain that etcd never hears of must move nothing. A lone controller need not wait for its disk.
         if self.tenure.is_contested() {
             self.saved().await.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
         }

@@ -33,6 +33,7 @@ impl Move {
         let views = || self.source.iter().chain(&self.destination);
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
+        merged.hindrance = views().find_map(|view| view.hindrance.clone());
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
             let Figures { postcopy_us, remote_faults, fault_latency, stale_pages, .. } =
                 destination.figures;

@@ -26,6 +26,13 @@ impl Script {
         script
     }
 
+    fn without_the_vm() -> Self {
+        let mut script = Self::new();
+        script.fleet.stop_vm("vm").unwrap();
+        script.says("a", None, None);
+        script
+    }
+
     /// With the VM's move under way.
     fn draining() -> (Self, Attempt) {
         let mut script = Self::new();
@@ -166,8 +173,7 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
 
 #[test]
 fn a_host_is_not_drained_while_an_order_may_yet_put_a_vm_on_it() {
-    let mut script = Script::new();
-    script.says("a", None, None);
+    let mut script = Script::without_the_vm();
     let boot = script.fleet.start_vm(StartVm { spec: spec(), host: Some("b".into()) }).unwrap();
     script.drain("b");
     script.fleet.cordon("a").unwrap();
@@ -353,8 +359,7 @@ fn a_held_copy_is_not_resumed_while_its_destination_could_still_wake() {
 
 #[test]
 fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
-    let mut script = Script::new();
-    script.says("a", None, None);
+    let mut script = Script::without_the_vm();
     let start = || StartVm { spec: spec(), host: None };
     let boot = script.fleet.start_vm(start()).unwrap();
     script.fleet.handle_silence(&boot.host);

@@ -104,6 +104,7 @@ fn migration(phase: Phase) -> Migration {
         goals: Goals::default(),
         phase,
         failure: None,
+        hindrance: None,
         timeline: Vec::new(),
         figures: Default::default(),
         streams: Vec::new(),

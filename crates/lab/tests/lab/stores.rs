@@ -291,6 +291,8 @@ fn a_leader_that_is_cut_off_from_etcd_commands_nothing_and_is_replaced() {
         let old = testbed.leader().unwrap();
         let heal = testbed.control.cut_from_etcd(old).unwrap();
         let client = client_of(&testbed, old);
+        // It leads until its lease ends, but can promise nothing that must be saved.
+        assert!(testbed.runtime.block_on(client.drain("a")).is_err());
         let migration = testbed.runtime.block_on(client.migrate_vm("vm", &MigrateVm::default()));
         assert!(matches!(migration, Err(Error::Refused(_))), "{migration:?}");
         assert_ne!(testbed.leader().unwrap(), old);
