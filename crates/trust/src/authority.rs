@@ -33,11 +33,11 @@ pub struct Authority {
 impl Authority {
     /// Opens the authority in a directory, first making one if there is none.
     pub fn open_or_create(dir: impl AsRef<Path>) -> Result<Self, Error> {
-        let dir = dir.as_ref();
-        if !dir.join(CA).exists() {
+        let (dir, key_path) = (dir.as_ref(), dir.as_ref().join(CA_KEY));
+        // The key cannot be made again, and every holder has a copy of the other file.
+        if !key_path.exists() && !dir.join(CA).exists() {
             create(dir, "")?;
         }
-        let key_path = dir.join(CA_KEY);
         let key =
             KeyPair::from_pem(&read(&key_path)?).map_err(|e| Error::unusable(&key_path, e))?;
         Ok(Self {

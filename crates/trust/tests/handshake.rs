@@ -125,3 +125,14 @@ fn a_refusal_is_told_by_its_cause() {
     assert_eq!(flaw(identity(&ca, &host("c"))), Some(Flaw::Misnamed(host("c"))));
     assert_eq!(flaw(identity(&foreign, &host("b"))), Some(Flaw::Foreign));
 }
+
+#[test]
+fn an_authority_that_lost_its_certificate_keeps_its_key() {
+    let ca = tempdir().unwrap();
+    Authority::open_or_create(&ca).unwrap();
+    let key = || std::fs::read(ca.path().join("ca-key.pem")).unwrap();
+    let before = key();
+    std::fs::remove_file(ca.path().join("ca.pem")).unwrap();
+    assert!(matches!(Authority::open_or_create(&ca), Err(Error::Unusable { .. })));
+    assert_eq!(key(), before);
+}
