@@ -100,6 +100,6 @@ pub async fn see_through(session: &Session, migration: Migration, wait: Wait) ->
     session.output.result(&ended, headline);
     match ended.phase {
         Phase::Completed => Ok(()),
-        _ => Err(Error::Failed(format!("the VM did not move; see `decant migration show {id}`"))),
+        _ => Err(Error::Failed(format!("it did not complete; see `decant migration show {id}`"))),
     }
 }

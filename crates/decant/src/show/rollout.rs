@@ -42,7 +42,7 @@ pub fn stage(stage: &Stage) -> String {
         Stage::Waiting { obstacles: some } => format!("blocked: {}", obstacles(some, "\n    ")),
         Stage::Draining => "draining".into(),
         Stage::Patching => "drained, and handed over to be patched".into(),
-        Stage::Returning => "patched, and awaited".into(),
+        Stage::Returning => "awaited back from its patching".into(),
         Stage::Patched => "back in service".into(),
         Stage::Failed { reason } => format!("failed, and left cordoned: {reason}"),
     }
