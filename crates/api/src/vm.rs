@@ -26,6 +26,14 @@ pub struct VmSpec {
     pub goals: Goals,
 }
 
+impl VmSpec {
+    /// With no group or settings, and the default goals.
+    pub fn new(name: &str, memory_mib: u64, vmm: &str) -> Self {
+        let (group, settings, goals) = (None, serde_json::Value::Null, Goals::default());
+        Self { name: name.into(), memory_mib, vmm: vmm.into(), group, settings, goals }
+    }
+}
+
 /// One host's copy of a VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Vm {

@@ -74,7 +74,7 @@ fn a_successor_sees_all_that_was_saved_and_its_predecessor_can_save_no_more() {
         lead.await.expect("no lead was won").unwrap()
     };
 
-    // More than fits one transaction, with one key twice.
+    // More than fits one transaction or one page, with one key twice.
     let (first, _) = old.block_on(patiently(&old_store));
     let changes = (0..250).map(host).chain([Change::Host("249".into(), None)]);
     old.block_on(first.save(changes.collect())).unwrap();

@@ -156,13 +156,15 @@ impl Fleet {
 
     /// Finds a destination for a VM, or checks the `wanted` one.
     pub fn plan_move(&self, vm: &str, wanted: Option<&str>) -> Result<ProposedMove, Error> {
-        self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
+        self.check_listed(vm)?;
         let occupants = self.hosts.iter().flat_map(|(name, host)| {
             host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
         });
         let (source, (spec, motion)) = occupants
             .max_by_key(|(host, (_, motion))| (*motion == Motion::Still, self.answers(host)))
-            .ok_or_else(|| Error::NotRunning(vm.into()))?;
+            .ok_or_else(|| {
+                self.check_not_hidden(vm).err().unwrap_or(Error::NotRunning(vm.into()))
+            })?;
         match motion {
             _ if !self.answers(source) => {
                 Err(Error::Silent { host: source.clone(), vm: vm.into() })
@@ -183,14 +185,15 @@ impl Fleet {
         if self.is_expected(vm) {
             return Err(Error::Moving(vm.into()));
         }
-        let was_enrolled = self.strike_off(vm);
-        self.setbacks.forgive(vm);
         let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
-        if holders.is_empty() && !was_enrolled {
-            self.check_not_hidden(vm).and(Err(Error::NoSuchVm(vm.into())))
-        } else {
-            Ok(holders)
+        if holders.is_empty() {
+            self.check_not_hidden(vm)?;
+            self.check_listed(vm)?;
         }
+        // Now, so that it is not taken for lost when its hosts report it gone.
+        self.strike_off(vm);
+        self.setbacks.forgive(vm);
+        Ok(holders)
     }
 
     /// Fails unless a VM is gone from every host.
@@ -213,7 +216,7 @@ impl Fleet {
     /// The operator can vouch that the VM never ran elsewhere, but not that it never will: a silent
     /// destination may have the commit in hand, and resume the VM when it wakes.
     pub fn release_vm(&self, vm: &str, request: ReleaseVm) -> Result<(String, Release), Error> {
-        self.copies_of(vm).next().ok_or_else(|| Error::NoSuchVm(vm.into()))?;
+        self.check_listed(vm)?;
         let held = self.copies_of(vm).filter(|copy| copy.state == VmState::Held);
         let held = held.max_by_key(|copy| copy.epoch).ok_or_else(|| Error::NotHeld(vm.into()))?;
         if request.resume {
@@ -231,6 +234,11 @@ impl Fleet {
             Some(host) => Err(Error::Silent { host, vm }),
             None => self.check_not_hidden(&vm),
         }
+    }
+
+    fn check_listed(&self, vm: &str) -> Result<(), Error> {
+        let is_listed = self.roll.contains_key(vm) || self.copies_of(vm).next().is_some();
+        if is_listed { Ok(()) } else { Err(Error::NoSuchVm(vm.into())) }
     }
 
     fn is_expected(&self, vm: &str) -> bool {

@@ -5,34 +5,39 @@
 
 use std::collections::HashSet;
 
-use decant_api::{Vm, VmState};
+use decant_api::{Vm, VmSpec, VmState};
 
 use super::views::rank;
 use super::{Change, Fleet, Host};
 
+/// Far above any honest entry. A write that the store refuses would end the leader's term, and then its successor's.
+const MAX_ENTRY_BYTES: usize = 8192;
+
 impl Fleet {
     /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one write.
     pub(super) fn enrol(&mut self, copy: &Vm) {
-        let name = &copy.spec.name;
-        let supersedes = |last: &Vm| match last.host == copy.host {
-            true => last != copy,
-            false => rank(copy) > rank(last),
+        let VmSpec { name, memory_mib, vmm, .. } = &copy.spec;
+        let at_rest = matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed);
+        let bytes = name.len() + vmm.len() + copy.reason.as_ref().map_or(0, String::len);
+        if !at_rest || bytes > MAX_ENTRY_BYTES {
+            return;
+        }
+        // Settings are left out, since they may be big or secret.
+        let entry = Vm { spec: VmSpec::new(name, *memory_mib, vmm), ..copy.clone() };
+        let supersedes = |last: &Vm| match last.host == entry.host {
+            true => *last != entry,
+            false => rank(&entry) > rank(last),
         };
-        if matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed)
-            && self.roll.get(name).is_none_or(supersedes)
-        {
-            self.roll.insert(name.clone(), copy.clone());
-            self.journal.record(Change::Vm(name.clone(), Some(copy.clone().into())));
+        if self.roll.get(name).is_none_or(supersedes) {
+            self.journal.record(Change::Vm(name.clone(), Some(entry.clone().into())));
+            self.roll.insert(name.clone(), entry);
         }
     }
 
-    /// Returns whether the VM was on the roll.
-    pub(super) fn strike_off(&mut self, vm: &str) -> bool {
-        let was_enrolled = self.roll.remove(vm).is_some();
-        if was_enrolled {
+    pub(super) fn strike_off(&mut self, vm: &str) {
+        if self.roll.remove(vm).is_some() {
             self.journal.record(Change::Vm(vm.into(), None));
         }
-        was_enrolled
     }
 
     /// What can be said of the VMs on the roll that no host reports, or is about to.

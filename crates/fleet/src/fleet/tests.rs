@@ -293,11 +293,23 @@ fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
     let mut script = Script::new().with_a_new_controller();
     script.says("b", None, None);
     script.fleet.handle_silence("a");
+    assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
     assert!(matches!(listed(&script), (Running, reason) if reason.contains("does not answer")));
     script.reboots("a");
     assert!(matches!(listed(&script), (Failed, reason) if reason.contains("no longer has it")));
     script.fleet.remove_host("a").unwrap();
     assert!(matches!(listed(&script), (Failed, reason) if reason.contains("removed")));
+}
+
+#[test]
+fn nothing_that_a_host_reports_is_too_big_for_the_store() {
+    let mut script = Script::new();
+    let huge = "x".repeat(2 << 20);
+    let mut report = script.report("b", Some((Running, 2)), None);
+    report.vms.push(Vm { spec: VmSpec::new(&huge, 1, "vmm"), ..report.vms[0].clone() });
+    report.vms[0].spec.settings = huge.into();
+    script.fleet.handle_report(report);
+    assert!(format!("{:?}", script.fleet.take_changes()).len() < 10_000);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use redb::{Database, Error, ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::Record;
+use super::{Entry, Record};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 
@@ -19,7 +19,7 @@ impl Embedded {
         Ok(Self(Arc::new(database)))
     }
 
-    pub fn load(&self) -> Result<Vec<(String, Vec<u8>)>, Error> {
+    pub fn load(&self) -> Result<Vec<Entry>, Error> {
         let table = self.0.begin_read()?.open_table(RECORDS)?;
         let entries = table.iter()?.map(|entry| {
             let (key, value) = entry?;

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::gateway::{Condition, Gateway};
-use super::{Error, LEASE, Record};
+use super::{Entry, Error, LEASE, Record};
 
 const LEADER: &str = "decant/leader";
 const RECORDS: &str = "decant/records/";
@@ -53,7 +53,7 @@ impl Lease {
     }
 
     async fn campaign(gateway: &Arc<Gateway>) -> Result<Option<Self>, Error> {
-        if !gateway.range(LEADER).await?.is_empty() {
+        if !gateway.range(LEADER, None).await?.is_empty() {
             return Ok(None);
         }
         let (renewed, expiry) = watch::channel(expiry_from_now());
@@ -76,9 +76,18 @@ impl Lease {
         while expiry.changed().await.is_ok() {}
     }
 
-    pub async fn load(&self) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let records = self.insist(|| self.gateway.range(RECORDS)).await?;
-        Ok(records.into_iter().map(|(key, value)| (key[RECORDS.len()..].into(), value)).collect())
+    /// Only the leader writes, so the pages fit together.
+    pub async fn load(&self) -> Result<Vec<Entry>, Error> {
+        let mut entries: Vec<Entry> = Vec::new();
+        loop {
+            let last = entries.last().map(|(key, _)| format!("{RECORDS}{key}"));
+            let page = self.insist(|| self.gateway.range(RECORDS, last.as_deref())).await?;
+            if page.is_empty() {
+                return Ok(entries);
+            }
+            entries
+                .extend(page.into_iter().map(|(key, value)| (key[RECORDS.len()..].into(), value)));
+        }
     }
 
     pub async fn write(&self, records: Vec<Record>) -> Result<(), Error> {

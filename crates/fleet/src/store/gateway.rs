@@ -10,10 +10,12 @@ use reqwest::{Certificate, ClientBuilder, Identity, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Error, Record};
+use super::{Entry, Error, Record};
 
 /// A member that takes longer is passed over. Several must fit into one lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Entries in one answer. A big fleet's would not all come within that time.
+const PAGE: usize = 200;
 
 /// Where etcd is.
 #[derive(Clone, Debug, Deserialize)]
@@ -61,10 +63,12 @@ impl Gateway {
         })
     }
 
-    /// Every key that starts with `prefix`. The read goes through the quorum, so a member that lags cannot mislead.
-    pub async fn range(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let range =
-            json!({ "key": encode(prefix), "range_end": encode(format!("{prefix}\u{7f}")) });
+    /// The first few entries whose keys start with `prefix` and come after `after`. The read goes through the quorum,
+    /// so a member that lags cannot mislead.
+    pub async fn range(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Entry>, Error> {
+        let (start, end) =
+            (after.map_or(prefix.into(), |key| format!("{key}\0")), format!("{prefix}\u{7f}"));
+        let range = json!({ "key": encode(start), "range_end": encode(end), "limit": PAGE });
         let answer = self.call("kv/range", range).await?;
         let entry = |kv: &Value| {
             Ok((String::from_utf8(decode(&kv["key"])?).map_err(failure)?, decode(&kv["value"])?))

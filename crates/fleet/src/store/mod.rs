@@ -29,7 +29,9 @@ const VMS: &str = "vms/";
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
 
-/// A key with its value, or with none to remove it.
+/// What is read: a key with its value.
+type Entry = (String, Vec<u8>);
+/// What is written: a key with its value, or with none to remove it.
 type Record = (String, Option<Vec<u8>>);
 
 /// Why the store could not be used.
@@ -176,7 +178,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// The last term and its saves, and the intent.
-fn decode(records: Vec<(String, Vec<u8>)>) -> Result<((u64, u64), Intent), Error> {
+fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
     fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })
     }
