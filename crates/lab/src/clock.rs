@@ -1,4 +1,4 @@
-//! The one clock that the lab and its guests share.
+//! A machine's monotonic clock, which the lab and its guests there share.
 
 use std::num::NonZeroU64;
 use std::sync::LazyLock;
@@ -13,6 +13,13 @@ pub type Seconds = f64;
 pub fn now() -> Seconds {
     let time = clock_gettime(ClockId::Monotonic);
     time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+/// Tells this clock from other machines', and from this one's before it last booted.
+pub fn name() -> std::io::Result<u64> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    Ok(xxhash_rust::xxh3::xxh3_64((boot + &offsets).as_bytes()))
 }
 
 /// The time left until `moment`: zero if it has passed, and ages if it is infinite.

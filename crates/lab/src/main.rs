@@ -9,7 +9,8 @@ use std::process::{ExitCode, ExitStatus};
 use std::{env, thread};
 
 use anyhow::Result;
-use clap::{Args, Parser};
+use clap::{Args, Parser, Subcommand};
+use decant_lab::inquest::apart;
 use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::Options;
@@ -76,6 +77,9 @@ enum Command {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Check the promises on separate machines; see docs/apart.md
+    #[command(subcommand)]
+    Apart(Apart),
     /// Move a stock QEMU to and fro while its guest checks itself; see docs/qemu.md
     Qemu {
         /// How many moves
@@ -174,10 +178,34 @@ enum Command {
     Diary {
         #[arg(long)]
         host: String,
+        #[arg(long)]
+        book: PathBuf,
     },
     /// Process 1 of a sandbox
     #[command(hide = true)]
     Init { caller: u32, command: Vec<OsString> },
+}
+
+#[derive(Subcommand)]
+enum Apart {
+    /// Be one of the hosts: run an agent, keep its guests' diaries, and reboot when a rollout says so
+    Host(apart::Machine),
+    /// Fill the hosts with VMs, patch them, record what happens, and judge it
+    Run {
+        #[command(flatten)]
+        plan: apart::Plan,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Judge a run's records again
+    Judge {
+        /// Its `--record`
+        record: PathBuf,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 #[derive(Args)]
@@ -228,7 +256,16 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Guest { host } => match guest::main(Path::new(sandbox::DIRECTORY), host)? {},
-        Command::Diary { host } => match inquest::keep_diary(host)? {},
+        Command::Diary { host, book } => match inquest::keep_diary(host, &book)? {},
+        Command::Apart(Apart::Host(machine)) => machine.run().map(|()| ExitCode::SUCCESS),
+        Command::Apart(Apart::Run { plan, json }) => {
+            let summary = plan.run()?;
+            print(&summary, summary.report.is_ok(), json)
+        }
+        Command::Apart(Apart::Judge { record, json }) => {
+            let summary = apart::judge(&record)?;
+            print(&summary, summary.report.is_ok(), json)
+        }
         Command::Init { caller, command } => sandbox::init(caller, &command).map(exit_code),
         Command::Night { hosts, link_share, seed, json } => {
             let report = night::simulate(hosts as usize, link_share, seed)?;

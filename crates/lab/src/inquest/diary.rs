@@ -1,81 +1,124 @@
-//! A VMM that judges nothing, and writes down all that it does: every read and every write.
+//! What guests write down. All those of a host append to one book, a line at a time.
 
-use std::convert::Infallible;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::fd::AsFd;
-use std::os::unix::net::UnixDatagram;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use decant_api::MigrationId;
-use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
-use decant_vmm::attach::{Launch, Machine, serve};
-use parking_lot::{Condvar, Mutex, RwLock};
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::script::{Progress, Script};
 use crate::clock::{self, Seconds};
-use crate::sandbox::DIRECTORY;
-
-/// The size of every guest.
-pub const PAGES: u32 = 3072;
-/// Each page belongs to one thread, so its reads and writes have one order.
-const THREADS: u32 = 2;
 
 /// One process.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cover {
     pub vm: String,
     pub host: String,
-    pub pid: u32,
-    pub born: Seconds,
-    pub ram: PathBuf,
+    /// The clock that its times are by.
+    pub clock: u64,
 }
 
 /// Something that it did.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Deed {
     Loaded(MigrationId),
-    Resumed,
+    /// Each run of a VM takes the next turn, wherever it is. So two copies that go on from one pause take the same.
+    Resumed {
+        script: Script,
+        turn: u64,
+    },
     Paused,
-    /// A page, the value that it held unless it was torn, and the value that it holds now.
-    Used(u32, Option<u64>, u64),
+    /// A thread has come so far.
+    Worked(usize, Progress),
+}
+
+/// How its RAM is mapped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Pulse {
+    Free,
+    /// It is registered with its userfaultfd.
+    Watched,
+    /// Some of it is in small pages.
+    Small,
+}
+
+/// A line, after its writer and the time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Cover(Cover),
+    /// The process exists, whether or not it runs.
+    Pulse(Pulse),
+    #[serde(untagged)]
+    Deed(Deed),
+}
+
+/// One process's handle on a book.
+pub struct Pen {
+    book: File,
+    writer: u64,
+}
+
+impl Pen {
+    pub fn open(book: &Path) -> io::Result<Self> {
+        Ok(Self {
+            book: File::options().create(true).append(true).open(book)?,
+            writer: rand::random(),
+        })
+    }
+
+    /// In one call, so that lines do not mix.
+    pub fn write(&self, entry: Entry) {
+        let line = serde_json::to_string(&(self.writer, clock::now(), entry));
+        let line = line.expect("it is plain data") + "\n";
+        (&self.book).write_all(line.as_bytes()).expect("the book has room");
+    }
+
+    /// Returns once the book would outlast a loss of power.
+    pub fn blot(&self) {
+        self.book.sync_data().expect("the book's disk works");
+    }
 }
 
 /// All that one process wrote down.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Diary {
     pub cover: Cover,
+    pub born: Seconds,
     pub deeds: Vec<(Seconds, Deed)>,
-}
-
-pub fn directory() -> PathBuf {
-    Path::new(DIRECTORY).join("diaries")
-}
-
-/// Where guests name their host as they reach a step of the handover.
-pub fn cues() -> PathBuf {
-    Path::new(DIRECTORY).join("cues")
+    /// The last.
+    pub pulse: Option<(Seconds, Pulse)>,
+    /// By how much its times may be off, on the clock of whoever judges it.
+    pub doubt: Seconds,
 }
 
 impl Diary {
-    /// Every diary, oldest first.
-    pub fn read_all() -> Result<Vec<Self>> {
-        let mut diaries = Vec::new();
-        for file in fs::read_dir(directory())? {
-            let text = fs::read_to_string(file?.path())?;
-            let mut lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-            if let Some(cover) = lines.next() {
-                let deeds = lines.map(serde_json::from_str).collect::<Result<_, _>>()?;
-                diaries.push(Self { cover: serde_json::from_str(cover)?, deeds });
+    /// The diaries in a book, whose last line may be unfinished.
+    pub fn read(book: &Path) -> Result<Vec<Self>> {
+        let (text, mut diaries) = (std::fs::read_to_string(book)?, HashMap::new());
+        for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+            let flaw = || format!("{} has a line that makes no sense: {line}", book.display());
+            let (writer, at, entry): (u64, _, _) = serde_json::from_str(line).with_context(flaw)?;
+            let known = diaries.get_mut(&writer);
+            match entry {
+                Entry::Cover(cover) => {
+                    let diary =
+                        Self { cover, born: at, deeds: Vec::new(), pulse: None, doubt: 0.0 };
+                    diaries.insert(writer, diary);
+                }
+                Entry::Pulse(pulse) => known.with_context(flaw)?.pulse = Some((at, pulse)),
+                Entry::Deed(deed) => known.with_context(flaw)?.deeds.push((at, deed)),
             }
         }
-        diaries.sort_by(|a, b| a.cover.born.total_cmp(&b.cover.born));
-        Ok(diaries)
+        Ok(diaries.into_values().collect())
+    }
+
+    /// Every time that it has, to put them on another clock.
+    pub fn times(&mut self) -> impl Iterator<Item = &mut Seconds> {
+        let deeds = self.deeds.iter_mut().map(|(at, _)| at);
+        deeds.chain([&mut self.born]).chain(self.pulse.iter_mut().map(|(at, _)| at))
     }
 
     /// The attempt that brought it, unless it booted or never got its state.
@@ -86,143 +129,36 @@ impl Diary {
         }
     }
 
+    /// What it followed, and the turn that it took, each time that it was resumed.
+    pub fn turns(&self) -> impl Iterator<Item = (Script, u64)> {
+        self.deeds.iter().filter_map(|(_, deed)| match *deed {
+            Deed::Resumed { script, turn } => Some((script, turn)),
+            _ => None,
+        })
+    }
+
+    /// How far a thread had come, and when.
+    pub fn work(&self, thread: usize) -> impl DoubleEndedIterator<Item = (Seconds, Progress)> {
+        self.deeds.iter().filter_map(move |&(at, deed)| match deed {
+            Deed::Worked(by, progress) if by == thread => Some((at, progress)),
+            _ => None,
+        })
+    }
+
     /// Every moment at which it is known to have run.
     pub fn moments(&self) -> impl DoubleEndedIterator<Item = Seconds> {
-        let ran = |(_, deed): &&(_, Deed)| matches!(deed, Deed::Resumed | Deed::Used(..));
+        let ran = |(_, deed): &&(_, Deed)| matches!(deed, Deed::Resumed { .. } | Deed::Worked(..));
         self.deeds.iter().filter(ran).map(|(at, _)| *at)
     }
 
+    /// Whether that is beyond doubt.
     pub fn ran_after(&self, moment: Seconds) -> bool {
-        self.moments().next_back().is_some_and(|last| last > moment)
+        self.moments().next_back().is_some_and(|last| last - self.doubt > moment)
     }
 }
 
-struct Guest {
-    host: String,
-    home: PathBuf,
-    ram: Mapping,
-    diary: File,
-    running: Mutex<bool>,
-    resumed: Condvar,
-    /// Shared by the threads that are at work.
-    work: RwLock<()>,
-}
-
-/// Runs until it is killed.
-pub fn keep(host: String) -> Result<Infallible> {
-    let (launch, pid) = (Launch::from_env()?, std::process::id());
-    let guest = Arc::new(Guest {
-        host: host.clone(),
-        home: launch.socket.with_file_name(""),
-        ram: Mapping::new(&File::options().read(true).write(true).open(&launch.ram)?)?,
-        diary: File::options()
-            .create_new(true)
-            .append(true)
-            .open(directory().join(pid.to_string()))?,
-        running: false.into(),
-        resumed: Condvar::new(),
-        work: ().into(),
-    });
-    guest.write(&Cover {
-        vm: launch.name.clone(),
-        host,
-        pid,
-        born: clock::now(),
-        ram: launch.ram.clone(),
-    });
-    for index in 0..THREADS {
-        let guest = guest.clone();
-        thread::spawn(move || guest.run(index));
+impl std::fmt::Display for Diary {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} on {} (born at {:.3})", self.cover.vm, self.cover.host, self.born)
     }
-    Ok(serve(&launch, guest.ram.address(), create_userfaultfd()?.as_fd(), &*guest)?)
-}
-
-impl Guest {
-    /// Reads its pages in turn, and between those, rewrites some: half of them in one hot stretch.
-    fn run(&self, index: u32) {
-        let mut random = rand::rng();
-        let mut sweep = (index..PAGES).step_by(THREADS as usize).cycle();
-        loop {
-            let mut running = self.running.lock();
-            self.resumed.wait_while(&mut running, |running| !*running);
-            let working = self.work.read();
-            drop(running);
-            sweep.by_ref().take(3).for_each(|page| self.visit(page, None));
-            let reach = if random.random() { PAGES } else { PAGES / 16 };
-            let page = random.random_range(0..reach / THREADS) * THREADS + index;
-            self.visit(page, Some(if random.random_bool(0.1) { 0 } else { random.random() }));
-            drop(working);
-            thread::sleep(Duration::from_millis(2));
-        }
-    }
-
-    fn visit(&self, page: u32, new: Option<u64>) {
-        let (offset, mut bytes) = (page as usize * PAGE_BYTES, [0; PAGE_BYTES]);
-        self.ram.read(offset, &mut bytes);
-        let value = u64::from_le_bytes(*bytes.first_chunk().expect("a page has a first word"));
-        new.inspect(|&new| self.ram.write(offset, &contents(new)));
-        self.note(Deed::Used(
-            page,
-            (bytes == contents(value)).then_some(value),
-            new.unwrap_or(value),
-        ));
-    }
-
-    fn note(&self, deed: Deed) {
-        self.write(&(clock::now(), deed));
-    }
-
-    /// In one call, so that threads' lines do not mix.
-    fn write(&self, line: &impl Serialize) {
-        let line = serde_json::to_string(line).expect("it is plain data") + "\n";
-        (&self.diary).write_all(line.as_bytes()).expect("the diary has room");
-    }
-
-    /// Invites a fault, and is slow enough for it to land.
-    fn dawdle(&self) {
-        let cue = UnixDatagram::unbound().and_then(|it| it.set_nonblocking(true).map(|()| it));
-        _ = cue.and_then(|cue| cue.send_to(self.host.as_bytes(), cues()));
-        thread::sleep(Duration::from_millis(rand::random_range(0..20)));
-    }
-}
-
-impl Machine for &Guest {
-    fn pause(&mut self) {
-        *self.running.lock() = false;
-        drop(self.work.write());
-        self.note(Deed::Paused);
-        self.dawdle();
-    }
-
-    fn save(&mut self) -> Result<Vec<u8>, String> {
-        Ok(Vec::new())
-    }
-
-    fn load(&mut self, _: &[u8]) -> Result<(), String> {
-        let attempt = || -> Result<_> {
-            let mut entry: serde_json::Value =
-                serde_json::from_slice(&fs::read(self.home.join("entry"))?)?;
-            Ok(serde_json::from_value(entry["attempt"].take())?)
-        };
-        self.note(Deed::Loaded(attempt().map_err(|error| error.to_string())?));
-        self.dawdle();
-        Ok(())
-    }
-
-    fn resume(&mut self) {
-        self.dawdle();
-        self.note(Deed::Resumed);
-        *self.running.lock() = true;
-        self.resumed.notify_all();
-    }
-}
-
-/// A page that starts with `value` and does not compress. Zero gives a page of zeros.
-fn contents(value: u64) -> [u8; PAGE_BYTES] {
-    let (mut bytes, mut word) = ([0; PAGE_BYTES], value);
-    for place in bytes.as_chunks_mut().0 {
-        *place = word.to_le_bytes();
-        word = word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-    }
-    bytes
 }

@@ -2,36 +2,49 @@
 //! its guest, its history nor its verdict.
 //!
 //! One fleet lives through the whole inquest. [`operators`] move, cancel, stop, boot and drain without
-//! a break, the [`nemesis`] strikes, each guest keeps a [`diary`], and the [`judge`] reads it all.
+//! a break, the [`nemesis`] strikes, each [`guest`] keeps a [`diary`], and the [`judge`] reads it all.
+//! The same guest, operators and judge also work on machines that are [`apart`].
 
+pub mod apart;
 mod diary;
+mod guest;
 mod judge;
 mod nemesis;
 mod operators;
 mod record;
+mod report;
+mod script;
 
-use std::path::Path;
-use std::{fmt, fs, thread};
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
 
-use anyhow::{Result, bail};
-use decant_api::{Phase, Vm, VmState};
-use parking_lot::{Mutex, RwLock};
+use anyhow::Result;
+use decant_api::controller::Drain;
+use decant_api::{Goals, VmSpec};
+use parking_lot::Mutex;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
-use serde::Serialize;
 
-pub use self::diary::keep as keep_diary;
-use self::diary::{Deed, Diary};
+use self::diary::Diary;
+use self::guest::Habits;
+pub use self::guest::keep_diary;
 use self::judge::Evidence;
-use self::record::{Fact, Record};
+use self::operators::Operators;
+use self::record::Fact;
+pub use self::report::Report;
 use crate::clock::{self, Seconds};
 use crate::draw::{Generator, generator};
+use crate::history::Harm;
+use crate::sandbox::DIRECTORY;
 use crate::testbed::{Host, Options, Testbed};
 use crate::workload::Fleet;
 
 const VMS: u64 = 6;
+const MEMORY_MIB: u64 = 12;
+/// Every read is written down as it is made.
+const HABITS: Habits =
+    Habits { fills: false, steps: 4, beat: 0.002, note_every: 0.0, dawdle: 0.02 };
 const GRACE: Seconds = 5.0;
-/// For the fleet to come to rest, once nothing is asked of it or done to it.
-const SETTLING: Seconds = 40.0;
 /// For every guest to read all its pages.
 const SWEEP: Seconds = 5.0;
 
@@ -43,159 +56,104 @@ host = [
     { name = 'd', capacity_mib = 64, link_gbit = 0.5 },
 ]";
 
-/// What an inquest saw.
-#[derive(Debug, Serialize)]
-#[allow(missing_docs)]
-pub struct Report {
-    pub seed: u64,
-    pub breaches: Vec<String>,
-    pub reads: usize,
-    pub calls: usize,
-    pub faults: usize,
-    pub boots: usize,
-    pub handovers: usize,
-    pub failed_moves: usize,
-    pub drains: usize,
-}
-
 struct Inquest<'a> {
     testbed: &'a Testbed,
-    record: Record,
-    until: Seconds,
-    /// Shared by whoever counts on the store's contents, and held alone while it loses them.
-    store: RwLock<()>,
+    operators: Operators<'a>,
     /// Held by the fault that has the controller.
     controller: Mutex<()>,
 }
 
+/// Where a testbed's guests keep their diaries.
+pub fn book() -> PathBuf {
+    Path::new(DIRECTORY).join("diaries")
+}
+
 /// Tries a fleet for so long. Call it once, in a sandbox. The record goes beside the logs.
 pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
-    fs::create_dir(diary::directory())?;
     let testbed = &*Testbed::start(Fleet::parse(FLEET, Path::new("."))?, options)?;
-    let (record, store, controller) = Default::default();
-    let inquest = Inquest { testbed, record, until: clock::now() + length, store, controller };
+    let operators = Operators::new(&testbed.api, &testbed.runtime);
+    let inquest = &Inquest { testbed, operators, controller: Mutex::default() };
+    let operators = &inquest.operators;
     thread::scope(|scope| {
-        let inquest = &inquest;
         for index in 0..VMS {
-            scope.spawn(move || inquest.tend(&format!("vm{index}"), generator([seed, index])));
+            let goals = Goals { streams: 3, ..goals(GRACE) };
+            let spec = spec(format!("vm{index}"), MEMORY_MIB, HABITS, goals);
+            scope.spawn(move || operators.tend(&spec, 0.15, generator([seed, index])));
         }
-        scope.spawn(|| inquest.watch());
+        scope.spawn(|| operators.watch(0.04));
+        scope.spawn(|| {
+            rest(length);
+            operators.dismiss();
+        });
         let patching = scope.spawn(|| inquest.patch(generator([seed, VMS])));
         inquest.strike(generator([seed])).and(patching.join().expect("the patching panicked"))
     })?;
-    let at_rest = inquest.await_rest();
+    let at_rest = operators.await_rest(|_| false);
     let rested = clock::now();
     rest(SWEEP);
 
-    let (diaries, facts) = (Diary::read_all()?, inquest.record.into_facts());
+    let (diaries, facts) = (&Diary::read(&book())?, &operators.record.facts());
     let listed = at_rest.as_deref().unwrap_or_default();
-    let evidence = Evidence { diaries: &diaries, facts: &facts, listed, rested };
-    let mut breaches = evidence.breaches();
-    breaches.extend(at_rest.as_ref().err().map(ToString::to_string));
-    breaches.extend(testbed.log.read().mishaps.iter().cloned());
-    fs::write(testbed.options.logs.join("_record.txt"), story(&evidence))?;
-    Ok(Report::new(seed, breaches, &evidence))
+    let evidence = Evidence { diaries, facts, listed, rested, grace: GRACE };
+    let mut report = Report::new(seed, &evidence);
+    report.breaches.extend(at_rest.as_ref().err().map(ToString::to_string));
+    report.breaches.extend(testbed.log.read().mishaps.iter().cloned());
+    fs::write(testbed.options.logs.join("_record.txt"), report::story(&evidence))?;
+    Ok(report)
 }
 
 impl Inquest<'_> {
-    fn is_on(&self) -> bool {
-        clock::now() < self.until
-    }
-
     fn any_host(&self, random: &mut Generator) -> &Host {
         self.testbed.hosts.choose(random).expect("there are hosts")
     }
 
-    /// The VMs, once the controller has said for a second that every host answers and nothing moves.
-    fn await_rest(&self) -> Result<Vec<Vm>> {
-        let (deadline, mut stirred) = (clock::now() + SETTLING, clock::now());
-        loop {
-            let (hosts, vms, attempts) = self.testbed.insist(async |api| {
-                Ok((api.hosts().await?, api.vms().await?, api.migrations().await?))
-            })?;
-            let is_still =
-                |vm: &Vm| matches!(vm.state, VmState::Running | VmState::Held | VmState::Failed);
-            let going: Vec<_> = attempts.iter().filter(|it| !it.phase.is_over()).collect();
-            if !(hosts.iter().all(|it| it.reachable)
-                && vms.iter().all(is_still)
-                && going.is_empty())
+    /// Drains one host after another, and takes the controller at its word.
+    fn patch(&self, mut random: Generator) -> Result<()> {
+        let operators = &self.operators;
+        while operators.is_on() {
+            rest(random.random_range(1.0..3.0));
+            let (host, _cordon_kept) = (self.any_host(&mut random), operators.store.read());
+            let name = &host.name;
+            operators.call(format!("drain {name}"), async |api| api.drain(name).await);
+            if let Some(since) = self.await_drained(host) {
+                let off = host.power_off(Harm::SwitchedOff, None)?;
+                rest(0.2);
+                (off.heal)()?;
+                operators.record.note(since, Fact::Drained(name.clone()));
+            }
+            while operators
+                .call(format!("uncordon {name}"), async |api| api.uncordon(name).await)
+                .is_none()
             {
-                stirred = clock::now();
+                rest(0.1);
             }
-            if clock::now() > stirred + 1.0 {
-                return Ok(vms);
-            } else if clock::now() > deadline {
-                bail!("the fleet never came to rest: {hosts:?} {vms:?} {going:?}");
-            }
-            rest(0.1);
         }
+        Ok(())
     }
+
+    fn await_drained(&self, host: &Host) -> Option<Seconds> {
+        let deadline = clock::now() + 4.0;
+        while clock::now() < deadline {
+            let answer = self.operators.ask(async |api| api.host(&host.name).await);
+            if answer.is_ok_and(|host| host.drain == Some(Drain::Drained)) {
+                return Some(clock::now());
+            }
+            rest(0.005);
+        }
+        None
+    }
+}
+
+/// A VM that keeps a diary.
+fn spec(name: String, memory_mib: u64, habits: Habits, goals: Goals) -> VmSpec {
+    let settings = serde_json::to_value(habits).expect("it is plain data");
+    VmSpec { name, memory_mib, vmm: "diary".into(), group: None, settings, goals }
+}
+
+fn goals(grace: Seconds) -> Goals {
+    Goals { grace_ms: Some((grace * 1e3) as u64), ..Goals::default() }
 }
 
 fn rest(length: Seconds) {
     clock::sleep_until(clock::now() + length);
-}
-
-/// Everything but the reads and writes, in order.
-fn story(evidence: &Evidence) -> String {
-    let facts = evidence
-        .facts
-        .iter()
-        .map(|(when, fact)| (when.start, format!("..{:.3} {fact:?}", when.end)));
-    let deeds = evidence.diaries.iter().flat_map(|Diary { cover, deeds }| {
-        let notable = deeds.iter().filter(|(_, deed)| !matches!(deed, Deed::Used(..)));
-        notable.map(move |(at, deed)| {
-            (*at, format!("{} on {} ({}) {deed:x?}", cover.vm, cover.host, cover.pid))
-        })
-    });
-    let mut lines: Vec<_> = facts.chain(deeds).collect();
-    lines.sort_by(|a, b| a.0.total_cmp(&b.0));
-    lines.iter().map(|(at, line)| format!("{at:.3} {line}\n")).collect()
-}
-
-impl Report {
-    fn new(seed: u64, breaches: Vec<String>, evidence: &Evidence) -> Self {
-        let count =
-            |is: fn(&Fact) -> bool| evidence.facts.iter().filter(|(_, fact)| is(fact)).count();
-        let deeds = evidence.diaries.iter().flat_map(|diary| &diary.deeds);
-        let lives = evidence.lives();
-        let mut failed: Vec<_> = (evidence.facts.iter())
-            .filter_map(|(_, fact)| match fact {
-                Fact::Attempt { id, phase: Phase::Failed | Phase::Cancelled, .. } => Some(id),
-                _ => None,
-            })
-            .collect();
-        failed.sort();
-        failed.dedup();
-        Self {
-            seed,
-            breaches,
-            reads: deeds.filter(|(_, deed)| matches!(deed, Deed::Used(..))).count(),
-            calls: count(|fact| matches!(fact, Fact::Call(_))),
-            faults: count(|fact| matches!(fact, Fact::Fault(_))),
-            boots: lives.len(),
-            handovers: lives.iter().map(|life| life.len() - 1).sum(),
-            failed_moves: failed.len(),
-            drains: count(|fact| matches!(fact, Fact::Drained(_))),
-        }
-    }
-
-    /// Whether the promises were put to the test, and held.
-    pub fn is_ok(&self) -> bool {
-        self.breaches.is_empty() && self.handovers > 0 && self.faults > 0
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, breaches, reads, calls, faults, boots, handovers, failed_moves, drains } =
-            self;
-        breaches.iter().try_for_each(|breach| writeln!(f, "seed {seed}: {breach}"))?;
-        write!(
-            f,
-            "{}: seed {seed}, {faults} faults, {calls} requests, {boots} boots, {handovers} handovers, \
-             {failed_moves} moves given up, {drains} drains, {reads} reads checked",
-            if self.is_ok() { "ok" } else { "NOT OK" }
-        )
-    }
 }

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::record::Fact;
-use super::{GRACE, Inquest, diary, rest};
+use super::{GRACE, Inquest, guest, rest};
 use crate::clock::{self, Seconds};
 use crate::draw::{Generator, generator};
 use crate::history::Harm;
@@ -50,9 +50,9 @@ struct Past<'a> {
 
 impl Inquest<'_> {
     pub fn strike(&self, mut random: Generator) -> Result<()> {
-        let cues = UnixDatagram::bind(diary::cues())?;
+        let cues = UnixDatagram::bind(guest::cues())?;
         let store = fs::read(Control::disks().join("embedded"))?;
-        while self.is_on() {
+        while self.operators.is_on() {
             rest(CALM);
             let records = |host: &Host| (host.name.clone(), host.records());
             let records: BTreeMap<_, _> = self.testbed.hosts.iter().map(records).collect();
@@ -110,12 +110,14 @@ impl Inquest<'_> {
         let heal = self.inflict(fault, host, past, random)?;
         rest(length);
         heal()?;
-        self.record.note(began, Fact::Fault(format!("{fault:?} {}", host.name)));
+        self.operators.record.note(began, Fact::Fault(format!("{fault:?} {}", host.name)));
         match fault {
-            Crash | CrashToOldRecords => self.record.note(began, Fact::Crashed(host.name.clone())),
-            RewindAgent => self.record.note(began, Fact::Absent(host.name.clone())),
+            Crash | CrashToOldRecords => {
+                self.operators.record.note(began, Fact::Crashed(host.name.clone()))
+            }
+            RewindAgent => self.operators.record.note(began, Fact::Absent(host.name.clone())),
             KillAgent | Freeze | Cut if is_long => {
-                self.record.note(began, Fact::Absent(host.name.clone()))
+                self.operators.record.note(began, Fact::Absent(host.name.clone()))
             }
             _ => {}
         }
@@ -169,7 +171,8 @@ impl Inquest<'_> {
             signal(Signal::STOP)?;
             return Ok(Box::new(move || signal(Signal::CONT).inspect(|()| drop(alone))));
         }
-        let forgetting = (fault != Fault::KillController).then(|| self.store.try_write()).flatten();
+        let forgetting =
+            (fault != Fault::KillController).then(|| self.operators.store.try_write()).flatten();
         control.kill_controllers()?;
         match fault {
             Fault::OldStore if forgetting.is_some() => fs::write(store, past.store)?,

@@ -1,71 +1,92 @@
 //! Impatient operators, who know only what the controller's API tells them.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use decant_api::controller::{Drain, MigrateVm, StartVm};
-use decant_api::{Goals, Postcopy, VmSpec, VmState};
+use anyhow::{Result, bail};
+use decant_api::controller::{MigrateVm, StartVm};
+use decant_api::{Goals, Postcopy, Vm, VmSpec, VmState};
 use decant_http::{ControllerClient, Error};
-use decant_memory::PAGE_BYTES;
+use parking_lot::RwLock;
 use rand::RngExt;
+use tokio::runtime::Runtime;
 
-use super::diary::PAGES;
-use super::record::Fact;
-use super::{GRACE, Inquest, rest};
+use super::record::{Fact, Record};
+use super::rest;
 use crate::clock::{self, Seconds};
 use crate::draw::Generator;
-use crate::history::Harm;
-use crate::testbed::Host;
 
 /// A held VM is left this long for the controller to settle.
-const HELD_PATIENCE: Seconds = 8.0;
+pub const HELD_PATIENCE: Seconds = 8.0;
+/// For the fleet to come to rest, once nothing is asked of it or done to it.
+const SETTLING: Seconds = 40.0;
 
 /// How the controller says that it is not sure of a VM's state.
 const DOUBTS: [&str; 2] = ["does not answer", "may have another copy"];
 
-impl Inquest<'_> {
-    /// Keeps one VM on the move, and boots it afresh whenever it is gone.
-    pub fn tend(&self, vm: &str, mut random: Generator) {
-        let mut not_held = clock::now();
+pub struct Operators<'a> {
+    api: &'a ControllerClient,
+    runtime: &'a Runtime,
+    pub record: Record,
+    /// Shared by whoever counts on the store's contents, and held alone while it loses them.
+    pub store: RwLock<()>,
+    dismissed: AtomicBool,
+}
+
+impl<'a> Operators<'a> {
+    pub fn new(api: &'a ControllerClient, runtime: &'a Runtime) -> Self {
+        let (record, store, dismissed) = Default::default();
+        Self { api, runtime, record, store, dismissed }
+    }
+
+    pub fn is_on(&self) -> bool {
+        !self.dismissed.load(Relaxed)
+    }
+
+    pub fn dismiss(&self) {
+        self.dismissed.store(true, Relaxed);
+    }
+
+    /// Keeps one VM on the move, and boots it afresh whenever it is gone. Looks at it at least once in each `lull`.
+    pub fn tend(&self, spec: &VmSpec, lull: Seconds, mut random: Generator) {
+        let (vm, mut not_held) = (&spec.name, clock::now());
         while self.is_on() {
-            rest(random.random_range(0.0..0.15));
-            let Ok(vms) = self.testbed.runtime.block_on(self.testbed.api.vms()) else { continue };
-            let state = vms.iter().find(|it| it.spec.name == vm).map(|it| it.state);
+            rest(random.random_range(0.0..lull));
+            let Ok(vms) = self.ask(async |api| api.vms().await) else { continue };
+            let state = vms.iter().find(|it| it.spec.name == *vm).map(|it| it.state);
             if state != Some(VmState::Held) {
                 not_held = clock::now();
             }
             match state {
-                None => self.start(vm),
+                None => drop(self.start(spec, None)),
                 Some(VmState::Failed) => self.stop(vm),
                 Some(VmState::Held) if clock::now() > not_held + HELD_PATIENCE => self.stop(vm),
                 Some(_) if random.random_bool(0.004) => {
                     self.record.note(clock::now(), Fact::Unwanted(vm.into()));
                     self.stop(vm);
                 }
-                Some(VmState::Running) => self.migrate(vm, &mut random),
+                Some(VmState::Running) => self.migrate(spec, &mut random),
                 Some(_) => {}
             }
         }
     }
 
-    fn start(&self, vm: &str) {
-        let (name, vmm, (group, settings)) = (vm.into(), "diary".into(), Default::default());
-        let memory_mib = (u64::from(PAGES) * PAGE_BYTES as u64) >> 20;
-        let spec = VmSpec { name, memory_mib, vmm, group, settings, goals: goals(Postcopy::Auto) };
-        let (start, _hosts_known) = (StartVm { spec, host: None }, self.store.read());
-        self.call(format!("start {vm}"), async |api| api.start_vm(&start).await);
+    pub fn start(&self, spec: &VmSpec, host: Option<String>) -> Option<Vm> {
+        let (start, _hosts_known) = (StartVm { spec: spec.clone(), host }, self.store.read());
+        self.call(format!("start {}", spec.name), async |api| api.start_vm(&start).await)
     }
 
-    fn stop(&self, vm: &str) {
+    pub fn stop(&self, vm: &str) {
         let (_hosts_known, asked) = (self.store.read(), clock::now());
         if self.call(format!("stop {vm}"), async |api| api.stop_vm(vm).await).is_some() {
             self.record.note(asked, Fact::Stopped(vm.into()));
         }
     }
 
-    fn migrate(&self, vm: &str, random: &mut Generator) {
+    fn migrate(&self, VmSpec { name: vm, goals, .. }: &VmSpec, random: &mut Generator) {
         let postcopy =
             [Postcopy::Auto, Postcopy::Force, Postcopy::Never][random.random_range(0..3)];
-        let order = MigrateVm { destination: None, goals: Some(goals(postcopy)) };
+        let order = MigrateVm { destination: None, goals: Some(Goals { postcopy, ..*goals }) };
         let started =
             self.call(format!("migrate {vm}"), async |api| api.migrate_vm(vm, &order).await);
         let Some(id) = started.map(|migration| migration.id) else { return };
@@ -81,82 +102,82 @@ impl Inquest<'_> {
         }
     }
 
-    /// Drains one host after another, and takes the controller at its word.
-    pub fn patch(&self, mut random: Generator) -> anyhow::Result<()> {
-        while self.is_on() {
-            rest(random.random_range(1.0..3.0));
-            let (host, _cordon_kept) = (self.any_host(&mut random), self.store.read());
-            let name = &host.name;
-            self.call(format!("drain {name}"), async |api| api.drain(name).await);
-            if let Some(since) = self.await_drained(host) {
-                let off = host.power_off(Harm::SwitchedOff, None)?;
-                rest(0.2);
-                (off.heal)()?;
-                self.record.note(since, Fact::Drained(name.clone()));
-            }
-            while self
-                .call(format!("uncordon {name}"), async |api| api.uncordon(name).await)
-                .is_none()
-            {
-                rest(0.1);
-            }
-        }
-        Ok(())
-    }
-
-    fn await_drained(&self, host: &Host) -> Option<Seconds> {
-        let deadline = clock::now() + 4.0;
-        while clock::now() < deadline {
-            let answer = self.testbed.runtime.block_on(self.testbed.api.host(&host.name));
-            if answer.is_ok_and(|host| host.drain == Some(Drain::Drained)) {
-                return Some(clock::now());
-            }
-            rest(0.005);
-        }
-        None
-    }
-
     /// Notes each change in the lists of VMs and migrations.
-    pub fn watch(&self) {
-        let (api, mut last) = (&self.testbed.api, HashMap::new());
+    pub fn watch(&self, interval: Seconds) {
+        let mut last = HashMap::new();
         while self.is_on() {
             let asked = clock::now();
-            let (vms, attempts) =
-                self.testbed.runtime.block_on(async { (api.vms().await, api.migrations().await) });
+            let (vms, attempts) = self.ask(async |api| (api.vms().await, api.migrations().await));
             let vms = vms.into_iter().flatten().map(|it| {
-                let sure =
-                    !it.reason.is_some_and(|reason| DOUBTS.iter().any(|it| reason.contains(it)));
-                (
-                    it.spec.name.clone(),
-                    Fact::Listed { vm: it.spec.name, host: it.host, state: it.state, sure },
-                )
+                let (sure, vm) = (is_sure(&it), it.spec.name);
+                (vm.clone(), Fact::Listed { vm, host: it.host, state: it.state, sure })
             });
             let attempts = attempts.into_iter().flatten().map(|it| {
-                let fate = it.failure.map(|failure| failure.fate);
-                (it.id.to_string(), Fact::Attempt { id: it.id, vm: it.vm, phase: it.phase, fate })
+                let (hosts, fate) = ([it.source, it.destination], it.failure.map(|it| it.fate));
+                let fact = Fact::Attempt { id: it.id, vm: it.vm, hosts, phase: it.phase, fate };
+                (it.id.to_string(), fact)
             });
             for (subject, fact) in vms.chain(attempts) {
                 if last.insert(subject, fact.clone()).as_ref() != Some(&fact) {
                     self.record.note(asked, fact);
                 }
             }
-            rest(0.04);
+            rest(interval);
         }
     }
 
-    fn call<T>(
+    /// The VMs, once the controller has said for a second that every host answers and nothing moves.
+    /// Nothing is expected of a host that `is_gone`.
+    pub fn await_rest(&self, is_gone: impl Fn(&str) -> bool) -> Result<Vec<Vm>> {
+        let (deadline, mut stirred) = (clock::now() + SETTLING, clock::now());
+        loop {
+            match self.stillness(&is_gone) {
+                Ok(vms) if clock::now() > stirred + 1.0 => return Ok(vms),
+                Err(why) if clock::now() > deadline => bail!("the fleet never came to rest: {why}"),
+                Err(_) => stirred = clock::now(),
+                Ok(_) => {}
+            }
+            rest(0.1);
+        }
+    }
+
+    fn stillness(&self, is_gone: impl Fn(&str) -> bool) -> Result<Vec<Vm>> {
+        let (hosts, vms, attempts) = self.ask(async |api| {
+            Ok::<_, Error>((api.hosts().await?, api.vms().await?, api.migrations().await?))
+        })?;
+        let is_still =
+            |vm: &Vm| matches!(vm.state, VmState::Running | VmState::Held | VmState::Failed);
+        if let Some(host) = hosts.iter().find(|it| !it.reachable && !is_gone(&it.name)) {
+            bail!("{host:?}");
+        } else if let Some(vm) = vms.iter().find(|vm| !is_still(vm) && !is_gone(&vm.host)) {
+            bail!("{vm:?}");
+        }
+        let mut going = attempts.iter().filter(|it| !it.phase.is_over());
+        match going.find(|it| !is_gone(&it.source) || !is_gone(&it.destination)) {
+            Some(attempt) => bail!("{attempt:?}"),
+            None => Ok(vms),
+        }
+    }
+
+    /// Asks, and leaves that out of the record.
+    pub fn ask<T>(&self, question: impl AsyncFnOnce(&ControllerClient) -> T) -> T {
+        self.runtime.block_on(question(self.api))
+    }
+
+    pub fn call<T>(
         &self,
         what: String,
         call: impl AsyncFnOnce(&ControllerClient) -> Result<T, Error>,
     ) -> Option<T> {
         let asked = clock::now();
-        let answer = self.testbed.runtime.block_on(call(&self.testbed.api));
+        let answer = self.ask(call);
         let brief = answer.as_ref().map_or_else(Error::to_string, |_| "ok".into());
         self.record.note(asked, Fact::Call(format!("{what}: {brief}")));
         answer.ok()
     }
 }
 
-fn goals(postcopy: Postcopy) -> Goals {
-    Goals { postcopy, streams: 3, grace_ms: Some((GRACE * 1e3) as u64), ..Goals::default() }
+/// Whether the controller voiced no doubt.
+pub fn is_sure(vm: &Vm) -> bool {
+    !vm.reason.as_ref().is_some_and(|reason| DOUBTS.iter().any(|it| reason.contains(it)))
 }

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use decant_api::{Fate, MigrationId, Phase, VmState};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::{self, Seconds};
 
 /// One thing that happened.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
     /// A request, and its answer in brief. This is only for whoever reads the record.
     Call(String),
@@ -16,6 +17,8 @@ pub enum Fact {
     Attempt {
         id: MigrationId,
         vm: String,
+        /// Its source and its destination.
+        hosts: [String; 2],
         phase: Phase,
         fate: Option<Fate>,
     },
@@ -38,6 +41,8 @@ pub enum Fact {
     Absent(String),
     /// A host lost its power.
     Crashed(String),
+    /// What a host's guests wrote in this time was lost with its disk.
+    Erased(String),
 }
 
 /// Facts, each with the time that it took.
@@ -47,12 +52,16 @@ pub struct Record(Mutex<Vec<(Range<Seconds>, Fact)>>);
 impl Record {
     /// Notes what lasted from `since` until now.
     pub fn note(&self, since: Seconds, fact: Fact) {
-        self.0.lock().push((since..clock::now(), fact));
+        self.note_span(since..clock::now(), fact);
+    }
+
+    pub fn note_span(&self, when: Range<Seconds>, fact: Fact) {
+        self.0.lock().push((when, fact));
     }
 
     /// In the order in which they began.
-    pub fn into_facts(self) -> Vec<(Range<Seconds>, Fact)> {
-        let mut facts = self.0.into_inner();
+    pub fn facts(&self) -> Vec<(Range<Seconds>, Fact)> {
+        let mut facts = self.0.lock().clone();
         facts.sort_by(|a, b| a.0.start.total_cmp(&b.0.start));
         facts
     }

@@ -109,11 +109,16 @@ fn judge(console: &str) -> Tally {
     let wrong = verdicts.iter().zip(expected).filter(|(seen, expected)| *seen != expected);
     let mut failures: Vec<_> =
         wrong.map(|(seen, expected)| format!("`{seen}` for `{expected}`")).collect();
-    let complaints = ["Error", "BUG", "Oops", "segfault", "error"];
-    let complains =
-        |line: &&str| !line.contains("Stats:") && complaints.iter().any(|it| line.contains(it));
-    failures.extend(console.lines().filter(complains).map(String::from));
+    failures.extend(complaints(console).map(String::from));
     Tally { checks: verdicts.len() as u64, failures }
+}
+
+/// The lines in which the kernel or a program says that something is wrong.
+pub(crate) fn complaints(console: &str) -> impl Iterator<Item = &str> {
+    let signs = ["Error", "BUG", "Oops", "segfault", "error", "panic"];
+    console
+        .lines()
+        .filter(move |line| !line.contains("Stats:") && signs.iter().any(|it| line.contains(it)))
 }
 
 /// Returns how many echoes came back right before `hung_up` ended it.

@@ -51,10 +51,6 @@ impl Samples {
             self.0.iter().filter(|(it, _)| it.end < takeover.start || it.start > takeover.end);
         let mut waits: Vec<_> = clear.map(|(call, _)| (call.end - call.start) * 1e3).collect();
         waits.sort_by(f64::total_cmp);
-        let quantile = |share: f64| {
-            let rank = (waits.len() as f64 * share).ceil() as usize;
-            waits.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
-        };
         let cores = |from: usize, to: usize| {
             let (from, to) = (&self.0[from], &self.0[to]);
             (to.1 - from.1) / (to.0.end - from.0.end)
@@ -73,11 +69,17 @@ impl Samples {
                 .map(Daemon::peak_mib)
                 .fold(0.0, f64::max),
             status_calls: waits.len(),
-            status_p50_ms: quantile(0.5),
-            status_p99_ms: quantile(0.99),
-            status_max_ms: quantile(1.0),
+            status_p50_ms: quantile(&waits, 0.5),
+            status_p99_ms: quantile(&waits, 0.99),
+            status_max_ms: quantile(&waits, 1.0),
         }
     }
+}
+
+/// The least of some sorted values that so great a share of them do not exceed.
+pub fn quantile(sorted: &[f64], share: f64) -> f64 {
+    let rank = (sorted.len() as f64 * share).ceil() as usize;
+    sorted.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
 }
 
 impl fmt::Display for Gauges {

@@ -19,6 +19,7 @@ use crate::testbed::{Options, Store, Testbed};
 use crate::verdict::{self, Ending, Violation};
 use crate::workload::{Fleet, Group, Guest, Host, Vm};
 use gauges::Gauges;
+pub(crate) use gauges::quantile;
 
 /// A host's VMs. With a tenth of it spare, the biggest fits nowhere until room is made or a host is patched.
 const SIZES_MIB: [u64; 12] = [8, 4, 4, 4, 2, 2, 2, 2, 2, 2, 2, 2];

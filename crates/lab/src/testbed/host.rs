@@ -74,7 +74,7 @@ impl Host {
 
         let (name, address) = (spec.name.clone(), SocketAddr::from((link.address, API_PORT)));
         let text = |path: &Path| path.display().to_string();
-        let vmm = |which| [&*text(&options.lab), which, "--host", &name].map(String::from).to_vec();
+        let (lab, book) = (text(&options.lab), text(&crate::inquest::book()));
         let mut config = toml::toml! {
             name = (name.clone())
             listen = (address.to_string())
@@ -85,10 +85,10 @@ impl Host {
             zero_pages = (if spec.mismatched { "literal" } else { "markers" })
             [vmm.lab]
             kind = "process"
-            command = (vmm("guest"))
+            command = (vec![&*lab, "guest", "--host", &name])
             [vmm.diary]
             kind = "process"
-            command = (vmm("diary"))
+            command = (vec![&*lab, "diary", "--host", &name, "--book", &book])
         };
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());

@@ -1,0 +1,113 @@
+//! The operator who patches the fleet, again and again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout};
+use serde::{Deserialize, Serialize};
+
+use super::recorder::Recorder;
+use crate::clock::{self, Seconds};
+use crate::inquest::operators::Operators;
+use crate::inquest::record::Fact;
+use crate::inquest::rest;
+
+const INTERVAL: Seconds = 0.2;
+/// For a host to come back from its reboot.
+const PATCH_TIMEOUT: Seconds = 60.0;
+/// A rollout is stuck if no host gets any further in this time.
+const PATIENCE: Seconds = 3.0 * PATCH_TIMEOUT;
+
+/// How one rollout went.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub took_s: Seconds,
+    pub patched: usize,
+    /// Hosts that did not come back, or were gone before their turn.
+    pub unpatched: Vec<String>,
+    /// How long the controller took over each answer about it, from the least.
+    pub status_ms: Vec<f32>,
+}
+
+pub struct Patcher<'a> {
+    pub operators: &'a Operators<'a>,
+    pub recorder: &'a Recorder<'a>,
+}
+
+impl Patcher<'_> {
+    /// Takes every host through one rollout, but for those that are gone.
+    pub fn patch_all(&self) -> Result<Outcome> {
+        let mut rollout = self.start()?;
+        let (began, mut stirred) = (clock::now(), clock::now());
+        let (mut handed_over, mut status_ms) = (BTreeMap::new(), Vec::new());
+        while rollout.ended_ms.is_none() {
+            let awaited: Vec<_> = rollout.hosts.iter().filter(|it| self.is_awaited(it)).collect();
+            ensure!(clock::now() < stirred + PATIENCE, "a rollout is stuck, at {awaited:?}");
+            if awaited.is_empty() {
+                self.operators.call("abort".into(), async |api| api.abort_rollout().await);
+            }
+            rest(INTERVAL);
+            let asked = clock::now();
+            let Ok(now) = self.operators.ask(async |api| api.rollout().await) else { continue };
+            status_ms.push((clock::now() - asked) as f32 * 1e3);
+            self.note_handovers(&now, asked, &mut handed_over);
+            if now.hosts.iter().map(is_over).ne(rollout.hosts.iter().map(is_over)) {
+                stirred = clock::now();
+            }
+            rollout = now;
+        }
+        let (patched, others): (Vec<_>, _) =
+            rollout.hosts.into_iter().partition(|it| it.stage == Stage::Patched);
+        let unpatched = others.into_iter().map(|it| it.name).collect();
+        status_ms.sort_by(f32::total_cmp);
+        Ok(Outcome { took_s: clock::now() - began, patched: patched.len(), unpatched, status_ms })
+    }
+
+    /// First puts back in service the hosts that the last one gave up on.
+    fn start(&self) -> Result<Rollout> {
+        let (operators, deadline) = (self.operators, clock::now() + PATIENCE);
+        let patch_timeout_ms = (PATCH_TIMEOUT * 1e3) as u64;
+        let policy = Policy { max_failures: Some(1 << 30), patch_timeout_ms, ..Policy::default() };
+        let start = StartRollout { hosts: Vec::new(), policy };
+        loop {
+            let hosts = operators.ask(async |api| api.hosts().await).unwrap_or_default();
+            for name in hosts.iter().filter(|it| it.cordoned && it.reachable).map(|it| &it.name) {
+                operators.call(format!("uncordon {name}"), async |api| api.uncordon(name).await);
+            }
+            // It may start though no answer comes.
+            operators.call("rollout".into(), async |api| api.start_rollout(&start).await);
+            match operators.ask(async |api| api.rollout().await) {
+                Ok(rollout) if rollout.ended_ms.is_none() => return Ok(rollout),
+                other => ensure!(clock::now() < deadline, "no rollout starts: {other:?}"),
+            }
+            rest(1.0);
+        }
+    }
+
+    fn is_awaited(&self, member: &Member) -> bool {
+        let is_unstarted = matches!(member.stage, Stage::Waiting { .. } | Stage::Draining);
+        !(is_over(member) || is_unstarted && self.recorder.is_gone(&member.name))
+    }
+
+    /// A host is claimed to be empty from the first answer that hands it over, until the last that has it out.
+    fn note_handovers(
+        &self,
+        rollout: &Rollout,
+        asked: Seconds,
+        spans: &mut BTreeMap<String, Range<Seconds>>,
+    ) {
+        for Member { name, stage } in &rollout.hosts {
+            if matches!(stage, Stage::Patching | Stage::Returning) {
+                let now = clock::now();
+                spans.entry(name.clone()).and_modify(|it| it.end = asked).or_insert(now..now);
+            } else if let Some(span) = spans.remove(name) {
+                self.operators.record.note_span(span, Fact::Drained(name.clone()));
+            }
+        }
+    }
+}
+
+fn is_over(member: &Member) -> bool {
+    matches!(member.stage, Stage::Patched | Stage::Failed { .. })
+}
