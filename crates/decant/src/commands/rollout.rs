@@ -11,9 +11,12 @@ use crate::{Error, units};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Drain, patch and bring back hosts, as many at once as there is room for
-    #[command(
-        after_help = "Example:\n  decant rollout start --max-out 40 --max-out-per-rack 4 --dry-run"
-    )]
+    #[command(after_help = "\
+The controller's `patch_hook` patches and reboots each drained host. Without one, do that yourself
+when a host is handed over, and then say `decant rollout done HOST`.
+
+Example:
+  decant rollout start --max-out 40 --max-out-per-rack 4 --dry-run")]
     Start(Start),
     /// Show how far the rollout has come, and what holds it up
     Status,
@@ -80,7 +83,7 @@ impl Command {
             Self::Abort => output.result(&controller.abort_rollout().await?, headline),
             Self::Done { host } => {
                 controller.patch_done(&host).await?;
-                output.done(format!("host {host} returns to service once its agent is back"));
+                output.done(format!("host {host} returns to service once it has rebooted, or with --no-reboot once its agent answers"));
             }
         }
         Ok(())

@@ -53,7 +53,10 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
     }
     let summary = match all.len() {
         0 => warning("there are none; see `decant host add`"),
-        count => ok(format!("{} of {count} passed every check", well.len())),
+        count => {
+            let verdict = if well.len() == count { ok } else { warning };
+            verdict(format!("{} of {count} passed every check", well.len()))
+        }
     };
     findings.push(summary.of("hosts"));
     if let Some(odd) = well.iter().find(|it| it.features != well[0].features) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use decant_api::{Figures, Goals, Migration, MigrationId, Phase};
+use decant_api::{Figures, Goals, Migration, MigrationId, Phase, Postcopy};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::{migration::headline, word};
@@ -85,7 +85,12 @@ fn standing(phase: Phase, figures: &Figures, goals: &Goals) -> String {
         _ => false,
     };
     if let Some(ms) = left.saturating_mul(1000).checked_div(rate).filter(|_| holds) {
+        // Without postcopy, what such a guest rewrites takes longer to send than what is left now.
+        let is_outrun = goals.postcopy == Postcopy::Never && figures.dirty_rate > rate / 2;
         let time = match ms {
+            _ if is_outrun && phase == Phase::Active => {
+                format!("but the guest writes {}", units::rate(figures.dirty_rate))
+            }
             ..1000 => "under a second".into(),
             _ => format!("about {}", units::time(Duration::from_millis(ms))),
         };
@@ -106,5 +111,12 @@ mod tests {
         let told = |phase| standing(phase, &figures, &capped);
         assert_eq!(told(Phase::Active), "active, 3.0 GiB left at 8.6 Gbit/s, about 3.0 s");
         assert_eq!(told(Phase::PostcopyActive), "postcopy-active, 3.0 GiB left");
+    }
+
+    #[test]
+    fn no_time_is_promised_for_a_precopy_that_may_never_end() {
+        let figures = Figures { transfer_rate: 1 << 30, dirty_rate: 1 << 30, ..Figures::default() };
+        let never = Goals { postcopy: Postcopy::Never, ..Goals::default() };
+        assert!(standing(Phase::Active, &figures, &never).ends_with("guest writes 8.6 Gbit/s"));
     }
 }

@@ -57,11 +57,11 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         [host.clone(), time(*drained_ms), time(*back_ms), moves.len().to_string(), destinations]
     };
     format!(
-        "{}\n\n{} hosts in about {}, with {} moves and at most {} hosts out at once.\n\
+        "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.\n\
          This assumes {} links, {} to patch, and that each VM's memory crosses once.{}",
         table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.turns.iter().map(row)),
-        forecast.turns.len(),
         time(forecast.duration_ms),
+        forecast.turns.len(),
         forecast.moves.len(),
         forecast.most_out,
         units::rate(request.link_rate),

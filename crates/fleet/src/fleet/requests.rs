@@ -36,7 +36,10 @@ pub enum Error {
     SecondCopy { vm: String, host: String },
     #[error("no rollout is under way; see `decant rollout start`")]
     NoRollout,
-    #[error("the last rollout is still at work; see `decant rollout status`, and abort it or wait")]
+    #[error(
+        "the last rollout is still at work; see `decant rollout status`. Abort it or wait; \
+         even after an abort, the hosts that are being patched must return or time out"
+    )]
     RolloutAtWork,
     #[error(
         "host `{0}` is out for the rollout, which will uncordon it; see `decant rollout status`"

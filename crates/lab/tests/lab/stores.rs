@@ -243,7 +243,7 @@ fn the_cli_forecasts_runs_and_aborts_a_rollout(store: Store) {
         let text = crate::support::text(&output);
         assert!(output.status.code() == Some(code) && text.contains(words), "{line}: {text}");
     };
-    expect("rollout start --dry-run --patch-time 10m", 0, "2 hosts in about 20 min, with 1 moves");
+    expect("rollout start --dry-run --patch-time 10m", 0, "about 20 min. Hosts: 2. Moves: 1.");
     expect("rollout status", 2, "no rollout");
     expect("rollout start --no-reboot", 0, "finished: 2 of 2 hosts patched");
     expect("host cordon a", 0, "cordoned");
