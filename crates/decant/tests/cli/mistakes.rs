@@ -90,6 +90,15 @@ fn in_running_a_fleet() {
         ("host drain c", 3, "does not answer", "bring its agent back"),
         ("host list --controller IP:7401", 4, "that of host `a`", "check the address"),
     ]);
+    for host in ["b", "c"] {
+        site.expect(&format!("host remove {host}"), 0, "removed");
+    }
+    site.kill("agent");
+    site.expect_soon("host list", "unreachable");
+    check(
+        &site,
+        &[("vm start web --memory 32MiB --vmm mine --host a", 4, "not answer", "host list")],
+    );
     site.kill("controller");
     check(&site, &[("host list", 4, "Connection refused", "systemctl status decant-controller")]);
 }

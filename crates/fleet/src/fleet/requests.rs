@@ -49,6 +49,8 @@ pub enum Error {
     NotPatching(String),
     #[error("cannot place VM `{vm}`: {reason}")]
     NoRoom { vm: String, reason: String },
+    #[error("host `{0}` does not answer; `decant host list` says why")]
+    Unreachable(String),
     #[error(
         "host `{host}` does not answer, and VM `{vm}` may be on it; bring its agent back, \
          or run `decant host remove {host}` if the machine is off for good"
@@ -65,7 +67,7 @@ impl From<Error> for Problem {
             Invalid(_) => ProblemKind::Invalid,
             NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
-            Silent { .. } | Unheard(_) => ProblemKind::Unavailable,
+            Silent { .. } | Unheard(_) | Unreachable(_) => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
         };
         Self { kind, message: error.to_string() }
@@ -262,7 +264,11 @@ impl Fleet {
         source: Option<&str>,
         wanted: Option<&str>,
     ) -> Result<String, Error> {
-        wanted.map(|name| self.known(name)).transpose()?;
+        if let Some(name) = wanted
+            && !self.known(name)?.reachable
+        {
+            return Err(Error::Unreachable(name.into()));
+        }
         planner::choose(&self.snapshot(0), spec, source, wanted)
             .map(String::from)
             .map_err(|reason| Error::NoRoom { vm: spec.name.clone(), reason })
