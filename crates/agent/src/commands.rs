@@ -1,21 +1,21 @@
 //! The API's commands. They block, but hold the host's lock only between their slow steps.
 
-use std::fmt::Display;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use decant_api::agent::{Attempt, Outgoing, Release, Report};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest, Move};
 use decant_http::Gate;
 use decant_vmm::{Launcher, Plan, console};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::config::Config;
+use crate::files::Home;
 use crate::host::Host;
 use crate::inventory::{Denial, Entry, Inventory, Settlement, Stage};
 use crate::metrics::Totals;
-use crate::store::Home;
 use crate::turns::Turns;
 
 /// How long a request waits for space on the tmpfs that is being freed.
@@ -26,20 +26,16 @@ pub struct Agent {
     host: Mutex<Host>,
     engine: Arc<Engine>,
     turns: Turns,
-    totals: Mutex<Totals>,
+    pub totals: Mutex<Totals>,
     pub gate: Arc<Gate>,
     pub changes: watch::Sender<()>,
 }
 
 impl Agent {
     pub fn new(config: Config, host: Host, changes: watch::Sender<()>) -> Self {
-        let (engine, gate) = (host.engine.clone(), Gate::new(host.store.boot.clone()));
+        let (engine, gate) = (host.engine.clone(), Gate::new(host.files.boot.clone()));
         let (turns, totals) = (Turns::default(), Totals::new(&config.name, engine.moves()).into());
         Self { config, host: Mutex::new(host), engine, turns, totals, gate, changes }
-    }
-
-    pub fn totals(&self) -> MutexGuard<'_, Totals> {
-        self.totals.lock().expect("no holder panics")
     }
 
     /// Keeps the host up to date even while nobody asks.
@@ -48,10 +44,10 @@ impl Agent {
         let mut seconds = tokio::time::interval(Duration::from_secs(1));
         loop {
             tokio::select! {
-                _ = changes.changed() => self.lock().refresh(),
+                _ = changes.changed() => self.host.lock().refresh(),
                 _ = seconds.tick() => {
-                    self.lock().trim_consoles();
-                    self.totals().catch_up();
+                    self.host.lock().trim_consoles();
+                    self.totals.lock().catch_up();
                 }
             }
         }
@@ -61,10 +57,10 @@ impl Agent {
         let stamp = self.gate.stamp();
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.engine.moves().iter().map(Move::migration).collect();
-        let host = self.host();
+        let host = self.fresh_host();
         Report {
             host: self.config.name.clone(),
-            boot: host.store.boot.clone(),
+            boot: host.files.boot.clone(),
             stamp,
             capacity_mib: self.config.capacity_mib,
             stream_port: self.engine.port(),
@@ -76,11 +72,12 @@ impl Agent {
     }
 
     pub fn console(&self, name: &str, from: u64) -> Result<Console, Problem> {
-        let home = self.lock().home(name).cloned().ok_or_else(|| Denial::Unknown(name.into()))?;
+        let home =
+            self.host.lock().home(name).cloned().ok_or_else(|| Denial::Unknown(name.into()))?;
         match console::read(&home.directory, from) {
             Ok(output) => Ok(Console::new(output.offset, &output.bytes)),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                Err(problem(ProblemKind::Invalid, format!("`{name}` has no serial console")))
+                Err(Problem::new(ProblemKind::Invalid, format!("`{name}` has no serial console")))
             }
             Err(error) => Err(internal(error)),
         }
@@ -89,7 +86,7 @@ impl Agent {
     pub fn start(&self, spec: &VmSpec) -> Result<Vm, Problem> {
         let _turn = self.turns.take(&spec.name);
         let launcher = self.launcher(spec)?;
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         let (host, admitted) = self.admit(|inventory, space_mib| {
             inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms as u64)
         })?;
@@ -99,23 +96,23 @@ impl Agent {
         let running = Entry { stage: Stage::Running, ..entry.clone() };
         self.launch(host, launcher, entry, |guest| {
             guest.vmm.resume().map_err(internal)?;
-            self.host().save(running.clone()).map_err(internal)
+            self.fresh_host().save(running.clone()).map_err(internal)
         })?;
         Ok(running.show(&self.config.name))
     }
 
     pub fn stop(&self, name: &str) {
         let _turn = self.turns.take(name);
-        let guest = self.host().guest(name);
+        let guest = self.fresh_host().guest(name);
         if let Some(guest) = guest {
             guest.vmm.kill();
         }
-        self.lock().discard(name);
+        self.host.lock().discard(name);
     }
 
     pub fn release(&self, name: &str, release: Release) -> Result<(), Problem> {
         let _turn = self.turns.take(name);
-        let mut host = self.host();
+        let mut host = self.fresh_host();
         let (settlement, guest) = (host.inventory.settle(name, release)?, host.guest(name));
         match (settlement, guest) {
             (Settlement::Resume, Some(guest)) => {
@@ -123,7 +120,7 @@ impl Agent {
                 host.save(Entry { stage: Stage::Resuming, ..entry }).map_err(internal)?;
                 drop(host);
                 guest.vmm.resume().map_err(internal)?;
-                self.host().resumed(name);
+                self.fresh_host().resumed(name);
             }
             (Settlement::Resume, None) => return Err(Denial::NotHeld(name.into()).into()),
             // A held copy is paused, so it does no harm until it is killed in the background.
@@ -146,7 +143,7 @@ impl Agent {
         })?;
         host.note(attempt).map_err(internal)?;
         self.launch(host, launcher, entry.clone(), |guest| {
-            self.host().save(entry).map_err(internal)?;
+            self.fresh_host().save(entry).map_err(internal)?;
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
             Ok(self.follow(name, moving))
         })
@@ -159,20 +156,21 @@ impl Agent {
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
         }
-        let mut host = self.host();
+        let mut host = self.fresh_host();
         let entry = host.inventory.admit_outgoing(attempt)?;
         let guest = host.guest(name).expect("a running VM has a VMM");
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
-        let sent = self.engine.send(outgoing.clone(), guest);
-        let moving = sent.inspect_err(|_| self.lock().observe(name, Stage::Running));
-        let moving = moving.map_err(from_engine)?;
+        let moving = self.engine.send(outgoing.clone(), guest).map_err(|error| {
+            self.host.lock().observe(name, Stage::Running);
+            from_engine(error)
+        })?;
         Ok(self.follow(name, moving))
     }
 
     fn follow(&self, name: &str, moving: Move) -> Migration {
-        self.lock().follow(name, moving.clone());
-        self.totals().follow(moving.clone());
+        self.host.lock().follow(name, moving.clone());
+        self.totals.lock().follow(moving.clone());
         moving.migration()
     }
 
@@ -182,9 +180,10 @@ impl Agent {
         id: MigrationId,
         order: impl FnOnce(&Move) -> Result<(), decant_engine::Error>,
     ) -> Result<Migration, Problem> {
-        let subject = self.lock().subject_of(id);
+        let subject = self.host.lock().subject_of(id);
         let _turn = subject.as_deref().map(|name| self.turns.take(name));
-        let unknown = || problem(ProblemKind::NotFound, format!("this host has no migration {id}"));
+        let unknown =
+            || Problem::new(ProblemKind::NotFound, format!("this host has no migration {id}"));
         let moving = self.find(id).ok_or_else(unknown)?;
         order(&moving).map_err(from_engine)?;
         Ok(moving.migration())
@@ -197,7 +196,7 @@ impl Agent {
     ) -> Result<(MutexGuard<'_, Host>, T), Problem> {
         let deadline = Instant::now() + FREEING_TIME;
         loop {
-            let host = self.host();
+            let host = self.fresh_host();
             let may_wait = host.is_freeing() && Instant::now() < deadline;
             match decide(&host.inventory, host.space_mib().map_err(internal)?) {
                 Err(Denial::NoSpace { .. }) if may_wait => drop(host),
@@ -215,14 +214,14 @@ impl Agent {
         entry: Entry,
         finish: impl FnOnce(Guest) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
-        let (home, name) = (host.store.new_home(), &entry.spec.name);
+        let (home, name) = (host.files.new_home(), &entry.spec.name);
         host.reserve(entry.clone(), home.clone());
         drop(host);
         let launched = launch_in(home, launcher, &entry).and_then(|guest| {
-            self.lock().house(name, guest.vmm.clone()).map_err(internal)?;
+            self.host.lock().give_vmm(name, guest.vmm.clone()).map_err(internal)?;
             finish(guest.clone()).inspect_err(|_| guest.vmm.kill())
         });
-        launched.inspect_err(|_| self.lock().discard(name))
+        launched.inspect_err(|_| self.host.lock().discard(name))
     }
 
     fn launcher(&self, spec: &VmSpec) -> Result<&Launcher, Problem> {
@@ -231,7 +230,7 @@ impl Agent {
         (vmms.get(&spec.vmm).ok_or_else(unknown))
             .and_then(|launcher| launcher.check(&spec.settings).map(|()| launcher))
             .map_err(|cause| {
-                problem(
+                Problem::new(
                     ProblemKind::Invalid,
                     format!("`{host}` cannot run `{}`: {cause}", spec.name),
                 )
@@ -243,7 +242,7 @@ impl Agent {
         if addressee == name {
             return Ok(());
         }
-        Err(problem(ProblemKind::Invalid, format!("this host is `{name}`, not `{addressee}`")))
+        Err(Problem::new(ProblemKind::Invalid, format!("this host is `{name}`, not `{addressee}`")))
     }
 
     /// The answer to an attempt that was accepted before.
@@ -254,7 +253,8 @@ impl Agent {
         let Attempt { vm, epoch, source, destination, .. } = attempt;
         let is_same = (&known.vm, &known.epoch, &known.source, &known.destination)
             == (&vm.name, epoch, source, destination);
-        let other = || problem(ProblemKind::Conflict, format!("{} is another attempt", known.id));
+        let other =
+            || Problem::new(ProblemKind::Conflict, format!("{} is another attempt", known.id));
         if is_same { Ok(Some(known)) } else { Err(other()) }
     }
 
@@ -262,15 +262,11 @@ impl Agent {
         self.engine.moves().into_iter().find(|moving| moving.id() == id)
     }
 
-    /// The host, brought up to date.
-    fn host(&self) -> MutexGuard<'_, Host> {
-        let mut host = self.lock();
+    /// Locks the host, and takes on what the engine and the VMMs have done meanwhile.
+    fn fresh_host(&self) -> MutexGuard<'_, Host> {
+        let mut host = self.host.lock();
         host.refresh();
         host
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Host> {
-        self.host.lock().expect("no holder panics")
     }
 }
 
@@ -285,16 +281,12 @@ fn launch_in(home: Home, launcher: &Launcher, entry: &Entry) -> Result<Guest, Pr
 fn from_engine(error: decant_engine::Error) -> Problem {
     use decant_engine::Error::{Duplicate, NotSource, Streams, TooLate};
     match error {
-        Streams(_) | NotSource => problem(ProblemKind::Invalid, error),
-        Duplicate(_) | TooLate(_) => problem(ProblemKind::Conflict, error),
+        Streams(_) | NotSource => Problem::new(ProblemKind::Invalid, error),
+        Duplicate(_) | TooLate(_) => Problem::new(ProblemKind::Conflict, error),
         _ => internal(error),
     }
 }
 
-fn internal(cause: impl Display) -> Problem {
-    problem(ProblemKind::Internal, cause)
-}
-
-fn problem(kind: ProblemKind, message: impl Display) -> Problem {
-    Problem { kind, message: message.to_string() }
+fn internal(cause: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Internal, cause)
 }

@@ -11,13 +11,13 @@ use decant_engine::{Custody, Engine, Guest, Move};
 use decant_vmm::{Process, Vmm, console};
 use tokio::sync::watch;
 
+use crate::files::{Files, Home};
 use crate::inventory::{Entry, Inventory, Stage, footprint_mib};
-use crate::store::{Home, Store};
 
 pub struct Host {
     pub inventory: Inventory,
     pub engine: Arc<Engine>,
-    pub store: Store,
+    pub files: Files,
     /// One for each of the inventory's entries.
     tenants: BTreeMap<String, Tenant>,
     /// Each thread that is freeing memory holds a clone.
@@ -38,11 +38,11 @@ impl Host {
     pub fn new(
         inventory: Inventory,
         engine: Engine,
-        store: Store,
+        files: Files,
         changes: watch::Sender<()>,
     ) -> Self {
         let (tenants, freeing) = Default::default();
-        Self { inventory, engine: Arc::new(engine), store, tenants, freeing, changes }
+        Self { inventory, engine: Arc::new(engine), files, tenants, freeing, changes }
     }
 
     /// Adds an entry, which takes up room from now on but is not yet saved.
@@ -55,7 +55,7 @@ impl Host {
     }
 
     /// Gives an entry its VMM, whose exit will count as a change.
-    pub fn house(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
+    pub fn give_vmm(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
         let process = Process::find(&self.tenant(name).home.directory)?;
         let changes = self.changes.clone();
         std::thread::Builder::new().name("await-exit".into()).spawn(move || {
@@ -86,7 +86,7 @@ impl Host {
     /// Makes sure that `attempt` is never accepted again.
     pub fn note(&mut self, attempt: &Attempt) -> io::Result<()> {
         self.inventory.epochs.note(attempt);
-        self.store.save_epochs(&self.inventory.epochs)
+        self.files.save_epochs(&self.inventory.epochs)
     }
 
     /// Takes on a stage that is a fact already. If it cannot be saved, a successor works it out.
@@ -100,7 +100,7 @@ impl Host {
         if let Err(error) = tenant.home.save(entry) {
             tracing::warn!(vm = name, %error, "cannot save a VM's entry");
         }
-        if !entry.stage.is_the_engines() {
+        if !entry.stage.is_migrating() {
             tenant.moving = None;
         }
         if entry.has_failed() {
@@ -139,7 +139,7 @@ impl Host {
             tracing::warn!(?home, %error, "cannot remove a VM's entry");
         }
         self.free(move || {
-            while moving.as_ref().and_then(stage_of).is_some_and(|stage| stage.is_the_engines()) {
+            while moving.as_ref().and_then(stage_of).is_some_and(|stage| stage.is_migrating()) {
                 std::thread::sleep(Duration::from_millis(10));
             }
             home.vacate()?;
@@ -188,7 +188,7 @@ impl Host {
 
     /// The VM that the engine has for the attempt `id`.
     pub fn subject_of(&self, id: MigrationId) -> Option<String> {
-        let mut moving = self.inventory.entries.values().filter(|it| it.stage.is_the_engines());
+        let mut moving = self.inventory.entries.values().filter(|it| it.stage.is_migrating());
         Some(moving.find(|entry| entry.attempt == Some(id))?.spec.name.clone())
     }
 
@@ -201,7 +201,7 @@ impl Host {
         });
         // In this order, a file that grows meanwhile counts twice rather than not at all.
         let growth = growth.sum();
-        Ok(self.store.free_mib()?.saturating_sub(growth))
+        Ok(self.files.free_mib()?.saturating_sub(growth))
     }
 
     pub fn is_freeing(&self) -> bool {
@@ -211,7 +211,7 @@ impl Host {
     /// A command is still at work on it, and it is for that or the engine to judge a VMM's exit.
     fn is_being_set_up(&self, name: &str) -> bool {
         let stage = &self.inventory.entries[name].stage;
-        *stage == Stage::Booting || stage.is_the_engines()
+        *stage == Stage::Booting || stage.is_migrating()
     }
 
     fn free(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {

@@ -2,17 +2,17 @@
 //!
 //! [`inventory`] decides, without I/O. [`host`] owns all state and acts on those decisions, never
 //! waiting. [`commands`] does what takes time, outside the host's lock. The agent may be killed at
-//! any instant: [`store`] keeps what its successor needs, and [`recovery`] picks up from there.
+//! any instant: [`files`] keeps what its successor needs, and [`recovery`] picks up from there.
 
 mod commands;
 mod config;
 mod epochs;
+mod files;
 mod host;
 mod inventory;
 mod metrics;
 mod recovery;
 mod routes;
-mod store;
 mod turns;
 
 use std::io;
@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 use crate::commands::Agent;
 pub use crate::config::Config;
-use crate::store::Store;
+use crate::files::Files;
 
 /// Why an agent cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -86,14 +86,14 @@ pub enum Error {
 /// Runs the agent that the file `config` describes. Returns only if it cannot start.
 pub async fn run(config: &Path) -> Result<(), Error> {
     let config = Config::load(config)?;
-    decant_memory::check_kernel(&config.memory_dir)?;
+    decant_memory::check_host(&config.memory_dir)?;
     let identity = config.identity()?;
     // Time alone must not keep an agent from starting: a paused guest may be waiting for it.
     if let Some(Err(error)) = identity.as_ref().map(decant_trust::Identity::expiry) {
         tracing::error!(%error, "no peer will accept this host");
     }
     raise_descriptor_limit();
-    let store = Store::open(&config.state_dir, &config.memory_dir)?;
+    let files = Files::open(&config.state_dir, &config.memory_dir)?;
     let listener = TcpListener::bind(config.listen)
         .await
         .map_err(|cause| Error::Listen { address: config.listen, cause })?;
@@ -105,10 +105,10 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         identity: identity.clone(),
         bandwidth: config.bandwidth.map(|bandwidth| bandwidth.bytes_per_second),
         zero_pages: config.zero_pages,
-        records: store.engine_records(),
+        records: files.engine_records(),
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
-    let host = recovery::recover(&config, store, engine, changes.clone())?;
+    let host = recovery::recover(&config, files, engine, changes.clone())?;
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
     let agent = Arc::new(Agent::new(config, host, changes));

@@ -10,24 +10,24 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::config::Config;
+use crate::files::{Files, Home, unusable};
 use crate::host::{Host, exited};
 use crate::inventory::{Entry, Inventory, Stage};
-use crate::store::{Home, Store, unusable};
 
 const RECORD_LOST: &str = "the record of its move was lost";
 
 /// The host as it really is, with its migrations going again and its engine open.
 pub fn recover(
     config: &Config,
-    store: Store,
+    files: Files,
     engine: Engine,
     changes: watch::Sender<()>,
 ) -> Result<Host, Error> {
-    let homes = store.homes().map_err(unusable(&config.state_dir))?;
-    let epochs = store.epochs().map_err(unusable(&config.state_dir))?;
+    let homes = files.homes().map_err(unusable(&config.state_dir))?;
+    let epochs = files.epochs().map_err(unusable(&config.state_dir))?;
     let inventory =
         Inventory { capacity_mib: config.capacity_mib, entries: BTreeMap::new(), epochs };
-    let mut host = Host::new(inventory, engine, store, changes);
+    let mut host = Host::new(inventory, engine, files, changes);
     for home in &homes {
         check_accounted_for(home)?;
     }
@@ -54,7 +54,7 @@ fn reattach(host: &mut Host, entry: &Entry, home: &Home) -> Result<(), Error> {
     let name = &entry.spec.name;
     host.reserve(entry.clone(), home.clone());
     match entry.kind.reattach(&home.directory, &home.ram) {
-        Ok(vmm) => host.house(name, vmm).map_err(unusable(&home.directory)),
+        Ok(vmm) => host.give_vmm(name, vmm).map_err(unusable(&home.directory)),
         Err(decant_vmm::Error::Exited) => Ok(()),
         Err(cause) => Err(Error::Reattach { vm: name.clone(), cause }),
     }
@@ -74,10 +74,10 @@ fn catch_up(host: &mut Host, entry: Entry) -> Entry {
 fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) {
     let name = &entry.spec.name;
     match (&entry.stage, moving, host.guest(name)) {
-        (stage, Some(moving), _) if stage.is_the_engines() => host.follow(name, moving.clone()),
+        (stage, Some(moving), _) if stage.is_migrating() => host.follow(name, moving.clone()),
         (Stage::Failed(_), ..) => host.vacate(name),
         (stage, None, Some(guest))
-            if stage.is_the_engines() && guest.latest_epoch() == Some(entry.epoch) =>
+            if stage.is_migrating() && guest.latest_epoch() == Some(entry.epoch) =>
         {
             salvage(host, name, &guest)
         }

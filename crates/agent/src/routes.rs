@@ -91,7 +91,7 @@ async fn scrape(
 ) -> Result<Scrape, Refusal> {
     let scrape = Scrape::begin(&caller, identity.as_ref())?;
     metrics::show_report(&agent.report(), &scrape);
-    agent.totals().show(&scrape);
+    agent.totals.lock().show(&scrape);
     Ok(scrape)
 }
 

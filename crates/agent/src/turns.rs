@@ -1,7 +1,8 @@
 //! Commands on one VM take turns, so a repeat finds the first one done. Other VMs do not wait.
 
 use std::collections::HashSet;
-use std::sync::{Condvar, Mutex};
+
+use parking_lot::{Condvar, Mutex};
 
 #[derive(Debug, Default)]
 pub struct Turns {
@@ -17,16 +18,16 @@ pub struct Turn<'a> {
 
 impl Turns {
     pub fn take<'a>(&'a self, vm: &'a str) -> Turn<'a> {
-        let taken = self.taken.lock().expect("no holder panics");
-        let waited = self.given_back.wait_while(taken, |taken| taken.contains(vm));
-        waited.expect("no holder panics").insert(vm.into());
+        let mut taken = self.taken.lock();
+        self.given_back.wait_while(&mut taken, |taken| taken.contains(vm));
+        taken.insert(vm.into());
         Turn { turns: self, vm }
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.turns.taken.lock().expect("no holder panics").remove(self.vm);
+        self.turns.taken.lock().remove(self.vm);
         self.turns.given_back.notify_all();
     }
 }

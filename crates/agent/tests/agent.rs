@@ -23,8 +23,7 @@ async fn hosts<const N: usize>(names: [&'static str; N]) -> ([Host; N], TempDir)
 }
 
 fn spec(name: &str, memory_mib: u64) -> VmSpec {
-    let (group, settings, goals) = Default::default();
-    VmSpec { name: name.into(), memory_mib, vmm: "idle".into(), group, settings, goals }
+    VmSpec::new(name, memory_mib, "idle")
 }
 
 fn plan(id: u64, vm: &Vm, from: &Host, to: &Host) -> Outgoing {

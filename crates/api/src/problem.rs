@@ -13,6 +13,13 @@ pub struct Problem {
     pub message: String,
 }
 
+impl Problem {
+    /// The message should give the cause and the remedy.
+    pub fn new(kind: ProblemKind, message: impl ToString) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+}
+
 /// The causes that a caller may want to tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -49,9 +49,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         match error {
             Error::Refused(problem) => problem,
-            Error::Unanswered { .. } => {
-                Self { kind: ProblemKind::Unavailable, message: error.to_string() }
-            }
+            Error::Unanswered { .. } => Self::new(ProblemKind::Unavailable, error),
         }
     }
 }

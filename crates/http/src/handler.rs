@@ -18,9 +18,9 @@ pub type Reply<T> = Result<Json<T>, Refusal>;
 pub struct Refusal(pub Problem);
 
 impl Refusal {
-    /// The message should give the cause and the remedy.
-    pub fn new(kind: ProblemKind, message: impl Into<String>) -> Self {
-        Self(Problem { kind, message: message.into() })
+    /// See [`Problem::new`].
+    pub fn new(kind: ProblemKind, message: impl ToString) -> Self {
+        Self(Problem::new(kind, message))
     }
 }
 

@@ -8,7 +8,7 @@ use crate::userfault::Userfault;
 use crate::{Error, create_userfaultfd};
 
 /// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
-pub fn check_kernel(memory_dir: &Path) -> Result<(), Error> {
+pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
     check_userfaultfd()?;
     check_memory_dir(memory_dir)
 }

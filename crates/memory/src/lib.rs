@@ -16,7 +16,7 @@ mod view;
 use std::io;
 use std::path::PathBuf;
 
-pub use check::{check_kernel, check_memory_dir, check_userfaultfd};
+pub use check::{check_host, check_memory_dir, check_userfaultfd};
 pub use final_bits::FinalBits;
 pub use mapping::Mapping;
 pub use ram::Ram;

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, fallocate};
 
 /// How much of the latest output is kept, and travels with the VM.
-pub const KEPT_BYTES: u64 = 64 << 10;
+const KEPT_BYTES: u64 = 64 << 10;
 
 /// A stretch of a console's output.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -92,7 +92,7 @@ impl From<Denial> for Problem {
             Denial::NoCapacity { .. } | Denial::NoSpace { .. } => ProblemKind::NoRoom,
             _ => ProblemKind::Conflict,
         };
-        Self { kind, message: denial.to_string() }
+        Self::new(kind, denial)
     }
 }
 
@@ -135,7 +135,7 @@ impl Inventory {
         self.check_fresh(attempt)?;
         match self.entries.get(name).map(|entry| &entry.stage) {
             None | Some(Stage::Failed(_)) => self.check_fit(&attempt.vm, space_mib)?,
-            Some(stage) if stage.is_the_engines() => return Err(Denial::Busy(name.clone())),
+            Some(stage) if stage.is_migrating() => return Err(Denial::Busy(name.clone())),
             Some(_) => return Err(Denial::Taken(name.clone())),
         }
         let (spec, epoch) = (attempt.vm.clone(), attempt.epoch);
@@ -156,7 +156,7 @@ impl Inventory {
                 stage: Stage::Leaving,
                 ..entry.clone()
             }),
-            stage if stage.is_the_engines() => Err(Denial::Busy(name.clone())),
+            stage if stage.is_migrating() => Err(Denial::Busy(name.clone())),
             _ => Err(Denial::NotRunning(name.clone())),
         }
     }
@@ -212,7 +212,7 @@ pub fn footprint_mib(memory_mib: u64) -> u64 {
 
 impl Stage {
     /// Whether the engine has the copy, so that nobody else may pause, resume or move it.
-    pub fn is_the_engines(&self) -> bool {
+    pub fn is_migrating(&self) -> bool {
         matches!(self, Self::Leaving | Self::Incoming | Self::Arriving)
     }
 }

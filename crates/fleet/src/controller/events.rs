@@ -70,7 +70,7 @@ impl Events {
 }
 
 impl Leader {
-    pub async fn keep_telling(self: Arc<Self>) {
+    pub async fn keep_publishing(self: Arc<Self>) {
         let events = &self.setup.events;
         events.publish(News::Leading { term: self.tenure.term() });
         let look = |fleet: &_| Some(self.chronicle.lock().look(fleet)).filter(|it| !it.is_empty());

@@ -49,8 +49,8 @@ pub(super) struct Leader {
     fleet: Mutex<Fleet>,
     pub chronicle: Mutex<Chronicle>,
     links: Mutex<HashMap<String, Arc<Link>>>,
-    stale: Notify,
-    unsaved: Notify,
+    wake_planner: Notify,
+    wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
     news: watch::Sender<()>,
     /// A term of which an agent knows more than the store does.
@@ -72,8 +72,8 @@ impl Leader {
             fleet: Mutex::new(fleet),
             chronicle: Mutex::default(),
             links: Mutex::default(),
-            stale: Notify::new(),
-            unsaved: Notify::new(),
+            wake_planner: Notify::new(),
+            wake_saver: Notify::new(),
             news: watch::Sender::new(()),
             outranked: SetOnce::new(),
             over: CancellationToken::new(),
@@ -81,7 +81,7 @@ impl Leader {
         for (name, host) in hosts {
             leader.connect(&name, host.address, true);
         }
-        leader.spawn(leader.clone().keep_telling());
+        leader.spawn(leader.clone().keep_publishing());
         leader
     }
 
@@ -126,14 +126,14 @@ impl Leader {
             if rested >= Instant::now() + SHORTEST_REST {
                 tokio::time::sleep_until(rested.into()).await;
             }
-            let _ = tokio::time::timeout(TICK, self.stale.notified()).await;
+            let _ = tokio::time::timeout(TICK, self.wake_planner.notified()).await;
         }
     }
 
     /// Changes take effect in memory first, so no move waits for a disk. What must wait for it says so.
     async fn keep_saving(&self) -> store::Error {
         loop {
-            self.unsaved.notified().await;
+            self.wake_saver.notified().await;
             let (changes, count) = self.fleet.lock().take_changes();
             if !changes.is_empty() {
                 // Agents' reports would put the roll right again, but nothing else.
@@ -170,11 +170,11 @@ impl Leader {
     pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
         let mut fleet = self.fleet.lock();
         let result = update(&mut fleet);
-        if fleet.is_stale() {
-            self.stale.notify_one();
+        if fleet.needs_step() {
+            self.wake_planner.notify_one();
         }
         if fleet.changes_made() > fleet.changes_saved() {
-            self.unsaved.notify_one();
+            self.wake_saver.notify_one();
         }
         self.news.send_replace(());
         result
@@ -208,8 +208,13 @@ impl Leader {
 
     /// Starts to follow a host's agent, unless that is being done at this address.
     ///
-    /// `first` says that the agent cannot have heard of this term yet.
-    pub fn connect(self: &Arc<Self>, host: &str, address: SocketAddr, first: bool) -> Arc<Link> {
+    /// `from_store` says that the host was known before this term, so that its agent may know more than the store.
+    pub fn connect(
+        self: &Arc<Self>,
+        host: &str,
+        address: SocketAddr,
+        from_store: bool,
+    ) -> Arc<Link> {
         if let Some(link) = self.link(host).filter(|link| link.address == address) {
             return link;
         }
@@ -219,7 +224,7 @@ impl Leader {
         }
         let (leader, follower) = (self.clone(), link.clone());
         self.spawn(async move {
-            follower.closed.run_until_cancelled(follower.follow(&leader, first)).await
+            follower.closed.run_until_cancelled(follower.follow(&leader, from_store)).await
         });
         link
     }

@@ -82,14 +82,14 @@ impl Link {
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
-    pub async fn follow(&self, leader: &Leader, mut first: bool) {
+    pub async fn follow(&self, leader: &Leader, mut store_unchecked: bool) {
         let mut retry = FIRST_RETRY;
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
-                if first {
+                if store_unchecked {
                     self.check_store(leader).await?;
-                    first = false;
+                    store_unchecked = false;
                 }
                 let mut deltas = timeout(SILENCE, self.fenced(leader).deltas()).await??;
                 let mut whole = true;
@@ -112,6 +112,7 @@ impl Link {
         let stamp = timeout(SILENCE, self.client.stamp()).await??;
         if leader.tenure.is_behind(&stamp) {
             let _ = leader.outranked.set(stamp.term);
+            // While a host is neither heard nor silent, a new leader plans nothing and answers nobody.
             std::future::pending().await
         }
         Ok(())
@@ -174,8 +175,7 @@ impl Link {
             }
             std::mem::take(&mut *self.contact.lock()).cancel();
             self.known_us.send_replace(0);
-            fleet.handle_silence(&self.host);
-            fleet.explain_silence(&self.host, cause.to_string());
+            fleet.handle_silence(&self.host, cause);
         });
         let _ = self.tried.set(());
     }

@@ -13,7 +13,7 @@ use crate::planner::{self, Motion, Patch, Service};
 pub(super) struct Host {
     pub intent: HostIntent,
     /// The number of the last change to `intent`. Zero while that is as the store had it.
-    pub changed: u64,
+    pub last_change: u64,
     /// Its turn has reached `Patching`, but nobody is told until the store has that.
     pub handover_unsaved: bool,
     /// Since when its drain has been blocked.
@@ -30,15 +30,15 @@ pub(super) struct Host {
     /// VMs that an order may have put here since it fell silent.
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
-    pub summoned: Vec<String>,
+    pub departing: Vec<String>,
 }
 
 impl Host {
     pub fn new(intent: HostIntent) -> Self {
-        let (report, listed, expected, unconfirmed, summoned) = Default::default();
+        let (report, listed, expected, unconfirmed, departing) = Default::default();
         Self {
             intent,
-            changed: 0,
+            last_change: 0,
             handover_unsaved: false,
             blocked_ms: None,
             reachable: false,
@@ -47,7 +47,7 @@ impl Host {
             listed,
             expected,
             unconfirmed,
-            summoned,
+            departing,
         }
     }
 
@@ -83,7 +83,7 @@ impl Host {
         let reported = self.live_copies().map(|vm| {
             let motion = match vm.state {
                 _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Motion::Arriving,
-                VmState::Running if !self.summoned.contains(&vm.spec.name) => Motion::Still,
+                VmState::Running if !self.departing.contains(&vm.spec.name) => Motion::Still,
                 VmState::Running | VmState::Leaving => Motion::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Arriving => Motion::Arriving,
                 VmState::Held | VmState::Failed => Motion::Held,

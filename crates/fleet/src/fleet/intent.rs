@@ -97,7 +97,7 @@ pub enum Change {
 
 /// Counts changes, and holds those not yet handed to the store.
 #[derive(Debug, Default)]
-pub(super) struct Journal {
+pub(super) struct Changes {
     pub unwritten: Vec<Change>,
     /// How many changes have been made.
     pub made: u64,
@@ -105,7 +105,7 @@ pub(super) struct Journal {
     pub saved: u64,
 }
 
-impl Journal {
+impl Changes {
     /// Returns the change's number.
     pub fn record(&mut self, change: Change) -> u64 {
         self.unwritten.push(change);

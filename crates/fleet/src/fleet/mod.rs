@@ -4,14 +4,18 @@
 //! two and gives [`Order`]s. Nothing else has to survive a crash, so a new `Fleet` carries on from any moment.
 
 mod chronicle;
+mod drain;
 mod host;
 mod intent;
 mod moves;
 mod orders;
 mod overview;
+mod repairs;
 mod requests;
 mod roll;
 mod rollout;
+#[cfg(test)]
+mod script;
 mod setbacks;
 #[cfg(test)]
 mod tests;
@@ -20,17 +24,18 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Fate, MigrationId, Vm};
+use decant_api::{Fate, Migration, MigrationId, Vm};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Plan, Snapshot};
 pub use chronicle::Chronicle;
 use host::Host;
-use intent::Journal;
+use intent::Changes;
 pub use intent::{Change, HostIntent, Intent, RolloutIntent, Turn};
-use moves::Moves;
+use moves::{Move, Moves};
 pub(crate) use orders::ordered;
-pub use orders::{Boot, Order, Repair};
+pub use orders::{Boot, Order};
+pub use repairs::Repair;
 pub use requests::Error;
 use setbacks::Setbacks;
 
@@ -44,10 +49,12 @@ pub struct Fleet {
     rollout: Option<RolloutIntent>,
     moves: Moves,
     setbacks: Setbacks,
+    /// The repairs that were ordered, and are not finished.
     repairing: Vec<Order>,
+    /// The last one, whose bookings the next keeps.
     plan: Plan,
-    journal: Journal,
-    stale: bool,
+    changes: Changes,
+    needs_step: bool,
     random: StdRng,
 }
 
@@ -63,8 +70,8 @@ impl Fleet {
             setbacks: Setbacks::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
-            journal: Journal::default(),
-            stale: true,
+            changes: Changes::default(),
+            needs_step: true,
             random,
         }
     }
@@ -74,7 +81,7 @@ impl Fleet {
         let Some(host) = self.hosts.get_mut(&report.host) else { return };
         let listed = report.migrations.iter().map(|view| view.id).collect();
         let migrations_gone = host.listed.difference(&listed).copied().collect();
-        (host.report, host.reachable, self.stale) = (None, true, true);
+        (host.report, host.reachable, self.needs_step) = (None, true, true);
         host.unconfirmed.clear();
         let name = report.host.clone();
         self.unheard.remove(&name);
@@ -97,9 +104,9 @@ impl Fleet {
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
         host.listed.retain(|id| !migrations_gone.contains(id));
-        self.stale |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
+        self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
-            self.stale |= self.moves.observe(&name, view);
+            self.needs_step |= self.moves.observe(&name, view);
         }
         for id in migrations_gone {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
@@ -107,11 +114,12 @@ impl Fleet {
         }
     }
 
-    /// Notes that a host's agent does not answer. The next report must be one that was asked for after this.
-    pub fn handle_silence(&mut self, name: &str) {
-        self.stale |= self.unheard.remove(name);
+    /// Notes that a host's agent does not answer, and why. The next report must be one that was asked for after this.
+    pub fn handle_silence(&mut self, name: &str, cause: impl ToString) {
+        self.needs_step |= self.unheard.remove(name);
         if let Some(host) = self.hosts.get_mut(name) {
-            self.stale |= std::mem::take(&mut host.reachable);
+            self.needs_step |= std::mem::take(&mut host.reachable);
+            host.silence = Some(cause.to_string());
         }
     }
 
@@ -121,15 +129,8 @@ impl Fleet {
         let _ = self.pause_rollout(
             "the store is older than what agents remember; check which hosts are being patched",
         );
-        for name in self.hosts_where(|host| host.changed == 0) {
+        for name in self.hosts_where(|host| host.last_change == 0) {
             self.amend(&name, |intent| intent.outdated = true);
-        }
-    }
-
-    /// Notes why, for operators.
-    pub fn explain_silence(&mut self, name: &str, cause: String) {
-        if let Some(host) = self.hosts.get_mut(name) {
-            host.silence = Some(cause);
         }
     }
 
@@ -149,19 +150,20 @@ impl Fleet {
     }
 
     /// Whether something has happened that calls for a step. Time passing does too, but that is not urgent.
-    pub fn is_stale(&self) -> bool {
-        self.stale
+    pub fn needs_step(&self) -> bool {
+        self.needs_step
     }
 
     /// Plans, and says what to do. `now_ms` counts from 1970.
     pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
         if !self.has_caught_up() {
-            self.stale = false;
+            self.needs_step = false;
             return Vec::new();
         }
-        self.learn(now_ms);
+        self.learn_from_outcomes(now_ms);
         self.advance_rollout(now_ms);
-        self.stale = false;
+        // What has changed so far is in the plan below. What that changes needs another step.
+        self.needs_step = false;
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.bookings);
         orders.extend(self.follow_plan(now_ms));
@@ -174,35 +176,36 @@ impl Fleet {
 
     /// Hands over the changes of intent to write, and the count to pass to [`Self::handle_saved`] afterwards.
     pub fn take_changes(&mut self) -> (Vec<Change>, u64) {
-        (std::mem::take(&mut self.journal.unwritten), self.journal.made)
+        (std::mem::take(&mut self.changes.unwritten), self.changes.made)
     }
 
     /// Notes that the first `count` changes are safe in the store.
     pub fn handle_saved(&mut self, count: u64) {
-        self.stale |= count > self.journal.saved;
-        self.journal.saved = count;
+        self.needs_step |= count > self.changes.saved;
+        self.changes.saved = count;
     }
 
     /// How many changes of intent have been made.
     pub fn changes_made(&self) -> u64 {
-        self.journal.made
+        self.changes.made
     }
 
     /// How many of them are safe in the store.
     pub fn changes_saved(&self) -> u64 {
-        self.journal.saved
+        self.changes.saved
     }
 
-    fn learn(&mut self, now_ms: u64) {
+    /// Tells the planner and the rollout of moves that have ended, once each.
+    fn learn_from_outcomes(&mut self, now_ms: u64) {
         let ended: Vec<_> = (self.moves.open())
-            .filter(|it| it.awaited && it.outcome(|host| self.answers(host)).0.is_over())
+            .filter(|it| it.outcome_pending && it.outcome(|host| self.answers(host)).0.is_over())
             .map(|it| self.merged(it))
             .collect();
         for migration in ended {
             let features = |name| self.hosts.get(name).map_or(&[][..], Host::features);
             let (from, to) = (features(&migration.source), features(&migration.destination));
             self.setbacks.learn(&migration, from, to, now_ms);
-            self.moves.get_mut(migration.id).expect("it is open").awaited = false;
+            self.moves.get_mut(migration.id).expect("it is open").outcome_pending = false;
             if migration.failure.is_some_and(|failure| failure.fate != Fate::Stayed) {
                 self.count_failure();
             }
@@ -211,10 +214,9 @@ impl Fleet {
     }
 
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
-        let hosts = self
-            .hosts
-            .iter()
-            .map(|(name, host)| host.for_planner(name, self.patch(name, host), &self.setbacks));
+        let hosts = self.hosts.iter().map(|(name, host)| {
+            host.for_planner(name, self.patch_status(name, host), &self.setbacks)
+        });
         Snapshot {
             now_ms,
             hosts: hosts.collect(),
@@ -229,9 +231,9 @@ impl Fleet {
         let before = host.intent.clone();
         change(&mut host.intent);
         if host.intent != before {
-            host.changed =
-                self.journal.record(Change::Host(name.into(), Some(host.intent.clone())));
-            self.stale = true;
+            host.last_change =
+                self.changes.record(Change::Host(name.into(), Some(host.intent.clone())));
+            self.needs_step = true;
         }
     }
 
@@ -244,8 +246,20 @@ impl Fleet {
         }
     }
 
+    fn merged(&self, record: &Move) -> Migration {
+        record.merged(|host| self.answers(host))
+    }
+
+    fn known(&self, name: &str) -> Result<&Host, Error> {
+        self.hosts.get(name).ok_or_else(|| Error::NoSuchHost(name.into()))
+    }
+
     fn host_mut(&mut self, name: &str) -> &mut Host {
         self.hosts.get_mut(name).expect("the host is known")
+    }
+
+    fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
+        self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
     }
 
     fn answers(&self, host: &str) -> bool {

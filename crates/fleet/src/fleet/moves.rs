@@ -21,7 +21,7 @@ pub(super) struct Move {
     /// Its source lost both its records and its copy while it was under way.
     source_lost: bool,
     /// Its outcome is yet to be learnt from.
-    pub awaited: bool,
+    pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
     pub number: u64,
 }
@@ -121,7 +121,7 @@ impl Move {
 
     fn is_open(&self) -> bool {
         let mut views = self.source.iter().chain(&self.destination);
-        self.ordering || self.awaited || views.any(|view| !view.phase.is_over())
+        self.ordering || self.outcome_pending || views.any(|view| !view.phase.is_over())
     }
 
     fn side(&mut self, host: &str) -> &mut Option<Migration> {
@@ -187,7 +187,7 @@ impl Moves {
                 ordering: false,
                 refusal: None,
                 source_lost: false,
-                awaited: !attempt.phase.is_over(),
+                outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
             }
         })

@@ -2,13 +2,11 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing, Release};
-use decant_api::{
-    Failure, Fate, Figures, Goals, Migration, MigrationId, Phase, Vm, VmSpec, VmState,
-};
+use decant_api::agent::{Attempt, Outgoing};
+use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 
-use super::Fleet;
+use super::{Fleet, Repair};
 
 /// Work for the driver.
 ///
@@ -42,26 +40,17 @@ pub struct Boot {
     pub spec: VmSpec,
 }
 
-/// A command that clears up after a move.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Repair {
-    /// Cancel an attempt that only its destination knows of, which frees the room.
-    Cancel(MigrationId),
-    /// Settle this VM's held copy, or clear away a dead one.
-    Release(String, Release),
-}
-
 impl Fleet {
     /// Closes an order. `refusal` says why a move did not start.
     pub fn finished(&mut self, order: &Order, refusal: Option<Failure>) {
-        self.stale = true;
+        self.needs_step = true;
         match order {
             Order::Move(outgoing) => {
                 let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
                 let may_move = refusal.as_ref().is_none_or(|it| it.fate != Fate::Stayed);
                 self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
-                    host.summoned.retain(|name| *name != vm.name);
+                    host.departing.retain(|name| *name != vm.name);
                 }
                 if let Some(record) = self.moves.get_mut(*id) {
                     (record.ordering, record.refusal) = (false, refusal);
@@ -75,7 +64,7 @@ impl Fleet {
 
     /// Closes a boot, on the same terms as an order.
     pub fn booted(&mut self, boot: &Boot) {
-        self.stale = true;
+        self.needs_step = true;
         self.unexpect(&boot.host, &boot.spec, true);
     }
 
@@ -107,64 +96,11 @@ impl Fleet {
             goals: goals.unwrap_or(copy.spec.goals),
         };
         self.moves.entry(&ordered(&attempt)).ordering = true;
-        self.host_mut(source).summoned.push(vm.into());
+        self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());
         let port = host.report.as_ref().expect("a destination has reported").stream_port;
         Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), port) }
-    }
-
-    /// The repairs that are called for and not under way.
-    pub(super) fn order_repairs(&mut self) -> Vec<Order> {
-        let orphans = (self.moves.open())
-            .filter(|it| it.is_orphan() && self.answers(&it.attempt.source))
-            .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
-        let held = self.copies().filter_map(|copy| {
-            let resume = match copy.state {
-                VmState::Held => self.should_resume(copy)?,
-                // Left there, it would pass for the VM whenever the real one is out of sight.
-                VmState::Failed if self.is_complete_elsewhere(copy) => false,
-                _ => return None,
-            };
-            let release = Release { epoch: copy.epoch, resume };
-            Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
-        });
-        let orders: Vec<_> = (orphans.chain(held))
-            .filter(|(host, _)| self.answers(host))
-            .map(|(host, repair)| Order::Repair { host: host.clone(), repair })
-            .filter(|order| !self.repairing.contains(order))
-            .collect();
-        self.repairing.extend(orders.iter().cloned());
-        orders
-    }
-
-    fn is_complete_elsewhere(&self, copy: &Vm) -> bool {
-        self.copies_of(&copy.spec.name).any(|other| match other.state {
-            VmState::Running => other.epoch >= copy.epoch,
-            VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
-            _ => false,
-        })
-    }
-
-    /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the only one.
-    fn should_resume(&self, held: &Vm) -> Option<bool> {
-        if self.is_complete_elsewhere(held) {
-            return Some(false);
-        }
-        let handover = self.moves.all().filter(|it| {
-            let attempt = &it.attempt;
-            attempt.vm == held.spec.name
-                && attempt.epoch == held.epoch
-                && attempt.source == held.host
-        });
-        // Controllers may have given two attempts one epoch. Only one can have reached the source.
-        let verdict = handover.filter(|it| it.source.is_some()).max_by_key(|it| it.number)?;
-        let verdict = verdict.destination.as_ref()?;
-        match (verdict.phase, verdict.failure.as_ref().map(|failure| failure.fate)) {
-            (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
-            (_, Some(Fate::Stayed)) => Some(true),
-            _ => None,
-        }
     }
 }
 

@@ -70,7 +70,7 @@ impl From<Error> for Problem {
             Silent { .. } | Unheard(_) | Unreachable(_) => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
         };
-        Self { kind, message: error.to_string() }
+        Self::new(kind, error)
     }
 }
 
@@ -86,8 +86,8 @@ impl Fleet {
             self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
         } else {
             let intent = HostIntent::new(address, rack);
-            let changed = self.journal.record(Change::Host(name.into(), Some(intent.clone())));
-            self.hosts.insert(name.into(), Host { changed, ..Host::new(intent) });
+            let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
+            self.hosts.insert(name.into(), Host { last_change, ..Host::new(intent) });
         }
         Ok(())
     }
@@ -98,41 +98,13 @@ impl Fleet {
         if host.reachable && !host.is_empty() {
             return Err(Error::NotEmpty(name.into()));
         }
-        self.handle_silence(name);
+        self.unheard.remove(name);
+        self.needs_step = true;
         for id in self.hosts.remove(name).into_iter().flat_map(|host| host.listed) {
             self.moves.forgotten(name, id, |_| false);
             self.retire_if_unlisted(id);
         }
-        self.journal.record(Change::Host(name.into(), None));
-        Ok(())
-    }
-
-    /// Closes a host to further VMs.
-    pub fn cordon(&mut self, name: &str) -> Result<(), Error> {
-        self.known(name)?;
-        self.amend(name, |intent| intent.cordoned = true);
-        Ok(())
-    }
-
-    /// Opens a host, and ends its drain. Moves under way go on.
-    pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
-        if self.known(name)?.is_out() {
-            return Err(Error::InRollout(name.into()));
-        }
-        self.amend(name, |intent| (intent.cordoned, intent.drain) = (false, false));
-        Ok(())
-    }
-
-    /// Cordons a host and empties it. Asking again retries at once whatever had failed.
-    pub fn drain(&mut self, name: &str) -> Result<(), Error> {
-        self.known(name)?;
-        self.amend(name, |intent| (intent.cordoned, intent.drain) = (true, true));
-        for copy in self.hosts[name].copies() {
-            self.setbacks.forgive(&copy.spec.name);
-        }
-        self.setbacks.forget_refusals();
-        self.plan.blocked.remove(name);
-        self.stale = true;
+        self.changes.record(Change::Host(name.into(), None));
         Ok(())
     }
 

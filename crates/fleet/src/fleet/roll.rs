@@ -29,14 +29,14 @@ impl Fleet {
             false => rank(&entry) > rank(last),
         };
         if self.roll.get(name).is_none_or(supersedes) {
-            self.journal.record(Change::Vm(name.clone(), Some(entry.clone().into())));
+            self.changes.record(Change::Vm(name.clone(), Some(entry.clone().into())));
             self.roll.insert(name.clone(), entry);
         }
     }
 
     pub(super) fn strike_off(&mut self, vm: &str) {
         if self.roll.remove(vm).is_some() {
-            self.journal.record(Change::Vm(vm.into(), None));
+            self.changes.record(Change::Vm(vm.into(), None));
         }
     }
 

@@ -160,7 +160,8 @@ impl Fleet {
                 _ => {}
             }
         }
-        let unfinished = |(name, host): (&String, &Host)| self.patch(name, host) != Patch::Done;
+        let unfinished =
+            |(name, host): (&String, &Host)| self.patch_status(name, host) != Patch::Done;
         if !self.hosts.iter().any(unfinished) {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
@@ -181,7 +182,9 @@ impl Fleet {
             }
         }
         let mut orders = Vec::new();
-        for name in self.hosts_where(|it| it.handover_unsaved && it.changed <= self.journal.saved) {
+        for name in
+            self.hosts_where(|it| it.handover_unsaved && it.last_change <= self.changes.saved)
+        {
             let host = self.host_mut(&name);
             host.handover_unsaved = false;
             orders.extend(host.is_patching().then_some(Order::Patch { host: name }));
@@ -200,7 +203,7 @@ impl Fleet {
         });
     }
 
-    pub(super) fn patch(&self, name: &str, host: &Host) -> Patch {
+    pub(super) fn patch_status(&self, name: &str, host: &Host) -> Patch {
         let lists = |it: &RolloutIntent| it.ended_ms.is_none() && it.hosts.contains(name);
         match host.intent.turn {
             None if self.rollout.as_ref().is_some_and(lists) => Patch::Due,
@@ -235,10 +238,6 @@ impl Fleet {
         self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
     }
 
-    pub(super) fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
-        self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
-    }
-
     fn set_turn(&mut self, name: &str, turn: Option<Turn>) {
         self.amend(name, |intent| intent.turn = turn);
     }
@@ -253,8 +252,8 @@ impl Fleet {
     }
 
     fn set_rollout(&mut self, rollout: RolloutIntent) {
-        self.journal.record(Change::Rollout(rollout.clone()));
-        (self.rollout, self.stale) = (Some(rollout), true);
+        self.changes.record(Change::Rollout(rollout.clone()));
+        (self.rollout, self.needs_step) = (Some(rollout), true);
     }
 }
 

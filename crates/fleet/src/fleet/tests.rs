@@ -1,132 +1,12 @@
 //! The state machine against scripted agents, in the orders of events that real ones seldom hit.
 
-use decant_api::agent::{Attempt, Release, Stamp};
-use decant_api::controller::{AddHost, Drain, ReleaseVm, StartVm};
-use decant_api::{Failure, FailureKind, Fate, Migration, Phase, VmSpec, VmState};
-use rand::SeedableRng;
+use decant_api::agent::{Attempt, Release};
+use decant_api::controller::{Drain, ReleaseVm, StartVm};
+use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 
+use super::script::{Script, failed, going, spec};
 use super::*;
 use VmState::{Arriving, Failed, Held, Incoming, Leaving, Running};
-
-/// One VM, `vm`, which runs on `a` at epoch 1; and an empty `b`.
-struct Script {
-    fleet: Fleet,
-    /// Each host's last report.
-    reports: BTreeMap<String, Report>,
-    now_ms: u64,
-}
-
-impl Script {
-    fn new() -> Self {
-        let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let mut script = Self { fleet, reports: BTreeMap::new(), now_ms: 0 };
-        script.add("a");
-        script.add("b");
-        script.says("a", Some((Running, 1)), None);
-        script
-    }
-
-    fn without_the_vm() -> Self {
-        let mut script = Self::new();
-        script.fleet.stop_vm("vm").unwrap();
-        script.says("a", None, None);
-        script
-    }
-
-    /// With the VM's move under way.
-    fn draining() -> (Self, Attempt) {
-        let mut script = Self::new();
-        script.drain("a");
-        let attempt = script.expect_move();
-        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
-        script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::Active)));
-        (script, attempt)
-    }
-
-    fn with_a_new_controller(self) -> Self {
-        let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        let intent = Intent { hosts, vms: self.fleet.roll, rollout: None };
-        Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
-    }
-
-    fn add(&mut self, host: &str) {
-        let address = "127.0.0.1:1".parse().unwrap();
-        self.fleet.add_host(host, AddHost { address, rack: None }).unwrap();
-        self.says(host, None, None);
-    }
-
-    fn drain(&mut self, host: &str) {
-        self.fleet.drain(host).unwrap();
-        self.fleet.handle_saved(self.fleet.changes_made());
-    }
-
-    fn report(&self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) -> Report {
-        let vm =
-            |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
-        Report {
-            host: host.into(),
-            boot: "first".into(),
-            stamp: Stamp::default(),
-            capacity_mib: 10,
-            stream_port: 1,
-            features: Vec::new(),
-            vmms: vec!["vmm".into()],
-            vms: copy.map(vm).into_iter().collect(),
-            migrations: view.into_iter().collect(),
-        }
-    }
-
-    fn says(&mut self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) {
-        let report = self.report(host, copy, view);
-        match self.reports.insert(host.into(), report.clone()) {
-            Some(last) if self.fleet.answers(host) => {
-                self.fleet.handle_delta(Delta::between(&last, &report))
-            }
-            _ => self.fleet.handle_report(report),
-        }
-    }
-
-    fn reboots(&mut self, host: &str) {
-        let report = Report { boot: "second".into(), ..self.report(host, None, None) };
-        self.reports.remove(host);
-        self.fleet.handle_report(report);
-    }
-
-    fn step(&mut self) -> Vec<Order> {
-        self.fleet.step(self.now_ms)
-    }
-
-    fn expect_move(&mut self) -> Attempt {
-        let orders = self.step();
-        let [order @ Order::Move(outgoing)] = &orders[..] else { panic!("{orders:?}") };
-        self.fleet.finished(order, None);
-        outgoing.attempt.clone()
-    }
-
-    fn progress(&mut self, host: &str) -> Drain {
-        self.step();
-        self.fleet.host(host).unwrap().drain.unwrap()
-    }
-
-    fn obstacle(&mut self) -> String {
-        let Drain::Blocked { mut obstacles } = self.progress("a") else { panic!("not blocked") };
-        obstacles.remove(0).reason
-    }
-}
-
-fn spec() -> VmSpec {
-    let (settings, goals) = Default::default();
-    VmSpec { name: "vm".into(), memory_mib: 4, vmm: "vmm".into(), group: None, settings, goals }
-}
-
-fn going(attempt: &Attempt, phase: Phase) -> Migration {
-    Migration { phase, ..ordered(attempt) }
-}
-
-fn failed(attempt: &Attempt, fate: Fate) -> Option<Migration> {
-    let failure = Failure { kind: FailureKind::PeerLost, fate, message: "the line broke".into() };
-    Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
-}
 
 fn release(resume: bool) -> [Order; 1] {
     let repair = Repair::Release("vm".into(), Release { epoch: 2, resume });
@@ -163,7 +43,7 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
     script.fleet.handle_saved(script.fleet.changes_made());
     assert_eq!(script.progress("b"), Drain::Drained);
 
-    script.fleet.handle_silence("b");
+    script.fleet.handle_silence("b", "cut off");
     assert!(matches!(script.progress("b"), Drain::Blocked { .. }));
     let mut busy = script.report("b", None, None);
     busy.stamp.busy = 1;
@@ -198,7 +78,7 @@ fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
 #[test]
 fn a_blocked_drain_goes_on_when_its_destination_returns() {
     let (mut script, first) = Script::draining();
-    script.fleet.handle_silence("b");
+    script.fleet.handle_silence("b", "cut off");
     script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
     assert_eq!(script.progress("a"), Drain::Draining);
     script.now_ms += 1000;
@@ -233,7 +113,7 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
 
 fn in_doubt() -> (Script, Attempt) {
     let (mut script, attempt) = Script::draining();
-    script.fleet.handle_silence("b");
+    script.fleet.handle_silence("b", "cut off");
     script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
     assert_eq!(script.step(), []);
     (script, attempt)
@@ -292,7 +172,7 @@ fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
     };
     let mut script = Script::new().with_a_new_controller();
     script.says("b", None, None);
-    script.fleet.handle_silence("a");
+    script.fleet.handle_silence("a", "cut off");
     assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
     assert!(matches!(listed(&script), (Running, reason) if reason.contains("does not answer")));
     script.reboots("a");
@@ -374,7 +254,7 @@ fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
     let mut script = Script::without_the_vm();
     let start = || StartVm { spec: spec(), host: None };
     let boot = script.fleet.start_vm(start()).unwrap();
-    script.fleet.handle_silence(&boot.host);
+    script.fleet.handle_silence(&boot.host, "cut off");
     script.fleet.booted(&boot);
     assert!(matches!(script.fleet.start_vm(start()), Err(Error::Silent { .. })));
     script.says(&boot.host, None, None);
@@ -385,7 +265,7 @@ fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
 fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
     let (old, attempt) = Script::draining();
     let mut script = old.with_a_new_controller();
-    script.fleet.handle_silence("a");
+    script.fleet.handle_silence("a", "cut off");
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
     assert_eq!(script.fleet.stop_vm("vm"), Ok(vec!["b".into()]));
     script.says("b", None, failed(&attempt, Fate::Stayed));
@@ -397,7 +277,7 @@ fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
 fn a_vm_is_not_called_dead_when_its_source_reboots_and_its_destination_is_silent() {
     let (mut script, attempt) = Script::draining();
     let fate = |script: &Script| script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate;
-    script.fleet.handle_silence("b");
+    script.fleet.handle_silence("b", "cut off");
     script.reboots("a");
     assert_eq!(fate(&script), Fate::InDoubt);
     script.says("b", None, failed(&attempt, Fate::Stayed));
@@ -409,7 +289,7 @@ fn a_dead_copy_that_was_left_behind_does_not_pass_for_the_vm() {
     let (old, _) = Script::draining();
     let mut script = old.with_a_new_controller();
     script.says("a", Some((Failed, 2)), None);
-    script.fleet.handle_silence("b");
+    script.fleet.handle_silence("b", "cut off");
     assert!(script.fleet.vms()[0].reason.as_ref().is_some_and(|it| it.contains("host `b`")));
     assert_eq!(script.step(), []);
     script.says("b", Some((Running, 2)), None);

@@ -4,12 +4,12 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use decant_api::agent::{Report, Stamp};
-use decant_api::controller::{self, Drain, DrainPlan};
-use decant_api::{Fate, Migration, MigrationId, Phase, Vm, VmState};
+use decant_api::controller;
+use decant_api::{Fate, Migration, MigrationId, Vm, VmState};
 
 use super::moves::Move;
 use super::{Error, Fleet, Host, Intent};
-use crate::planner::{self, Service};
+use crate::planner::Service;
 
 impl Fleet {
     /// Every host, by name.
@@ -20,12 +20,6 @@ impl Fleet {
     /// One host.
     pub fn host(&self, name: &str) -> Result<controller::Host, Error> {
         Ok(self.describe(name, self.known(name)?))
-    }
-
-    /// What a drain of one host would do.
-    pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
-        self.known(name)?;
-        Ok(planner::preview(self.snapshot(now_ms), &self.plan.bookings, name))
     }
 
     /// The host of a VM's copy that counts.
@@ -124,14 +118,6 @@ impl Fleet {
         (intent, reports.collect())
     }
 
-    pub(super) fn merged(&self, record: &Move) -> Migration {
-        record.merged(|host| self.answers(host))
-    }
-
-    pub(super) fn known(&self, name: &str) -> Result<&Host, Error> {
-        self.hosts.get(name).ok_or_else(|| Error::NoSuchHost(name.into()))
-    }
-
     pub(super) fn describe(&self, name: &str, host: &Host) -> controller::Host {
         controller::Host {
             name: name.into(),
@@ -143,32 +129,8 @@ impl Fleet {
             capacity_mib: host.capacity_mib(),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
             vms: host.live_copies().count(),
-            drain: (host.service() == Service::Draining).then(|| self.progress(name, host)),
+            drain: (host.service() == Service::Draining).then(|| self.drain_progress(name, host)),
         }
-    }
-
-    fn progress(&self, name: &str, host: &Host) -> Drain {
-        match self.plan.blocked.get(name) {
-            _ if self.is_drained(name, host) => Drain::Drained,
-            Some(obstacles) => Drain::Blocked { obstacles: obstacles.clone() },
-            None => Drain::Draining,
-        }
-    }
-
-    /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents say.
-    pub(super) fn is_drained(&self, name: &str, host: &Host) -> bool {
-        // Were the cordon lost in a crash, the next controller could send VMs into the reboot.
-        let cordon_saved = host.changed <= self.journal.saved;
-        let needs_pages = |record: &Move| {
-            let destination = &record.attempt.destination;
-            record.attempt.source == name
-                && self.answers(destination)
-                && matches!(
-                    record.outcome(|_| true).0,
-                    Phase::PostcopyActive | Phase::PostcopyPaused
-                )
-        };
-        cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use decant_api::controller::Obstacle;
 
-use super::rooms::{Fit, Rooms, Traveller, Trust};
+use super::rooms::{Fit, Rooms, Standard, Traveller};
 use super::snapshot::{Limits, Motion, Patch};
 
 /// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before any at the next.
@@ -90,7 +90,7 @@ impl<'a> Rooms<'a> {
 
     fn settle(&mut self, traveller: Traveller<'a>, accept: impl Fn(Patch) -> bool) -> bool {
         let best =
-            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, Trust::Proven).next();
+            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, Standard::Proven).next();
         let best = best.filter(|&host| accept(self.snapshot.hosts[host].patch));
         best.inspect(|&host| self.send(traveller, host)).is_some()
     }

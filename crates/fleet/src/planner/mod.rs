@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, HashSet};
 use decant_api::VmSpec;
 use decant_api::controller::{DrainPlan, Obstacle, ProposedMove};
 
-use rooms::{Booked, Fit, Misfit, Rooms, Traveller, Trust};
+use rooms::{Booked, Fit, Misfit, Rooms, Standard, Traveller};
 pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
 
 /// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill that one's gaps.
@@ -98,14 +98,14 @@ pub fn choose<'a>(
     let rooms = Rooms::new(snapshot);
     let vm = Vm { spec, motion: Motion::Still, setbacks: &[] };
     let traveller = Traveller { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
-    let roomiest = |trust| rooms.candidates(traveller, vm.mib(), Fit::Roomiest, trust).next();
+    let roomiest = |standard| rooms.candidates(traveller, vm.mib(), Fit::Roomiest, standard).next();
     let host = match wanted {
         Some(name) => {
             let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
             rooms.why_not(traveller, host).map_or(Ok(host), Err)?
         }
-        None => roomiest(Trust::Proven)
-            .or_else(|| roomiest(Trust::Any))
+        None => roomiest(Standard::Proven)
+            .or_else(|| roomiest(Standard::Any))
             .ok_or_else(|| rooms.why_homeless(traveller))?,
     };
     Ok(snapshot.hosts[host].name)
@@ -140,7 +140,8 @@ impl<'a> Rooms<'a> {
         let destination = snapshot.find(&booking.destination)?;
         let purpose = snapshot.find(&booking.purpose)?;
         let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == booking.vm)?;
-        let verdict = self.suits(Traveller { vm, source: Some(source) }, destination, Trust::Any);
+        let verdict =
+            self.suits(Traveller { vm, source: Some(source) }, destination, Standard::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
             // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is put back.
             matches!(verdict, Ok(()) | Err(Misfit::Unreachable))

@@ -2,7 +2,7 @@
 
 use decant_api::controller::Obstacle;
 
-use super::rooms::{Rooms, Traveller, Trust};
+use super::rooms::{Rooms, Standard, Traveller};
 use super::snapshot::{Motion, Setback, Vm};
 
 /// How many hosts of each kind an explanation goes through.
@@ -58,7 +58,7 @@ impl<'a> Rooms<'a> {
     pub(super) fn why_not(&self, traveller: Traveller<'a>, host: usize) -> Option<String> {
         let name = self.snapshot.hosts[host].name;
         let (free, needed) = (self.room(host).free_mib.max(0), traveller.vm.mib());
-        match self.suits(traveller, host, Trust::Any) {
+        match self.suits(traveller, host, Standard::Any) {
             Err(misfit) => Some(format!("host `{name}` {misfit}")),
             Ok(()) if free < needed => {
                 Some(format!("host `{name}` has room for {free} MiB, not {needed} MiB"))

@@ -1,6 +1,6 @@
 //! Ways to find room for VMs. Each books all that it is given and returns true, or books nothing.
 
-use super::rooms::{Booked, Fit, Rooms, Traveller, Trust};
+use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
 
 /// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's size.
 const SHORTLIST: usize = 8;
@@ -12,7 +12,7 @@ impl<'a> Rooms<'a> {
     pub(super) fn spread(&mut self, travellers: &[Traveller<'a>]) -> bool {
         self.all_or_none(travellers, |rooms, traveller| {
             let hosts =
-                rooms.candidates(traveller, traveller.vm.mib(), Fit::Roomiest, Trust::Proven);
+                rooms.candidates(traveller, traveller.vm.mib(), Fit::Roomiest, Standard::Proven);
             let idlest = hosts.take(SHORTLIST).min_by_key(|&host| rooms.room(host).inbound_mib);
             idlest.inspect(|&host| rooms.send(traveller, host)).is_some()
         })
@@ -25,7 +25,7 @@ impl<'a> Rooms<'a> {
 
     fn search_within(&mut self, travellers: &[Traveller<'a>], budget: &mut usize) -> bool {
         let Some((&first, rest)) = travellers.split_first() else { return true };
-        let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Trust::Proven);
+        let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Standard::Proven);
         for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
             let before = self.bookings().len();
             self.send(first, host);
@@ -50,15 +50,16 @@ impl<'a> Rooms<'a> {
     }
 
     fn tightest(&self, traveller: Traveller<'a>) -> Option<usize> {
-        let first =
-            |trust| self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, trust).next();
-        first(Trust::Proven).or_else(|| first(Trust::Any))
+        let first = |standard| {
+            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, standard).next()
+        };
+        first(Standard::Proven).or_else(|| first(Standard::Any))
     }
 
     /// Clears the host where that takes the fewest moves, and then the fewest bytes.
     fn make_room(&mut self, traveller: Traveller<'a>) -> bool {
         let before = self.bookings().len();
-        let hosts = self.candidates(traveller, 0, Fit::Roomiest, Trust::Any);
+        let hosts = self.candidates(traveller, 0, Fit::Roomiest, Standard::Any);
         let mut cheapest = None;
         for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
             if self.clear(host, traveller) {

@@ -36,7 +36,7 @@ pub(super) struct Room<'a> {
 
 /// Whether to consider hosts that have failed this VM before, or whose features are unlike and untried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Trust {
+pub(super) enum Standard {
     Proven,
     Any,
 }
@@ -171,10 +171,10 @@ impl<'a> Rooms<'a> {
         traveller: Traveller<'a>,
         free_mib: i64,
         fit: Fit,
-        trust: Trust,
+        standard: Standard,
     ) -> impl Iterator<Item = usize> {
         (self.classes.iter())
-            .filter(move |class| self.speaks(traveller, class.kind.1, trust).is_ok())
+            .filter(move |class| self.speaks(traveller, class.kind.1, standard).is_ok())
             .flat_map(move |class| {
                 let mut hosts = class.by_room.range((free_mib, 0)..).map(|&(_, host)| host);
                 std::iter::from_fn(move || match fit {
@@ -182,7 +182,7 @@ impl<'a> Rooms<'a> {
                     Fit::Roomiest => hosts.next_back(),
                 })
             })
-            .filter(move |&host| self.suits(traveller, host, trust).is_ok())
+            .filter(move |&host| self.suits(traveller, host, standard).is_ok())
     }
 
     /// The roomiest open hosts of each kind, whether or not they suit anyone.
@@ -195,7 +195,7 @@ impl<'a> Rooms<'a> {
         &self,
         traveller: Traveller<'a>,
         to: usize,
-        trust: Trust,
+        standard: Standard,
     ) -> Result<(), Misfit<'a>> {
         let (host, spec) = (&self.snapshot.hosts[to], traveller.vm.spec);
         if !host.reachable {
@@ -213,12 +213,12 @@ impl<'a> Rooms<'a> {
                 return Err(Misfit::SameGroup(&other.name));
             }
         }
-        self.speaks(traveller, host.features, trust)?;
+        self.speaks(traveller, host.features, standard)?;
         for setback in traveller.vm.setbacks {
             let applies = setback.destination.as_ref().is_none_or(|name| name == host.name);
             if applies && setback.until_ms > self.snapshot.now_ms {
                 return Err(Misfit::BackingOff(&setback.reason));
-            } else if applies && trust == Trust::Proven {
+            } else if applies && standard == Standard::Proven {
                 return Err(Misfit::Unproven);
             }
         }
@@ -226,7 +226,12 @@ impl<'a> Rooms<'a> {
     }
 
     /// Unlike features may still share a format, as two releases do. Only the engines can tell.
-    fn speaks(&self, traveller: Traveller, to: &[String], trust: Trust) -> Result<(), Misfit<'a>> {
+    fn speaks(
+        &self,
+        traveller: Traveller,
+        to: &[String],
+        standard: Standard,
+    ) -> Result<(), Misfit<'a>> {
         let from = traveller.source.map_or(to, |source| self.snapshot.hosts[source].features);
         if from == to {
             return Ok(());
@@ -235,7 +240,7 @@ impl<'a> Rooms<'a> {
             Some(known) => {
                 known.refusal.as_deref().map_or(Ok(()), |r| Err(Misfit::Incompatible(r)))
             }
-            None if trust == Trust::Proven => Err(Misfit::Unproven),
+            None if standard == Standard::Proven => Err(Misfit::Unproven),
             None => Ok(()),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
 use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
 
@@ -24,10 +25,14 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
     let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1);
     rollout.policy.patch_timeout_ms = u64::MAX;
 
-    let once =
-        |vm: &decant_api::VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let once = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut rehearsal = Rehearsal::new(intent, reports, link_rate, once);
     rehearsal.fleet.start_rollout(rollout, 0)?;
+    play(rehearsal, tick_ms, patch_ms)
+}
+
+/// Patches each host that is handed over, until nothing is left to happen.
+fn play(mut rehearsal: Rehearsal, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
     let mut patching: VecDeque<Turn> = VecDeque::new();
     loop {
@@ -59,7 +64,7 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
         }
         let out = rehearsal.fleet.hosts_out();
         forecast.most_out = forecast.most_out.max(out);
-        if out == 0 && !rehearsal.is_moving() && !rehearsal.fleet.is_stale() {
+        if out == 0 && !rehearsal.is_moving() && !rehearsal.fleet.needs_step() {
             forecast.blocked = rehearsal.fleet.rollout()?.hosts;
             forecast.blocked.retain(|member| member.stage != Stage::Patched);
             return Ok(forecast);

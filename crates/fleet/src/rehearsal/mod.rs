@@ -42,7 +42,7 @@ impl<'a> Rehearsal<'a> {
     ) -> Self {
         let names: Vec<_> = intent.hosts.keys().cloned().collect();
         let mut fleet = Fleet::new(intent, StdRng::seed_from_u64(0));
-        names.iter().for_each(|name| fleet.handle_silence(name));
+        names.iter().for_each(|name| fleet.handle_silence(name, "it is off, or cut off"));
         let hosts = Hosts::new(reports, link_rate);
         let mut this = Self {
             fleet,
@@ -64,7 +64,7 @@ impl<'a> Rehearsal<'a> {
     /// Lets the controller act, and then time pass. Returns its orders: moves have started, patching is the caller's.
     pub fn tick(&mut self, ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
-        while self.fleet.is_stale() || self.now_ms >= self.stepped_ms + IDLE_STEP_MS {
+        while self.fleet.needs_step() || self.now_ms >= self.stepped_ms + IDLE_STEP_MS {
             self.stepped_ms = self.now_ms;
             let started = Instant::now();
             orders.extend(self.fleet.step(self.now_ms));
@@ -88,7 +88,7 @@ impl<'a> Rehearsal<'a> {
     pub fn set_reachable(&mut self, host: &str, reachable: bool) {
         self.hosts.set_reachable(host, reachable);
         if !reachable {
-            self.fleet.handle_silence(host);
+            self.fleet.handle_silence(host, "it is off, or cut off");
         }
         self.deliver_reports();
     }

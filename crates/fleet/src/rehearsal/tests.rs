@@ -18,9 +18,7 @@ fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
     for (letter, &(capacity_mib, sizes)) in ('a'..).zip(hosts) {
         let (host, rack) = (letter.to_string(), (letter as u8 % 2).to_string());
         let vm = |(index, &memory_mib): (usize, &u64)| {
-            let (name, (vmm, group, settings, goals)) =
-                (format!("{host}{index}"), Default::default());
-            let spec = VmSpec { name, memory_mib, vmm, group, settings, goals };
+            let spec = VmSpec::new(&format!("{host}{index}"), memory_mib, "");
             Vm { spec, host: host.clone(), epoch: 0, state: VmState::Running, reason: None }
         };
         let vms = sizes.iter().enumerate().map(vm).collect();

@@ -1,6 +1,6 @@
 //! A full-size patch night, simulated: the controller's real state machine and planner, against modelled hosts.
 
-mod kestrel;
+mod draw;
 mod model;
 
 use std::collections::{BTreeMap, HashSet};
@@ -85,7 +85,7 @@ pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Inva
         return Err(Invalid::new("`--link-share` must be from 0.01 to 1"));
     }
     let (mut random, link_rate) = (generator([seed]), LINK_RATE * link_share);
-    let machines = kestrel::draw(hosts, &mut random);
+    let machines = draw::machines(hosts, &mut random);
     let mut night = Night {
         rehearsal: model::stage(&machines, link_rate),
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),

@@ -112,9 +112,7 @@ pub fn stage(machines: &[Machine], link_rate: f64) -> Rehearsal<'static> {
 impl Machine {
     fn report(&self) -> Report {
         let vm = |(name, memory_mib, _): &(String, u64, Load)| {
-            let (name, memory_mib, (vmm, group, settings, goals)) =
-                (name.clone(), *memory_mib, Default::default());
-            let spec = VmSpec { name, memory_mib, vmm, group, settings, goals };
+            let spec = VmSpec::new(name, *memory_mib, "");
             Vm { spec, host: self.name.clone(), epoch: 0, state: VmState::Running, reason: None }
         };
         Report {

@@ -41,7 +41,7 @@ impl Faults {
             let testbed = testbed.clone();
             thread::spawn(move || {
                 let fault = &testbed.fleet.faults[index];
-                let result = Saboteur { testbed: &testbed, fault, index }.act();
+                let result = Striker { testbed: &testbed, fault, index }.act();
                 testbed.log.write(|history| {
                     let state = &mut history.faults[index];
                     (state.pending, state.finished) = (false, Some(clock::now()));
@@ -65,13 +65,13 @@ impl Faults {
     }
 }
 
-struct Saboteur<'a> {
+struct Striker<'a> {
     testbed: &'a Testbed,
     fault: &'a Fault,
     index: usize,
 }
 
-impl<'a> Saboteur<'a> {
+impl<'a> Striker<'a> {
     fn act(&self) -> Result<()> {
         let mut records = Vec::new();
         if self.fault.kind == Kind::Rollback && self.await_event(Trigger::Copy).is_some() {

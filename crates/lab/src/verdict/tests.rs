@@ -214,10 +214,8 @@ fn false_claims_are_caught() {
 #[test]
 fn the_list_of_vms_must_be_the_truth() {
     let promises = |story: Story, listed: &[(&str, VmState)]| -> Vec<u8> {
-        let spec = r#"{ "name": "vm", "memory_mib": 1, "vmm": "lab" }"#;
-        let spec: VmSpec = serde_json::from_str(spec).unwrap();
         let entry = |&(host, state): &(&str, _)| Vm {
-            spec: spec.clone(),
+            spec: VmSpec::new("vm", 1, "lab"),
             host: host.into(),
             epoch: 1,
             state,

@@ -1,6 +1,6 @@
 //! The tmpfs.
 
-use decant_memory::{Error, FinalBits, check_kernel};
+use decant_memory::{Error, FinalBits, check_host};
 use decant_protocol::Span;
 
 use crate::guest::{Guest, Tmpfs, chunk};
@@ -31,6 +31,6 @@ fn final_bits_outlive_their_agent_but_fit_no_other_guest_or_attempt() {
 #[test]
 fn only_a_huge_page_tmpfs_will_do() {
     let small = Tmpfs::mount("huge=never");
-    assert!(matches!(check_kernel(small.path()), Err(Error::NotHugeTmpfs(_))));
-    check_kernel(Tmpfs::mount("huge=always").path()).unwrap();
+    assert!(matches!(check_host(small.path()), Err(Error::NotHugeTmpfs(_))));
+    check_host(Tmpfs::mount("huge=always").path()).unwrap();
 }

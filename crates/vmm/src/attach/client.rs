@@ -2,8 +2,9 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use super::message::{Message, VERSION};
 use super::{Launch, VARIABLE};
@@ -124,7 +125,7 @@ impl Line {
         time: Duration,
         accept: impl FnOnce(Message, &mut Socket) -> Option<T>,
     ) -> Result<T, Error> {
-        let mut kept = self.socket.lock().expect("no call panics");
+        let mut kept = self.socket.lock();
         let mut exchange = || {
             let mut socket = match kept.take() {
                 Some(socket) => socket,

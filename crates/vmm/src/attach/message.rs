@@ -14,7 +14,7 @@ pub const VERSION: u32 = 1;
 pub const MAX_STATE_BYTES: usize = 64 << 20;
 
 /// The longest reason for a refusal.
-pub const MAX_REASON_BYTES: usize = 4096;
+const MAX_REASON_BYTES: usize = 4096;
 
 const HEADER_BYTES: usize = 8;
 

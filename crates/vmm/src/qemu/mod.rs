@@ -10,14 +10,13 @@ mod hazards;
 mod qmp;
 
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
@@ -98,7 +97,7 @@ impl Qemu {
         action: &'static str,
         dialogue: impl FnOnce(&mut Monitor) -> io::Result<T>,
     ) -> Result<T, Error> {
-        let mut kept = self.monitor.lock().expect("no call panics");
+        let mut kept = self.monitor.lock();
         let talk = || {
             let mut monitor = match kept.take() {
                 Some(monitor) => monitor,
@@ -210,7 +209,7 @@ fn offer_preload() -> io::Result<(File, String)> {
 }
 
 fn new_tap_name() -> String {
-    format!("vm{:012x}", RandomState::new().hash_one(()) >> 16)
+    format!("vm{:012x}", rand::random::<u64>() >> 16)
 }
 
 fn join_bridge(tap: &str, bridge: &str) -> io::Result<()> {

@@ -1,6 +1,5 @@
 //! QEMU's monitor protocol: a JSON object a line, with events among the replies.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::time::Duration;
@@ -42,7 +41,7 @@ impl Monitor {
     /// Carries out a command, and returns its result.
     pub fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
         // QEMU may send us its late reply to an earlier connection, even an earlier agent's.
-        let id = RandomState::new().hash_one(()) >> 1;
+        let id = rand::random::<u64>() >> 1;
         let request = json!({ "execute": command, "arguments": arguments, "id": id });
         self.socket.get_mut().write_all(request.to_string().as_bytes())?;
         let mut reply = self.receive_until(|message| message["id"] == id)?;

@@ -18,7 +18,7 @@ const OTHER_SIZES_GB: [u64; 6] = [4, 8, 16, 32, 64, 128];
 const BIG_DIRTY_RATE: f64 = 2e9;
 const MIB_PER_GB: u64 = 954;
 
-pub fn draw(hosts: usize, random: &mut Generator) -> Vec<Machine> {
+pub fn machines(hosts: usize, random: &mut Generator) -> Vec<Machine> {
     let big_vms = ((hosts * VMS_PER_HOST) as f64 * BIG_SHARE).round() as usize;
     let mut has_big: Vec<bool> = (0..hosts).map(|host| host < big_vms).collect();
     has_big.shuffle(random);

@@ -10,7 +10,6 @@
 //! so a home without one is half made or half removed, and belongs to nobody.
 
 use std::fs::{self, DirBuilder, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -25,7 +24,7 @@ use crate::epochs::Epochs;
 use crate::inventory::Entry;
 
 #[derive(Debug)]
-pub struct Store {
+pub struct Files {
     state_dir: PathBuf,
     memory_dir: PathBuf,
     pub boot: String,
@@ -39,7 +38,7 @@ pub struct Home {
     pub ram: PathBuf,
 }
 
-impl Store {
+impl Files {
     /// Takes both directories for this agent alone. Records from before a reboot are dropped.
     pub fn open(state_dir: &Path, memory_dir: &Path) -> Result<Self, Error> {
         let _locks = [
@@ -131,7 +130,7 @@ impl Home {
         unless_absent(fs::remove_dir_all(&self.directory))
     }
 
-    /// The RAM file comes last, since it is how [`Store::homes`] finds the other.
+    /// The RAM file comes last, since it is how [`Files::homes`] finds the other.
     fn memory_files(&self) -> [PathBuf; 2] {
         [self.ram.with_added_extension("final"), self.ram.clone()]
     }
@@ -177,7 +176,7 @@ fn create_private(directory: &Path) -> io::Result<()> {
 }
 
 fn random_name() -> String {
-    format!("{:016x}", RandomState::new().hash_one(()))
+    format!("{:016x}", rand::random::<u64>())
 }
 
 fn is_random_name(name: &str) -> bool {

@@ -1,0 +1,69 @@
+//! A drain: asking for one, and telling when it is done. The moves in between are the planner's.
+
+use decant_api::Phase;
+use decant_api::controller::{Drain, DrainPlan};
+
+use super::moves::Move;
+use super::{Error, Fleet, Host};
+use crate::planner;
+
+impl Fleet {
+    /// Closes a host to further VMs.
+    pub fn cordon(&mut self, name: &str) -> Result<(), Error> {
+        self.known(name)?;
+        self.amend(name, |intent| intent.cordoned = true);
+        Ok(())
+    }
+
+    /// Opens a host, and ends its drain. Moves under way go on.
+    pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
+        if self.known(name)?.is_out() {
+            return Err(Error::InRollout(name.into()));
+        }
+        self.amend(name, |intent| (intent.cordoned, intent.drain) = (false, false));
+        Ok(())
+    }
+
+    /// Cordons a host and empties it. Asking again retries at once whatever had failed.
+    pub fn drain(&mut self, name: &str) -> Result<(), Error> {
+        self.known(name)?;
+        self.amend(name, |intent| (intent.cordoned, intent.drain) = (true, true));
+        for copy in self.hosts[name].copies() {
+            self.setbacks.forgive(&copy.spec.name);
+        }
+        self.setbacks.forget_refusals();
+        self.plan.blocked.remove(name);
+        self.needs_step = true;
+        Ok(())
+    }
+
+    /// What a drain of one host would do.
+    pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
+        self.known(name)?;
+        Ok(planner::preview(self.snapshot(now_ms), &self.plan.bookings, name))
+    }
+
+    pub(super) fn drain_progress(&self, name: &str, host: &Host) -> Drain {
+        match self.plan.blocked.get(name) {
+            _ if self.is_drained(name, host) => Drain::Drained,
+            Some(obstacles) => Drain::Blocked { obstacles: obstacles.clone() },
+            None => Drain::Draining,
+        }
+    }
+
+    /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents say.
+    pub(super) fn is_drained(&self, name: &str, host: &Host) -> bool {
+        // Were the cordon lost in a crash, the next controller could send VMs into the reboot.
+        let cordon_saved = host.last_change <= self.changes.saved;
+        let needs_pages = |record: &Move| {
+            let destination = &record.attempt.destination;
+            record.attempt.source == name
+                && self.answers(destination)
+                && matches!(
+                    record.outcome(|_| true).0,
+                    Phase::PostcopyActive | Phase::PostcopyPaused
+                )
+        };
+        cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
+    }
+}

@@ -1,0 +1,133 @@
+//! For tests: a fleet whose agents say what they are told to.
+
+use decant_api::agent::{Attempt, Stamp};
+use decant_api::controller::{AddHost, Drain};
+use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
+use rand::SeedableRng;
+
+use super::*;
+use VmState::{Incoming, Leaving, Running};
+
+/// One VM, `vm`, which runs on `a` at epoch 1; and an empty `b`.
+pub struct Script {
+    pub fleet: Fleet,
+    /// Each host's last report.
+    reports: BTreeMap<String, Report>,
+    pub now_ms: u64,
+}
+
+impl Script {
+    pub fn new() -> Self {
+        let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
+        let mut script = Self { fleet, reports: BTreeMap::new(), now_ms: 0 };
+        script.add("a");
+        script.add("b");
+        script.says("a", Some((Running, 1)), None);
+        script
+    }
+
+    pub fn without_the_vm() -> Self {
+        let mut script = Self::new();
+        script.fleet.stop_vm("vm").unwrap();
+        script.says("a", None, None);
+        script
+    }
+
+    /// With the VM's move under way.
+    pub fn draining() -> (Self, Attempt) {
+        let mut script = Self::new();
+        script.drain("a");
+        let attempt = script.expect_move();
+        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+        script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::Active)));
+        (script, attempt)
+    }
+
+    pub fn with_a_new_controller(self) -> Self {
+        let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
+        let intent = Intent { hosts, vms: self.fleet.roll, rollout: None };
+        Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
+    }
+
+    pub fn add(&mut self, host: &str) {
+        let address = "127.0.0.1:1".parse().unwrap();
+        self.fleet.add_host(host, AddHost { address, rack: None }).unwrap();
+        self.says(host, None, None);
+    }
+
+    pub fn drain(&mut self, host: &str) {
+        self.fleet.drain(host).unwrap();
+        self.fleet.handle_saved(self.fleet.changes_made());
+    }
+
+    pub fn report(
+        &self,
+        host: &str,
+        copy: Option<(VmState, u64)>,
+        view: Option<Migration>,
+    ) -> Report {
+        let vm =
+            |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
+        Report {
+            host: host.into(),
+            boot: "first".into(),
+            stamp: Stamp::default(),
+            capacity_mib: 10,
+            stream_port: 1,
+            features: Vec::new(),
+            vmms: vec!["vmm".into()],
+            vms: copy.map(vm).into_iter().collect(),
+            migrations: view.into_iter().collect(),
+        }
+    }
+
+    pub fn says(&mut self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) {
+        let report = self.report(host, copy, view);
+        match self.reports.insert(host.into(), report.clone()) {
+            Some(last) if self.fleet.answers(host) => {
+                self.fleet.handle_delta(Delta::between(&last, &report))
+            }
+            _ => self.fleet.handle_report(report),
+        }
+    }
+
+    pub fn reboots(&mut self, host: &str) {
+        let report = Report { boot: "second".into(), ..self.report(host, None, None) };
+        self.reports.remove(host);
+        self.fleet.handle_report(report);
+    }
+
+    pub fn step(&mut self) -> Vec<Order> {
+        self.fleet.step(self.now_ms)
+    }
+
+    pub fn expect_move(&mut self) -> Attempt {
+        let orders = self.step();
+        let [order @ Order::Move(outgoing)] = &orders[..] else { panic!("{orders:?}") };
+        self.fleet.finished(order, None);
+        outgoing.attempt.clone()
+    }
+
+    pub fn progress(&mut self, host: &str) -> Drain {
+        self.step();
+        self.fleet.host(host).unwrap().drain.unwrap()
+    }
+
+    pub fn obstacle(&mut self) -> String {
+        let Drain::Blocked { mut obstacles } = self.progress("a") else { panic!("not blocked") };
+        obstacles.remove(0).reason
+    }
+}
+
+pub fn spec() -> VmSpec {
+    VmSpec::new("vm", 4, "vmm")
+}
+
+pub fn going(attempt: &Attempt, phase: Phase) -> Migration {
+    Migration { phase, ..ordered(attempt) }
+}
+
+pub fn failed(attempt: &Attempt, fate: Fate) -> Option<Migration> {
+    let failure = Failure { kind: FailureKind::PeerLost, fate, message: "the line broke".into() };
+    Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
+}
