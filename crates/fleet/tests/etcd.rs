@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use decant_fleet::fleet::{Change, HostIntent};
+use decant_fleet::state::{Change, HostIntent};
 use decant_fleet::store::{EtcdConfig, LEASE, Store};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;

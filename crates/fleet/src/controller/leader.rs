@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Setup;
 use super::link::Link;
-use crate::fleet::{Change, Chronicle, Fleet, Intent};
+use crate::state::{Change, Chronicle, Fleet, Intent};
 use crate::store::{self, Tenure};
 
 /// With no news, a step is still taken this often, for waits that have run out.

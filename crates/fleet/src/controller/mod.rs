@@ -1,4 +1,4 @@
-//! The daemon: it drives a [`Fleet`](crate::fleet::Fleet) with real agents, operators and time.
+//! The daemon: it drives a [`Fleet`](crate::state::Fleet) with real agents, operators and time.
 
 mod config;
 mod events;

@@ -9,7 +9,7 @@ use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::fleet::{self, Boot, Order, Repair};
+use crate::state::{self, Boot, Order, Repair};
 use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
@@ -98,9 +98,9 @@ impl Leader {
     }
 
     fn agent(&self, host: &str) -> Result<AgentClient, Error> {
-        let refuse = |error: fleet::Error| Error::Refused(error.into());
-        let link = self.link(host).ok_or_else(|| refuse(fleet::Error::NoSuchHost(host.into())))?;
-        link.commander(self).ok_or_else(|| refuse(fleet::Error::Unheard(host.into())))
+        let refuse = |error: state::Error| Error::Refused(error.into());
+        let link = self.link(host).ok_or_else(|| refuse(state::Error::NoSuchHost(host.into())))?;
+        link.commander(self).ok_or_else(|| refuse(state::Error::Unheard(host.into())))
     }
 
     async fn refresh(&self, host: &str) {

@@ -93,8 +93,7 @@ impl Room {
 }
 
 fn spec(name: String, memory_mib: u64) -> VmSpec {
-    let (settings, goals) = Default::default();
-    VmSpec { name, memory_mib, vmm: "vmm".into(), group: None, settings, goals }
+    VmSpec::new(&name, memory_mib, "vmm")
 }
 
 fn routes(moves: &[Booking]) -> Vec<String> {

@@ -7,12 +7,12 @@ use decant_api::agent::{Attempt, Report};
 use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
 
 use super::{Rehearsal, Work};
-use crate::fleet::{Error, Intent, Order};
+use crate::state::{Error, Intent, Order};
 
 /// A tick is about this fraction of one host's turn, which bounds both the error and the number of plans.
 const TICKS_PER_TURN: u64 = 200;
 
-/// Rehearses a rollout from the state that [`Fleet::at_rest`](crate::fleet::Fleet::at_rest) gives.
+/// Rehearses a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
 pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
     let DryRun { mut rollout, link_rate, patch_ms } = request;
     if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use decant_api::agent::{Attempt, Report};
 use decant_api::{Failure, FailureKind, Fate, Migration, Phase, Vm, VmState};
 
-use crate::fleet::ordered;
+use crate::state::ordered;
 
 /// What one move takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use decant_api::agent::Report;
 use decant_api::{Vm, VmSpec};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::fleet::{Fleet, Intent, Order};
+use crate::state::{Fleet, Intent, Order};
 pub use forecast::forecast;
 use hosts::Hosts;
 pub use hosts::Work;

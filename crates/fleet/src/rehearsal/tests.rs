@@ -7,7 +7,7 @@ use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State};
 use proptest::prelude::*;
 
 use super::*;
-use crate::fleet::{Error, HostIntent};
+use crate::state::{Error, HostIntent};
 
 const TICK_MS: u64 = 1000;
 const LINK_RATE: u64 = 1 << 20;

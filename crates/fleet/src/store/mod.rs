@@ -14,7 +14,7 @@ use std::time::Duration;
 use decant_api::agent::Stamp;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::fleet::{Change, Intent};
+use crate::state::{Change, Intent};
 use embedded::Embedded;
 use etcd::Lease;
 pub use gateway::EtcdConfig;

@@ -59,12 +59,11 @@ pub fn chaos(seed: u64, runs: Range<u64>, jobs: usize, options: &Options) -> Res
     progress(format_args!("runs {runs:?} of seed {seed}, {jobs} at a time"));
     let (next, summary) = (AtomicU64::new(runs.start), parking_lot::Mutex::new(Summary::default()));
     let work = || {
-        for run in std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
-            .take_while(|run| runs.contains(run))
-        {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        for run in numbers.take_while(|run| runs.contains(run)) {
             let logs = Path::new(DIRECTORY).join(format!("run-{run}"));
             fs::create_dir(&logs)?;
-            let report = run_apart(seed, run, options, &logs);
+            let report = run_in_sandbox(seed, run, options, &logs);
             summary.lock().add(seed, run, report, &logs)?;
             fs::remove_dir_all(logs)?;
         }
@@ -88,7 +87,7 @@ pub fn run_one(seed: u64, run: u64, options: Options) -> Result<Report> {
     run::run(fleet, Options { heartbeat_us, ..options }, manner)
 }
 
-fn run_apart(seed: u64, run: u64, options: &Options, logs: &Path) -> Result<Report> {
+fn run_in_sandbox(seed: u64, run: u64, options: &Options, logs: &Path) -> Result<Report> {
     let mut command = Sandbox::command(&options.lab);
     command.arg(&options.lab).args(["chaos-run", &seed.to_string(), &run.to_string(), "--decant"]);
     // The run mounts a directory of its own over ours, so it is given ours as its working directory.
@@ -121,13 +120,8 @@ impl Summary {
                 self.violations.extend_from_slice(&report.violations);
                 // Every fault heals and every dead VM is cleared away, so nothing may block.
                 let blocked = report.blocked.iter().map(|reason| format!("blocked: {reason}"));
-                report
-                    .violations
-                    .iter()
-                    .map(Violation::to_string)
-                    .chain(report.problems)
-                    .chain(blocked)
-                    .collect()
+                let broken = report.violations.iter().map(Violation::to_string);
+                broken.chain(report.problems).chain(blocked).collect()
             }
             Err(error) => vec![format!("{error:#}")],
         };

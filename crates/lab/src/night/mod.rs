@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use decant_api::VmState;
 use decant_api::rollout::{Stage, StartRollout, State};
-use decant_fleet::fleet::Order;
 use decant_fleet::rehearsal::Rehearsal;
+use decant_fleet::state::Order;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::Serialize;

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
 use decant_api::{Vm, VmSpec, VmState};
-use decant_fleet::fleet::{HostIntent, Intent};
 use decant_fleet::rehearsal::{Rehearsal, Work};
+use decant_fleet::state::{HostIntent, Intent};
 use decant_memory::PAGE_BYTES;
 
 use crate::clock::Seconds;
@@ -129,7 +129,7 @@ impl Machine {
 pub fn predict(fleet: &Fleet) -> Result<Seconds, Invalid> {
     let gbit = fleet.hosts[0].link_gbit;
     let plain = fleet.hosts.iter().all(|host| host.link_gbit == gbit && !host.mismatched);
-    if !plain || !fleet.faults.is_empty() || fleet.patch_s > 0.0 {
+    if !plain || !fleet.faults.is_empty() || fleet.is_rollout() {
         return Err(Invalid::new("the model needs like hosts, no faults and no `patch_s`"));
     }
     let machines = fleet.hosts.iter().map(|host| Machine {

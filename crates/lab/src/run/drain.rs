@@ -34,9 +34,9 @@ impl<'a> Drainer<'a> {
     /// Closes the hosts that may never receive a VM, starts the clock, and asks for the drain.
     pub fn new(testbed: &'a Testbed) -> Result<Self> {
         let fleet = &testbed.fleet;
-        let patching = fleet.patch_s > 0.0 && !fleet.drain.is_empty();
+        let patching = fleet.is_rollout() && !fleet.drain.is_empty();
         let draining: Vec<_> =
-            fleet.drain.iter().map(String::as_str).filter(|_| !patching).collect();
+            if patching { Vec::new() } else { fleet.drain.iter().map(String::as_str).collect() };
         for name in &draining {
             testbed.insist(async |api| api.cordon(name).await)?;
         }

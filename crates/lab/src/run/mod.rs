@@ -96,11 +96,11 @@ pub fn progress(news: impl std::fmt::Display) {
 
 fn drain(testbed: &Testbed, manner: Manner, violations: &mut Vec<Violation>) -> Result<Ending> {
     let mut drainer = Drainer::new(testbed)?;
-    let timeout = format!("{}s", testbed.fleet.deadline_s.ceil());
-    for host in
-        testbed.fleet.drain.iter().filter(|_| manner.show_cli && testbed.fleet.patch_s == 0.0)
-    {
-        testbed.cli()?.args(["host", "drain", host, "--timeout", &timeout]).status()?;
+    if manner.show_cli && !testbed.fleet.is_rollout() {
+        let timeout = format!("{}s", testbed.fleet.deadline_s.ceil());
+        for host in &testbed.fleet.drain {
+            testbed.cli()?.args(["host", "drain", host, "--timeout", &timeout]).status()?;
+        }
     }
     drainer.drive(|| Ok(manner.attend && operator::attend(testbed, violations)?))
 }
@@ -146,7 +146,7 @@ fn check_pages(testbed: &Testbed) -> Result<()> {
     testbed.control.kill_controllers()?;
     let history = testbed.log.read().clone();
     for host in &testbed.hosts {
-        if testbed.fleet.patch_s == 0.0 && history.drained.contains_key(&host.name) {
+        if !testbed.fleet.is_rollout() && history.drained.contains_key(&host.name) {
             host.power_off(Harm::SwitchedOff, None).map(drop)?;
         }
     }

@@ -84,7 +84,7 @@ pub fn move_again(testbed: &Testbed, deadline: Seconds) -> Result<()> {
 
 /// Calls off a drain that is late, so that its VMs can be checked at rest.
 pub fn call_off(testbed: &Testbed) -> Result<()> {
-    if testbed.fleet.patch_s > 0.0 {
+    if testbed.fleet.is_rollout() {
         testbed.insist(async |api| api.abort_rollout().await)?;
     } else {
         for host in &testbed.fleet.drain {

@@ -9,12 +9,10 @@ mod host;
 mod link;
 mod netns;
 mod observers;
+mod options;
 mod trust;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
@@ -32,63 +30,20 @@ pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
 pub use link::{Heal, Link};
 pub(crate) use netns::ip;
+pub use options::Options;
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
 use crate::guest;
 use crate::guest::wire::{Command, Event};
 use crate::history::{History, Log};
-use crate::sandbox::{self, DIRECTORY};
+use crate::sandbox;
 use crate::workload::{self, Fault, Fleet};
 use observers::Switchboard;
 
 /// How long daemons may take to start, and guests to fill or check their memory.
 const PATIENCE: Seconds = 60.0;
 const PATIENCE_PER_GIB: Seconds = 5.0;
-
-/// How to build a testbed.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The `decant` under test.
-    pub decant: PathBuf,
-    /// `decant-lab`, which is the guest too.
-    pub lab: PathBuf,
-    /// Where daemons log.
-    pub logs: PathBuf,
-    /// Plain TCP in place of mutual TLS.
-    pub plaintext: bool,
-    /// Links with no limit on their rate.
-    pub unthrottled: bool,
-    /// How often each guest's heartbeat reads a page, if it has one.
-    pub heartbeat_us: Option<NonZeroU64>,
-    /// Where the controllers keep their intent.
-    pub store: Store,
-    /// Their `patch_hook`.
-    pub patch_hook: Vec<String>,
-    /// The `[vmm.qemu]` table of each host that has one.
-    pub qemu: BTreeMap<String, toml::Table>,
-}
-
-impl Options {
-    /// The defaults, with the `decant` that is beside `lab`.
-    pub fn new(lab: &Path) -> Self {
-        Self {
-            decant: lab.with_file_name("decant"),
-            lab: lab.into(),
-            logs: Path::new(DIRECTORY).join("logs"),
-            plaintext: false,
-            unthrottled: false,
-            heartbeat_us: guest::Settings::default().heartbeat_us,
-            store: Store::default(),
-            patch_hook: Vec::new(),
-            qemu: BTreeMap::new(),
-        }
-    }
-
-    fn log_file(&self, daemon: &str) -> PathBuf {
-        self.logs.join(format!("{daemon}.log"))
-    }
-}
 
 /// A running fleet.
 pub struct Testbed {
@@ -148,6 +103,7 @@ impl Testbed {
         let supervised = testbed.clone();
         thread::spawn(move || supervised.supervise());
         testbed.register_hosts()?;
+        testbed.watch_controller();
         Ok(testbed)
     }
 
@@ -277,18 +233,18 @@ impl Testbed {
             let add = AddHost { address: host.address, rack: None };
             self.insist(async |api| api.add_host(&host.name, &add).await)?;
         }
-        if self.fleet.patch_s > 0.0 {
-            self.runtime.spawn(observers::watch_rollout(self.api.clone(), self.log.clone()));
-            return Ok(());
+        Ok(())
+    }
+
+    fn watch_controller(&self) {
+        let (api, log) = (&self.api, &self.log);
+        if self.fleet.is_rollout() {
+            self.runtime.spawn(observers::watch_rollout(api.clone(), log.clone()));
+            return;
         }
         for name in &self.fleet.drain {
-            self.runtime.spawn(observers::watch_drain(
-                name.clone(),
-                self.api.clone(),
-                self.log.clone(),
-            ));
+            self.runtime.spawn(observers::watch_drain(name.clone(), api.clone(), log.clone()));
         }
-        Ok(())
     }
 
     fn supervise(&self) {

@@ -1,4 +1,4 @@
-//! Judges a run from its history. Nothing here does anything.
+//! Judges a run from its history. There is no I/O here.
 
 mod figures;
 mod loss;
@@ -54,6 +54,12 @@ pub enum Ending {
     },
     /// Time ran out, or a daemon died.
     Unfinished,
+}
+
+impl Ending {
+    fn obstacles(&self) -> &[Obstacle] {
+        if let Self::Blocked { obstacles, .. } = self { obstacles } else { &[] }
+    }
 }
 
 /// The ending of a drain that stays as blocked as it is.

@@ -9,6 +9,8 @@ use crate::clock::Seconds;
 use crate::history::{FaultState, History, VmHistory};
 use crate::workload::{Fault, Fleet, Kind, Outcome, Vm};
 
+const GIB: f64 = (1 << 30) as f64;
+
 /// All that a report is made from.
 pub struct Evidence {
     /// What was seen.
@@ -112,39 +114,23 @@ impl Report {
             faults.map(|(fault, state)| FaultReport::new(fault, state, started)).collect();
         let problems = problems(fleet, &evidence, &vms);
 
-        let bytes =
-            Some((evidence.stamped_pages * PAGE_BYTES as u64) as f64).filter(|&bytes| bytes > 0.0);
+        let stamped_bytes = evidence.stamped_pages * PAGE_BYTES as u64;
+        let bytes = (stamped_bytes > 0).then_some(stamped_bytes as f64);
         let emptied = history.drained.values().copied().fold(started, f64::max);
         let drain_s = (*ending == Ending::Drained).then_some(emptied - started);
-        let wire_limit_s = bytes
-            .zip(wire_rate(fleet))
-            .filter(|_| !evidence.unthrottled)
-            .map(|(bytes, rate)| bytes / rate);
+        let rate = wire_rate(fleet).filter(|_| !evidence.unthrottled);
+        let wire_limit_s = bytes.zip(rate).map(|(bytes, rate)| bytes / rate);
         // A VM that died took no time to move, and would flatter the ratio.
-        let all_survived = vms.iter().all(|vm| vm.outcome != Outcome::Failed);
-        let sent = fleet.hosts.iter().zip(&accounts.sent_bytes);
+        let fair_drain_s = drain_s.filter(|_| vms.iter().all(|vm| vm.outcome != Outcome::Failed));
+        let all_acted = faults.iter().all(|fault| fault.acted);
         Self {
-            ok: violations.is_empty()
-                && problems.is_empty()
-                && faults.iter().all(|fault| fault.acted),
-            blocked: match ending {
-                Ending::Blocked { obstacles, .. } => {
-                    obstacles.iter().map(|it| it.reason.clone()).collect()
-                }
-                _ => Vec::new(),
-            },
+            ok: violations.is_empty() && problems.is_empty() && all_acted,
+            blocked: ending.obstacles().iter().map(|it| it.reason.clone()).collect(),
             drain_s: drain_s.map(round),
             wire_limit_s: wire_limit_s.map(round),
-            wire_ratio: drain_s
-                .filter(|_| all_survived)
-                .zip(wire_limit_s)
-                .map(|(drain, limit)| round(drain / limit)),
-            wire_bytes: sent
-                .filter(|(host, _)| is_source(fleet, history, &host.name))
-                .map(|(_, bytes)| bytes)
-                .sum(),
-            cpu_s_per_gib: bytes
-                .map(|bytes| round(accounts.agents_cpu / (bytes / f64::from(1 << 30)))),
+            wire_ratio: fair_drain_s.zip(wire_limit_s).map(|(drain, limit)| round(drain / limit)),
+            wire_bytes: sent_by_sources(fleet, history, accounts),
+            cpu_s_per_gib: bytes.map(|bytes| round(accounts.agents_cpu / (bytes / GIB))),
             agent_peak_mib: round(evidence.agent_peak_mib),
             violations,
             problems,
@@ -209,12 +195,8 @@ impl VmReport {
 fn error(name: &str, vm: &VmHistory, ending: &Ending) -> Option<String> {
     let last = vm.attempts.last().filter(|attempt| attempt.completed.is_none());
     let failure = last.and_then(|attempt| attempt.views().find_map(|view| view.failure.as_ref()));
-    failure.map(|failure| failure.message.clone()).or_else(|| match ending {
-        Ending::Blocked { obstacles, .. } => {
-            obstacles.iter().find(|it| it.vm.as_deref() == Some(name)).map(|it| it.reason.clone())
-        }
-        _ => None,
-    })
+    let obstacle = ending.obstacles().iter().find(|it| it.vm.as_deref() == Some(name));
+    failure.map(|it| &it.message).or(obstacle.map(|it| &it.reason)).cloned()
 }
 
 /// What fails a run besides broken promises and faults that missed.
@@ -259,9 +241,13 @@ fn wire_rate(fleet: &Fleet) -> Option<f64> {
     (gbit > 0.0).then_some(gbit * 1e9 / 8.0)
 }
 
-fn is_source(fleet: &Fleet, history: &History, host: &str) -> bool {
-    let mut attempts = history.vms.values().flat_map(|vm| &vm.attempts);
-    fleet.drains(host) || attempts.any(|attempt| attempt.view().source == host)
+fn sent_by_sources(fleet: &Fleet, history: &History, accounts: &Accounts) -> u64 {
+    let is_source = |host: &str| {
+        let mut attempts = history.vms.values().flat_map(|vm| &vm.attempts);
+        fleet.drains(host) || attempts.any(|attempt| attempt.view().source == host)
+    };
+    let sent = fleet.hosts.iter().zip(&accounts.sent_bytes);
+    sent.filter(|(host, _)| is_source(&host.name)).map(|(_, bytes)| bytes).sum()
 }
 
 fn round(figure: f64) -> f64 {

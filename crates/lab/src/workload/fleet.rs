@@ -162,9 +162,14 @@ impl Fleet {
         self.drain.iter().any(|name| name == host)
     }
 
+    /// Whether drained hosts are patched and come back.
+    pub fn is_rollout(&self) -> bool {
+        self.patch_s > 0.0
+    }
+
     /// The hosts that may receive VMs at some time.
     pub fn destinations(&self) -> impl Iterator<Item = &Host> {
-        self.hosts.iter().filter(|host| self.patch_s > 0.0 || !self.drains(&host.name))
+        self.hosts.iter().filter(|host| self.is_rollout() || !self.drains(&host.name))
     }
 
     pub(super) fn known_host(&self, name: &str) -> Result<(), Invalid> {

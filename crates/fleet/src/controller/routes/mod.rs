@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 use super::Setup;
 use super::leader::{Leader, now_ms};
-use crate::fleet::{self, Fleet};
+use crate::state::{self, Fleet};
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
@@ -140,7 +140,7 @@ async fn remove_host(Leading(leader): Leading, Path(name): Path<String>) -> Resu
 async fn amend(
     Leading(leader): Leading,
     Path(name): Path<String>,
-    change: fn(&mut Fleet, &str) -> Result<(), fleet::Error>,
+    change: fn(&mut Fleet, &str) -> Result<(), state::Error>,
 ) -> Reply<Host> {
     leader.update(|fleet| change(fleet, &name))?;
     leader.saved().await?;
@@ -242,7 +242,7 @@ async fn postcopy(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Repl
 fn watch<T: Clone + PartialEq + Serialize + Send + Sync + 'static>(
     leader: Arc<Leader>,
     pace: Duration,
-    view: impl Fn(&Fleet) -> Result<T, fleet::Error> + Send + Sync + 'static,
+    view: impl Fn(&Fleet) -> Result<T, state::Error> + Send + Sync + 'static,
 ) -> Result<Response, Refusal> {
     leader.read(&view)?;
     Ok(lines(stream::unfold((leader, view, None), move |(leader, view, last)| async move {

@@ -11,8 +11,8 @@ use decant_http::{Json, Path, Refusal, Reply};
 
 use super::{Leading, Seat, watch};
 use crate::controller::leader::now_ms;
-use crate::fleet::{Error, Fleet};
 use crate::rehearsal::forecast;
+use crate::state::{Error, Fleet};
 
 /// A rollout's view covers every host, and every host reports. So the more hosts, the less often it is rebuilt.
 const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);

@@ -7,8 +7,8 @@ use decant_api::controller::AddHost;
 use decant_api::overview::{Condition, Overview};
 use decant_api::rollout::{Policy, StartRollout};
 use decant_api::{Goals, Vm, VmSpec, VmState};
-use decant_fleet::fleet::{HostIntent, Intent, Order};
 use decant_fleet::rehearsal::{Rehearsal, Work};
+use decant_fleet::state::{HostIntent, Intent, Order};
 use decant_lab::testbed::Testbed;
 use decant_lab::{clock, run};
 use serde_json::json;
@@ -106,10 +106,8 @@ fn simulated_night() -> Overview {
     };
     let report = |(index, host): (usize, String)| {
         let vm = |number: usize| {
-            let (name, memory_mib) =
-                (format!("{host}-{number}"), (24 << 10) << ((index + number) % 3));
-            let (vmm, group, settings, goals) = Default::default();
-            let spec = VmSpec { name, memory_mib, vmm, group, settings, goals };
+            let memory_mib = (24 << 10) << ((index + number) % 3);
+            let spec = VmSpec::new(&format!("{host}-{number}"), memory_mib, "");
             Vm { spec, host: host.clone(), epoch: 0, state: VmState::Running, reason: None }
         };
         let (vms, vmms) = ((0..8).map(vm).collect(), vec![String::new()]);

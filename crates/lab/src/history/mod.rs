@@ -2,19 +2,20 @@
 //!
 //! Observers add to it, faults and the drain wait on it, and the verdict is a pure function of it.
 
+mod log;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
 use decant_api::rollout::Rollout;
 use decant_api::{Migration, MigrationId, Milestone, Phase, Vm, VmState};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::clock::{self, Seconds};
 use crate::guest::Step;
 use crate::guest::wire::{Event, Hello};
 use crate::workload::Fleet;
+pub use log::Log;
 
 /// The record of a run.
 #[derive(Clone, Debug, Default)]
@@ -288,49 +289,5 @@ impl Attempt {
             let ended = ended.map_or_else(clock::now, |mark| clock::from_unix_us(mark.at_us));
             self.completed = Some(self.completed.map_or(ended, |first| first.min(ended)));
         }
-    }
-}
-
-/// A [`History`] that threads add to and wait on.
-#[derive(Default)]
-pub struct Log {
-    history: Mutex<History>,
-    changed: Condvar,
-}
-
-impl Log {
-    /// The history so far. Hold it only briefly.
-    pub fn read(&self) -> MutexGuard<'_, History> {
-        self.history.lock()
-    }
-
-    /// Adds to the history, and wakes whoever waits on it.
-    pub fn write<T>(&self, change: impl FnOnce(&mut History) -> T) -> T {
-        let result = change(&mut self.history.lock());
-        self.changed.notify_all();
-        result
-    }
-
-    /// Waits until `find` finds something, or until the deadline.
-    pub fn wait_for<T>(
-        &self,
-        deadline: Seconds,
-        mut find: impl FnMut(&History) -> Option<T>,
-    ) -> Option<T> {
-        let (mut history, deadline) =
-            (self.history.lock(), Instant::now() + clock::until(deadline));
-        loop {
-            if let Some(found) = find(&history) {
-                return Some(found);
-            }
-            if self.changed.wait_until(&mut history, deadline).timed_out() {
-                return find(&history);
-            }
-        }
-    }
-
-    /// Waits until `holds` does, and returns whether that was by the deadline.
-    pub fn wait_until(&self, deadline: Seconds, holds: impl Fn(&History) -> bool) -> bool {
-        self.wait_for(deadline, |history| holds(history).then_some(())).is_some()
     }
 }

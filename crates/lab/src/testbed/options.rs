@@ -1,0 +1,53 @@
+//! What a testbed is built from, apart from its fleet.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+
+use super::Store;
+use crate::guest;
+use crate::sandbox::DIRECTORY;
+
+/// How to build a testbed.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `decant` under test.
+    pub decant: PathBuf,
+    /// `decant-lab`, which is the guest too.
+    pub lab: PathBuf,
+    /// Where daemons log.
+    pub logs: PathBuf,
+    /// Plain TCP in place of mutual TLS.
+    pub plaintext: bool,
+    /// Links with no limit on their rate.
+    pub unthrottled: bool,
+    /// How often each guest's heartbeat reads a page, if it has one.
+    pub heartbeat_us: Option<NonZeroU64>,
+    /// Where the controllers keep their intent.
+    pub store: Store,
+    /// Their `patch_hook`.
+    pub patch_hook: Vec<String>,
+    /// The `[vmm.qemu]` table of each host that has one.
+    pub qemu: BTreeMap<String, toml::Table>,
+}
+
+impl Options {
+    /// The defaults, with the `decant` that is beside `lab`.
+    pub fn new(lab: &Path) -> Self {
+        Self {
+            decant: lab.with_file_name("decant"),
+            lab: lab.into(),
+            logs: Path::new(DIRECTORY).join("logs"),
+            plaintext: false,
+            unthrottled: false,
+            heartbeat_us: guest::Settings::default().heartbeat_us,
+            store: Store::default(),
+            patch_hook: Vec::new(),
+            qemu: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn log_file(&self, daemon: &str) -> PathBuf {
+        self.logs.join(format!("{daemon}.log"))
+    }
+}
