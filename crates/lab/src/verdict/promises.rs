@@ -7,7 +7,7 @@ use decant_api::{Fate, Milestone, Phase, Vm, VmState};
 use super::Violation;
 use super::loss::{lingering, loss};
 use crate::guest::wire::Event;
-use crate::history::{Attempt, Harm, History, VmHistory};
+use crate::history::{Attempt, History, VmHistory};
 use crate::workload::Fleet;
 
 /// Every promise that the history shows broken, once the running guests have checked their pages.
@@ -125,7 +125,7 @@ pub fn untruths(fleet: &Fleet, history: &History, listed: &[Vm]) -> Vec<Violatio
                 Some((host, state)) if history.is_reachable(host) => {
                     broken(4, format!("it runs nowhere, but is listed as {state:?} on {host}"));
                 }
-                None if !history.stopped.contains(name) && is_remembered(history, vm) => {
+                None if !history.stopped.contains(name) => {
                     broken(4, "it is lost, but not listed as failed".into());
                 }
                 _ => {}
@@ -141,16 +141,4 @@ pub fn untruths(fleet: &Fleet, history: &History, listed: &[Vm]) -> Vec<Violatio
         }
     }
     untruths
-}
-
-/// Whether the host on which a VM last ran can still tell of it.
-fn is_remembered(history: &History, vm: &VmHistory) -> bool {
-    vm.lineage().next_back().is_some_and(|copy| {
-        let mut since = history
-            .outages
-            .iter()
-            .filter(|it| it.host == copy.hello.host && it.from > copy.hello.at);
-        history.is_reachable(&copy.hello.host)
-            && !since.any(|it| matches!(it.harm, Harm::Crashed | Harm::SwitchedOff))
-    })
 }

@@ -235,6 +235,7 @@ fn the_list_of_vms_must_be_the_truth() {
     assert!(promises(dead(), &[("b", VmState::Failed)]).is_empty());
     assert_eq!(promises(dead(), &[("b", VmState::Running)]), [4]);
     assert_eq!(promises(dead(), &[]), [4]);
+    assert_eq!(promises(dead().harmed("b", Harm::Crashed, 39.0, FOREVER), &[]), [4]);
 }
 
 #[test]
