@@ -1,4 +1,5 @@
-//! Picks up where an earlier agent died. A record alone never makes a VM run: its VMM must be alive.
+//! Picks up where an earlier agent died. A record alone never makes a VM run: its VMM must be
+//! alive.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,4 +1,5 @@
-//! The agent's API. Operators may read; only controllers may command. Every command is safe to repeat.
+//! The agent's API. Operators may read; only controllers may command. Every command is safe to
+//! repeat.
 //!
 //! Its routes are listed in [`crate::openapi`].
 
@@ -49,13 +50,15 @@ pub struct Stamp {
 
 /// A controller's proof that it still leads, sent as JSON in the header `decant-fence`.
 ///
-/// An agent refuses a command from an earlier term than the latest it has seen. One that has just started has seen
-/// none, so a fence also expires, by the agent's own clock, before the leader's lease does.
+/// An agent refuses a command from an earlier term than the latest it has seen. One that has just
+/// started has seen none, so a fence also expires, by the agent's own clock, before the leader's
+/// lease does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fence {
     /// Raised by each new leader.
     pub term: u64,
-    /// How often the leader has saved to its store in this term. A store that shows fewer was put back.
+    /// How often the leader has saved to its store in this term. A store that shows fewer was put
+    /// back.
     #[serde(default)]
     pub saves: u64,
     /// The host's [`Report::boot`].

@@ -1,4 +1,5 @@
-//! The difference between two reports. Most of a report is the same as in the last, and a controller hears hundreds.
+//! The difference between two reports. Most of a report is the same as in the last, and a
+//! controller hears hundreds.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -94,7 +94,8 @@ pub struct Migration {
     pub phase: Phase,
     /// Why it is `failed` or `cancelled`.
     pub failure: Option<Failure>,
-    /// What keeps its guest paused, and is being tried again: a disk that another program has locked, say.
+    /// What keeps its guest paused, and is being tried again: a disk that another program has
+    /// locked, say.
     #[serde(default)]
     pub hindrance: Option<String>,
     /// What happened when, in order, by the reporting host's clock.

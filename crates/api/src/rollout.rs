@@ -1,4 +1,5 @@
-//! The controller's API for rollouts, which take hosts through drain, patch and return. There is one at a time.
+//! The controller's API for rollouts, which take hosts through drain, patch and return. There is
+//! one at a time.
 //!
 //! Its routes are listed in [`crate::openapi`].
 
@@ -17,7 +18,8 @@ pub struct StartRollout {
     pub policy: Policy,
 }
 
-/// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has failed.
+/// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has
+/// failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
@@ -25,7 +27,8 @@ pub struct Policy {
     pub max_out: Option<usize>,
     /// Hosts of one rack out at once.
     pub max_out_per_rack: Option<usize>,
-    /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any drain.
+    /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any
+    /// drain.
     pub moves_per_host: Option<usize>,
     /// It pauses at more failed hosts and lost VMs than this. With `null`, one for every 20 hosts.
     pub max_failures: Option<usize>,
@@ -33,7 +36,8 @@ pub struct Policy {
     pub patch_timeout_ms: u64,
     /// Whether a host counts as back only once it has rebooted.
     pub reboot: bool,
-    /// How long it is meant to take. The page and the alerts measure it against this; nothing stops at its end.
+    /// How long it is meant to take. The page and the alerts measure it against this; nothing stops
+    /// at its end.
     pub window_ms: Option<u64>,
 }
 
@@ -77,7 +81,8 @@ pub enum State {
     Running,
     /// No host is out and none that waits can be emptied. It goes on by itself when that changes.
     Blocked,
-    /// No further host is taken out or handed over. Drains under way finish, and patched hosts return.
+    /// No further host is taken out or handed over. Drains under way finish, and patched hosts
+    /// return.
     Paused {
         /// Why.
         reason: String,

@@ -1,7 +1,8 @@
 //! The controller, from the inside out:
 //!
 //! - [`planner`] is a pure function that says which VM goes where.
-//! - [`state`] is a state machine round it, without I/O: reports and requests go in, orders come out.
+//! - [`state`] is a state machine round it, without I/O: reports and requests go in, orders come
+//!   out.
 //! - [`rehearsal`] runs that against a model of the hosts, for dry runs.
 //! - [`store`] keeps what operators asked for.
 //! - [`controller`] connects those to agents and operators.

@@ -1,4 +1,5 @@
-//! The store against one real etcd, over mutual TLS. The lab's tests put three under real controllers.
+//! The store against one real etcd, over mutual TLS. The lab's tests put three under real
+//! controllers.
 
 use std::fs;
 use std::net::TcpListener;

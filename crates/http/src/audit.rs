@@ -20,7 +20,8 @@ const MAX_CHARS: usize = 1000;
 
 /// Logs every request that may change something, and tells `answered` of it.
 ///
-/// It is logged before it is carried out as well as after, so that a crash in between hides nothing.
+/// It is logged before it is carried out as well as after, so that a crash in between hides
+/// nothing.
 pub fn audited(
     router: Router,
     answered: impl Fn(Command) + Clone + Send + Sync + 'static,

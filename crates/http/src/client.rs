@@ -1,7 +1,7 @@
 //! Requests and watches, as both typed clients make them.
 //!
-//! A client and its clones share one HTTP/2 connection. So a watch keeps it warm for commands, and pings notice a
-//! silent server without any limit on how long a watch may be quiet.
+//! A client and its clones share one HTTP/2 connection. So a watch keeps it warm for commands, and
+//! pings notice a silent server without any limit on how long a watch may be quiet.
 
 use std::marker::PhantomData;
 use std::net::SocketAddr;
@@ -181,7 +181,8 @@ pub struct Watch<T> {
 }
 
 impl<T: DeserializeOwned> Watch<T> {
-    /// Waits for the next state. Dropping the future loses none. After an error, start another watch.
+    /// Waits for the next state. Dropping the future loses none. After an error, start another
+    /// watch.
     pub async fn next(&mut self) -> Result<T, Error> {
         loop {
             if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {

@@ -51,7 +51,8 @@ pub async fn certificate_expiry(
 ) -> io::Result<SystemTime> {
     let connecting = async {
         let mut stream = secure(TcpStream::connect(address).await?, server, identity).await?;
-        // A server refuses a client after the client's side of the handshake is over, so hear it out.
+        // A server refuses a client after the client's side of the handshake is over, so hear it
+        // out.
         let _ = stream.shutdown().await;
         match stream.read_u8().await {
             Err(error) if tls_cause(&error).is_some() => Err(explain(error)),

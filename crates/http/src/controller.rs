@@ -19,7 +19,8 @@ use crate::failover::Failover;
 pub struct ControllerClient(Failover);
 
 impl ControllerClient {
-    /// Connects when first used. With TLS, the server must prove that it is [`Principal::controller`].
+    /// Connects when first used. With TLS, the server must prove that it is
+    /// [`Principal::controller`].
     pub fn new(address: SocketAddr, identity: Option<&Identity>) -> Self {
         Self::any_of(&[address], identity)
     }

@@ -56,7 +56,8 @@ impl Failover {
         self.ask(true, |client| client.watch(path)).await
     }
 
-    /// A request that may have been carried out is put to the next controller only if it is `harmless`.
+    /// A request that may have been carried out is put to the next controller only if it is
+    /// `harmless`.
     async fn ask<'a, T, F>(
         &'a self,
         harmless: bool,

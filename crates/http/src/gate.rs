@@ -19,8 +19,9 @@ pub(crate) const FENCE_HEADER: &str = "decant-fence";
 
 /// Checks the [`Fence`] of each request to an agent, and counts the commands that it let in.
 ///
-/// A command is counted before its fence is checked, and a [`Stamp`] reads the count last. So once a stamp shows a
-/// later term or time and nothing busy, an earlier command has either had its effect or never will.
+/// A command is counted before its fence is checked, and a [`Stamp`] reads the count last. So once
+/// a stamp shows a later term or time and nothing busy, an earlier command has either had its
+/// effect or never will.
 #[derive(Debug)]
 pub struct Gate {
     boot: String,

@@ -73,7 +73,8 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
-        // A browser shows its certificate for any site that asks it to send a request. It does say which site.
+        // A browser shows its certificate for any site that asks it to send a request. It does say
+        // which site.
         if !parts.method.is_safe() && parts.headers.contains_key(ORIGIN) {
             return Err(Refusal::new(ProblemKind::Forbidden, "a web page may not give commands"));
         }

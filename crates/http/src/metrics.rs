@@ -1,4 +1,5 @@
-//! Metrics for Prometheus. Counters live as long as their process; gauges are read afresh at each scrape.
+//! Metrics for Prometheus. Counters live as long as their process; gauges are read afresh at each
+//! scrape.
 
 use std::time::UNIX_EPOCH;
 
@@ -58,7 +59,8 @@ impl Scrape {
         self.add(&gauges);
     }
 
-    /// Adds a count of `items` by kind. Each of `kinds` is there even at zero, so that alerts can compare it.
+    /// Adds a count of `items` by kind. Each of `kinds` is there even at zero, so that alerts can
+    /// compare it.
     pub fn census<T: Serialize>(
         &self,
         name: &str,

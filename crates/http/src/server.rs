@@ -22,7 +22,8 @@ use crate::{Caller, PING_INTERVAL, PING_TIMEOUT, Refusal};
 
 /// A new connection must make a request within this time,
 const GREETING_TIME: Duration = Duration::from_secs(10);
-/// and before it is crowded out of a lobby of this size. So silent ones cannot use up the descriptors.
+/// and before it is crowded out of a lobby of this size. So silent ones cannot use up the
+/// descriptors.
 const GREETING_ROOM: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 

@@ -1,8 +1,8 @@
 //! Guest RAM, and all of decant's `unsafe`.
 //!
 //! RAM is a file on a huge-page tmpfs. The VMM maps it and creates a userfaultfd. The agent reads
-//! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them from
-//! outside, through the [`GuestView`].
+//! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them
+//! from outside, through the [`GuestView`].
 #![allow(unsafe_code)]
 
 mod check;

@@ -54,7 +54,8 @@ impl Userfault {
         Ok(Self(descriptor))
     }
 
-    /// Asks for the features. A descriptor that has its features refuses, and so does an old kernel.
+    /// Asks for the features. A descriptor that has its features refuses, and so does an old
+    /// kernel.
     pub(crate) fn enable(&self) -> Result<(), Errno> {
         let mut api = sys::uffdio_api { api: UFFD_API, features: FEATURES.into(), ioctls: 0 };
         // SAFETY: the request takes this structure.

@@ -1,4 +1,5 @@
-//! Every route of the two APIs, as OpenAPI documents. The schemas are derived from this crate's types.
+//! Every route of the two APIs, as OpenAPI documents. The schemas are derived from this crate's
+//! types.
 //!
 //! `docs/openapi/` holds copies. After a change, `make openapi` renews them.
 

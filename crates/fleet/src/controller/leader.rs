@@ -20,15 +20,18 @@ use crate::store::{self, Tenure};
 
 /// With no news, a step is still taken this often, for waits that have run out.
 const TICK: Duration = Duration::from_millis(250);
-/// For each step, the planner rests this many times as long. So however much a big fleet has to tell, planning takes
-/// a bounded share of one core, while a small fleet's steps seldom add up to a rest.
+/// For each step, the planner rests this many times as long. So however much a big fleet has to
+/// tell, planning takes a bounded share of one core, while a small fleet's steps seldom add up to a
+/// rest.
 const REST: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
-/// How many agents are told of each save, so that a store that is put back to before it can be found out.
+/// How many agents are told of each save, so that a store that is put back to before it can be
+/// found out.
 const WITNESSES: usize = 3;
 /// How long a save waits for the first of them.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
-/// A leader that hears no agent for this long may be the one that is cut off, so it lets another try.
+/// A leader that hears no agent for this long may be the one that is cut off, so it lets another
+/// try.
 const LONELINESS: Duration = Duration::from_secs(10);
 
 /// Why a term ended.
@@ -96,7 +99,8 @@ impl Leader {
         }
     }
 
-    /// Either this controller was deposed, and can save nothing, or the store was restored from an old copy.
+    /// Either this controller was deposed, and can save nothing, or the store was restored from an
+    /// old copy.
     async fn give_way(&self) -> u64 {
         let term = *self.outranked.wait().await;
         self.update(Fleet::handle_old_store);
@@ -130,7 +134,8 @@ impl Leader {
         }
     }
 
-    /// Changes take effect in memory first, so no move waits for a disk. What must wait for it says so.
+    /// Changes take effect in memory first, so no move waits for a disk. What must wait for it says
+    /// so.
     async fn keep_saving(&self) -> store::Error {
         loop {
             self.wake_saver.notified().await;
@@ -149,7 +154,8 @@ impl Leader {
         }
     }
 
-    /// Shows a few agents a fence, which counts the saves. Returns when one has seen it; the others get it meanwhile.
+    /// Shows a few agents a fence, which counts the saves. Returns when one has seen it; the others
+    /// get it meanwhile.
     async fn tell_witnesses(&self) {
         let hosts: Vec<_> = self.read(|fleet| {
             let chosen = fleet.reachable().sample(&mut rand::rng(), WITNESSES);
@@ -180,7 +186,8 @@ impl Leader {
         result
     }
 
-    /// Waits until `find` finds something. It looks whenever there is news, but leaves `pace` between looks.
+    /// Waits until `find` finds something. It looks whenever there is news, but leaves `pace`
+    /// between looks.
     pub async fn until<T>(
         &self,
         pace: Duration,
@@ -208,7 +215,8 @@ impl Leader {
 
     /// Starts to follow a host's agent, unless that is being done at this address.
     ///
-    /// `from_store` says that the host was known before this term, so that its agent may know more than the store.
+    /// `from_store` says that the host was known before this term, so that its agent may know more
+    /// than the store.
     pub fn connect(
         self: &Arc<Self>,
         host: &str,

@@ -25,7 +25,8 @@ pub(super) struct Link {
     client: AgentClient,
     /// The agent's boot and clock, and when they were heard.
     clock: Mutex<Option<(String, u64, Instant)>>,
-    /// The fleet knows all that the host did before this time on its clock. Zero while the host is silent.
+    /// The fleet knows all that the host did before this time on its clock. Zero while the host is
+    /// silent.
     known_us: watch::Sender<u64>,
     /// Cancelled and replaced when the host is called silent, which ends the stream of its reports.
     contact: Mutex<CancellationToken>,
@@ -61,7 +62,8 @@ impl Link {
         }
     }
 
-    /// A client for commands, once the agent has been heard. Any sooner, a fence would spoil [`Self::check_store`].
+    /// A client for commands, once the agent has been heard. Any sooner, a fence would spoil
+    /// [`Self::check_store`].
     pub fn commander(&self, leader: &Leader) -> Option<AgentClient> {
         let heard = self.clock.lock().is_some();
         heard.then(|| self.fenced(leader))
@@ -69,7 +71,8 @@ impl Link {
 
     /// A client whose requests the agent accepts only while this controller is sure to lead.
     fn fenced(&self, leader: &Leader) -> AgentClient {
-        // The agent's clock has run at least as long as ours since it was read, so this errs on the early side.
+        // The agent's clock has run at least as long as ours since it was read, so this errs on the
+        // early side.
         let (boot, until_us) = match &*self.clock.lock() {
             Some((boot, clock_us, heard)) => {
                 let ahead = heard.elapsed() + leader.tenure.certain_for();
@@ -107,18 +110,21 @@ impl Link {
         }
     }
 
-    /// Ends the term if the agent knows more than the store. It asks without a fence, which would replace the answer.
+    /// Ends the term if the agent knows more than the store. It asks without a fence, which would
+    /// replace the answer.
     async fn check_store(&self, leader: &Leader) -> Result<(), Silence> {
         let stamp = timeout(SILENCE, self.client.stamp()).await??;
         if leader.tenure.is_behind(&stamp) {
             let _ = leader.outranked.set(stamp.term);
-            // While a host is neither heard nor silent, a new leader plans nothing and answers nobody.
+            // While a host is neither heard nor silent, a new leader plans nothing and answers
+            // nobody.
             std::future::pending().await
         }
         Ok(())
     }
 
-    /// Afterwards the fleet knows all that the host had done before this call, or holds it to be unreachable.
+    /// Afterwards the fleet knows all that the host had done before this call, or holds it to be
+    /// unreachable.
     pub async fn refresh(&self, leader: &Leader) {
         let contact = self.contact.lock().clone();
         let catching_up = async {

@@ -51,10 +51,12 @@ impl Leader {
         outcome.map_err(|(error, _)| error)
     }
 
-    /// A destination that hears of the attempt only late is harmless: no source will come, and the fleet cancels it.
+    /// A destination that hears of the attempt only late is harmless: no source will come, and the
+    /// fleet cancels it.
     async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
         let attempt = &outgoing.attempt;
-        // A drain that etcd never hears of must move nothing. A lone controller need not wait for its disk.
+        // A drain that etcd never hears of must move nothing. A lone controller need not wait for
+        // its disk.
         if self.tenure.is_contested() {
             self.saved().await.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
         }
@@ -73,7 +75,8 @@ impl Leader {
         let outcome =
             self.command(&boot.host, async |agent| agent.start_vm(&boot.spec).await).await;
         if let Err(Error::Unanswered { sent: true, .. }) = outcome {
-            // The command may yet arrive. Until its fence has expired, the host cannot be called drained.
+            // The command may yet arrive. Until its fence has expired, the host cannot be called
+            // drained.
             let leader = self.clone();
             self.spawn(async move {
                 sleep(LEASE * 2).await;

@@ -1,6 +1,7 @@
 //! Chooses the hosts that a rollout takes out next.
 //!
-//! A host is taken only together with a booking for each of its VMs, so one that is out never waits for room.
+//! A host is taken only together with a booking for each of its VMs, so one that is out never waits
+//! for room.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -10,7 +11,8 @@ use decant_api::controller::Obstacle;
 use super::rooms::{Fit, Rooms, Standard, Traveller};
 use super::snapshot::{Limits, Motion, Patch};
 
-/// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before any at the next.
+/// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before
+/// any at the next.
 #[derive(Clone, Copy, Debug)]
 enum Price {
     /// They go to patched hosts, and stay.
@@ -21,7 +23,8 @@ enum Price {
     Evictions,
 }
 
-/// How many hosts one plan tries to make room for, in vain, while others are out. It is the costly search.
+/// How many hosts one plan tries to make room for, in vain, while others are out. It is the costly
+/// search.
 const EVICTION_TRIES: usize = 32;
 
 impl<'a> Rooms<'a> {
@@ -95,7 +98,8 @@ impl<'a> Rooms<'a> {
         best.inspect(|&host| self.send(traveller, host)).is_some()
     }
 
-    /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to bring any.
+    /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to
+    /// bring any.
     pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
         let hosts = &self.snapshot.hosts;
         let moving = |vm: &super::Vm| matches!(vm.motion, Motion::Leaving | Motion::Arriving);

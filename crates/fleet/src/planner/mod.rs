@@ -1,9 +1,9 @@
 //! Decides which VM goes where, and when. A pure function.
 //!
-//! A drain books a destination for every VM of its host at once, so that the first VMs cannot take the room that the
-//! last ones need. Bookings are not stored: each plan is handed those of the one before and keeps what still makes
-//! sense. So they cannot leak, and a new controller simply makes its own. Once a move starts, the destination's own
-//! admission holds the room.
+//! A drain books a destination for every VM of its host at once, so that the first VMs cannot take
+//! the room that the last ones need. Bookings are not stored: each plan is handed those of the one
+//! before and keeps what still makes sense. So they cannot leak, and a new controller simply makes
+//! its own. Once a move starts, the destination's own admission holds the room.
 
 mod admit;
 mod obstacles;
@@ -21,7 +21,8 @@ use decant_api::controller::{DrainPlan, Obstacle, ProposedMove};
 use rooms::{Booked, Fit, Misfit, Rooms, Standard, Traveller};
 pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
 
-/// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill that one's gaps.
+/// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill
+/// that one's gaps.
 pub const MOVES_OUT: usize = 4;
 
 /// Room set aside for a move.
@@ -33,7 +34,8 @@ pub struct Booking {
     pub source: String,
     /// Where it will go.
     pub destination: String,
-    /// The draining host that the move serves: the source, unless the VM is making room for another.
+    /// The draining host that the move serves: the source, unless the VM is making room for
+    /// another.
     pub purpose: String,
 }
 
@@ -64,7 +66,8 @@ pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
     Plan { starts, bookings, blocked, admitted, held_back }
 }
 
-/// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs' failures.
+/// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs'
+/// failures.
 pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> DrainPlan {
     let host = snapshot.find(host).expect("the host is known");
     snapshot.hosts[host].service = Service::Draining;
@@ -88,7 +91,8 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> Drain
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
 ///
-/// This is for an operator's request, so earlier failures are no bar. The error says why no host will do.
+/// This is for an operator's request, so earlier failures are no bar. The error says why no host
+/// will do.
 pub fn choose<'a>(
     snapshot: &Snapshot<'a>,
     spec: &VmSpec,
@@ -125,7 +129,8 @@ impl<'a> Rooms<'a> {
         draining
     }
 
-    /// Renews bookings in their order, so that a VM which makes room comes before the one that needs it.
+    /// Renews bookings in their order, so that a VM which makes room comes before the one that
+    /// needs it.
     fn keep(&mut self, earlier: &[Booking]) {
         for booking in earlier {
             if let Some(booked) = self.renewal(booking) {
@@ -143,7 +148,8 @@ impl<'a> Rooms<'a> {
         let verdict =
             self.suits(Traveller { vm, source: Some(source) }, destination, Standard::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
-            // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is put back.
+            // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is
+            // put back.
             matches!(verdict, Ok(()) | Err(Misfit::Unreachable))
         } else {
             verdict.is_ok() && snapshot.hosts[source].reachable
@@ -168,8 +174,8 @@ impl<'a> Rooms<'a> {
 
     /// The same for a rollout's hosts, when a move has failed or this controller is new.
     ///
-    /// Spreading would break the spare room into useless pieces. Nor is room made after a failed move: what that
-    /// move had is likely to come free again.
+    /// Spreading would break the spare room into useless pieces. Nor is room made after a failed
+    /// move: what that move had is likely to come free again.
     fn rebook(&mut self, hosts: &[usize]) {
         for traveller in self.waiting_on(hosts) {
             if traveller.vm.setbacks.is_empty() {

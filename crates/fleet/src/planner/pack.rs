@@ -2,13 +2,15 @@
 
 use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
 
-/// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's size.
+/// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's
+/// size.
 const SHORTLIST: usize = 8;
 /// How many placements a search may take back before it gives up.
 const SEARCH_BUDGET: usize = 500;
 
 impl<'a> Rooms<'a> {
-    /// Sends each VM where the fewest bytes are bound, so that no destination's link holds the drain up.
+    /// Sends each VM where the fewest bytes are bound, so that no destination's link holds the
+    /// drain up.
     pub(super) fn spread(&mut self, travellers: &[Traveller<'a>]) -> bool {
         self.all_or_none(travellers, |rooms, traveller| {
             let hosts =
@@ -39,7 +41,8 @@ impl<'a> Rooms<'a> {
         false
     }
 
-    /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving others.
+    /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving
+    /// others.
     pub(super) fn squeeze(&mut self, traveller: Traveller<'a>) -> bool {
         self.fit(traveller) || self.make_room(traveller)
     }
@@ -72,8 +75,8 @@ impl<'a> Rooms<'a> {
         cheapest.is_some_and(|(_, host)| self.clear(host, traveller))
     }
 
-    /// Evicts VMs from a host until the traveller fits. They go only where there is room already, so no two moves
-    /// can wait for each other. On failure the caller rolls back.
+    /// Evicts VMs from a host until the traveller fits. They go only where there is room already,
+    /// so no two moves can wait for each other. On failure the caller rolls back.
     fn clear(&mut self, host: usize, traveller: Traveller<'a>) -> bool {
         let purpose = traveller.source.expect("room is made only for a VM that runs somewhere");
         let mut residents = self.waiting(host);

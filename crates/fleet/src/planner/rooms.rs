@@ -34,7 +34,8 @@ pub(super) struct Room<'a> {
     booked_in: Vec<&'a VmSpec>,
 }
 
-/// Whether to consider hosts that have failed this VM before, or whose features are unlike and untried.
+/// Whether to consider hosts that have failed this VM before, or whose features are unlike and
+/// untried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standard {
     Proven,
@@ -62,7 +63,8 @@ pub(super) enum Misfit<'a> {
     Unproven,
 }
 
-/// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the fleet.
+/// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the
+/// fleet.
 #[derive(Debug)]
 struct Class<'a> {
     kind: (Patch, &'a [String]),
@@ -165,7 +167,8 @@ impl<'a> Rooms<'a> {
         &mut self.classes[index].by_room
     }
 
-    /// The open hosts that suit a VM and have at least `free_mib`: patched ones first, and each kind by `fit`.
+    /// The open hosts that suit a VM and have at least `free_mib`: patched ones first, and each
+    /// kind by `fit`.
     pub fn candidates(
         &self,
         traveller: Traveller<'a>,

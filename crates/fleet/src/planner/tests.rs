@@ -21,7 +21,8 @@ struct Room {
 }
 
 impl Room {
-    /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is draining.
+    /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is
+    /// draining.
     fn new(hosts: &[(u64, &[u64])]) -> Self {
         let machine = |(name, &(capacity_mib, sizes)): (char, &(u64, &[u64]))| Machine {
             name: name.into(),
@@ -62,7 +63,8 @@ impl Room {
         self.machine(host).vms.iter_mut().find(|(spec, _)| spec.name == vm).unwrap()
     }
 
-    /// Runs moves until none is left, checking every rule on the way. Returns them and the last plan.
+    /// Runs moves until none is left, checking every rule on the way. Returns them and the last
+    /// plan.
     fn play(&mut self) -> (Vec<Booking>, Plan) {
         let (mut moves, mut finished, mut plan) = (Vec::new(), 0, Plan::default());
         loop {

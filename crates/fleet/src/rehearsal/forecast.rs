@@ -9,7 +9,8 @@ use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
 use super::{Rehearsal, Work};
 use crate::state::{Error, Intent, Order};
 
-/// A tick is about this fraction of one host's turn, which bounds both the error and the number of plans.
+/// A tick is about this fraction of one host's turn, which bounds both the error and the number of
+/// plans.
 const TICKS_PER_TURN: u64 = 200;
 
 /// Rehearses a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.

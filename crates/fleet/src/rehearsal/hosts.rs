@@ -1,4 +1,5 @@
-//! Agents and their links, as a fluid: a migration is a number of bytes, and the oldest gets the link first.
+//! Agents and their links, as a fluid: a migration is a number of bytes, and the oldest gets the
+//! link first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

@@ -1,6 +1,7 @@
 //! A real [`Fleet`], run on a made-up clock against a model of its hosts.
 //!
-//! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad luck to it.
+//! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad
+//! luck to it.
 
 mod forecast;
 mod hosts;
@@ -33,7 +34,8 @@ pub struct Rehearsal<'a> {
 }
 
 impl<'a> Rehearsal<'a> {
-    /// Each report is a host that is up. `link_rate` is in bytes a second, and `work` says what a VM's move takes.
+    /// Each report is a host that is up. `link_rate` is in bytes a second, and `work` says what a
+    /// VM's move takes.
     pub fn new(
         intent: Intent,
         reports: Vec<Report>,
@@ -61,7 +63,8 @@ impl<'a> Rehearsal<'a> {
         self.now_ms
     }
 
-    /// Lets the controller act, and then time pass. Returns its orders: moves have started, patching is the caller's.
+    /// Lets the controller act, and then time pass. Returns its orders: moves have started,
+    /// patching is the caller's.
     pub fn tick(&mut self, ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
         while self.fleet.needs_step() || self.now_ms >= self.stepped_ms + IDLE_STEP_MS {
@@ -84,7 +87,8 @@ impl<'a> Rehearsal<'a> {
         orders
     }
 
-    /// Cuts a host off from the controller and its peers, or mends that. Its migrations stand still meanwhile.
+    /// Cuts a host off from the controller and its peers, or mends that. Its migrations stand still
+    /// meanwhile.
     pub fn set_reachable(&mut self, host: &str, reachable: bool) {
         self.hosts.set_reachable(host, reachable);
         if !reachable {

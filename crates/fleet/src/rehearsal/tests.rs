@@ -12,7 +12,8 @@ use crate::state::{Error, HostIntent};
 const TICK_MS: u64 = 1000;
 const LINK_RATE: u64 = 1 << 20;
 
-/// Hosts `a`, `b` and so on, in two racks by turns, each with a capacity and VMs `a0`, `a1` and so on.
+/// Hosts `a`, `b` and so on, in two racks by turns, each with a capacity and VMs `a0`, `a1` and so
+/// on.
 fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
     let (mut intent, mut reports) = (Intent::default(), Vec::new());
     for (letter, &(capacity_mib, sizes)) in ('a'..).zip(hosts) {

@@ -1,6 +1,7 @@
 //! Turns a series of looks at a [`Fleet`] into news, and into a plot of each migration.
 //!
-//! It only reads, so no decision depends on it, and the fleet need not remember to tell it anything.
+//! It only reads, so no decision depends on it, and the fleet need not remember to tell it
+//! anything.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 

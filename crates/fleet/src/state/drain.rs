@@ -51,7 +51,8 @@ impl Fleet {
         }
     }
 
-    /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents say.
+    /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents
+    /// say.
     pub(super) fn is_drained(&self, name: &str, host: &Host) -> bool {
         // Were the cordon lost in a crash, the next controller could send VMs into the reboot.
         let cordon_saved = host.last_change <= self.changes.saved;

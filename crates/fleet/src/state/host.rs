@@ -51,7 +51,8 @@ impl Host {
         }
     }
 
-    /// Takes in a report that lists only the copies that changed. Returns whether a plan could be affected.
+    /// Takes in a report that lists only the copies that changed. Returns whether a plan could be
+    /// affected.
     pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
         let last = self.report.take().unwrap_or_default();
         let news =
@@ -78,7 +79,8 @@ impl Host {
         self.live_copies().find(|vm| vm.spec.name == name)
     }
 
-    /// What takes up its capacity: its live copies, and those that are ordered but not reported yet.
+    /// What takes up its capacity: its live copies, and those that are ordered but not reported
+    /// yet.
     pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Motion)> {
         let reported = self.live_copies().map(|vm| {
             let motion = match vm.state {

@@ -31,7 +31,8 @@ pub struct HostIntent {
     pub drain: bool,
     /// How far it has come in the latest rollout. None until that takes it out.
     pub turn: Option<Turn>,
-    /// This record is from an old copy of the store, and the host has not been heard since that was found.
+    /// This record is from an old copy of the store, and the host has not been heard since that was
+    /// found.
     #[serde(default)]
     pub outdated: bool,
 }
@@ -67,7 +68,8 @@ pub enum Turn {
     },
 }
 
-/// A rollout. Its progress is in its hosts' records, so that a step writes a few bytes however big the fleet.
+/// A rollout. Its progress is in its hosts' records, so that a step writes a few bytes however big
+/// the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RolloutIntent {
     /// The hosts to patch.
@@ -84,7 +86,8 @@ pub struct RolloutIntent {
     pub failures: usize,
 }
 
-/// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its order.
+/// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its
+/// order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// Replaces or removes a host.

@@ -1,7 +1,8 @@
 //! The controller's state machine. It has no sockets, files or clock.
 //!
-//! Agents are the truth about what runs where, and [`Intent`] is what operators want. [`Fleet::step`] compares the
-//! two and gives [`Order`]s. Nothing else has to survive a crash, so a new `Fleet` carries on from any moment.
+//! Agents are the truth about what runs where, and [`Intent`] is what operators want.
+//! [`Fleet::step`] compares the two and gives [`Order`]s. Nothing else has to survive a crash, so a
+//! new `Fleet` carries on from any moment.
 
 mod chronicle;
 mod drain;
@@ -59,7 +60,8 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Starts from what the store holds. Tickets are drawn from `random`, so outside tests it must be secret.
+    /// Starts from what the store holds. Tickets are drawn from `random`, so outside tests it must
+    /// be secret.
     pub fn new(intent: Intent, random: StdRng) -> Self {
         Self {
             unheard: intent.hosts.keys().cloned().collect(),
@@ -76,7 +78,8 @@ impl Fleet {
         }
     }
 
-    /// Takes in a host's whole report. Reports and deltas must come in the order in which the host made them.
+    /// Takes in a host's whole report. Reports and deltas must come in the order in which the host
+    /// made them.
     pub fn handle_report(&mut self, report: Report) {
         let Some(host) = self.hosts.get_mut(&report.host) else { return };
         let listed = report.migrations.iter().map(|view| view.id).collect();
@@ -114,7 +117,8 @@ impl Fleet {
         }
     }
 
-    /// Notes that a host's agent does not answer, and why. The next report must be one that was asked for after this.
+    /// Notes that a host's agent does not answer, and why. The next report must be one that was
+    /// asked for after this.
     pub fn handle_silence(&mut self, name: &str, cause: impl ToString) {
         self.needs_step |= self.unheard.remove(name);
         if let Some(host) = self.hosts.get_mut(name) {
@@ -123,8 +127,9 @@ impl Fleet {
         }
     }
 
-    /// Notes that the store is older than what agents remember. Any host may have been called drained since, and be
-    /// about to reboot. Such a host is empty, so each that is empty at its next whole report is cordoned.
+    /// Notes that the store is older than what agents remember. Any host may have been called
+    /// drained since, and be about to reboot. Such a host is empty, so each that is empty at its
+    /// next whole report is cordoned.
     pub fn handle_old_store(&mut self) {
         let _ = self.pause_rollout(
             "the store is older than what agents remember; check which hosts are being patched",
@@ -149,7 +154,8 @@ impl Fleet {
         self.unheard.is_empty()
     }
 
-    /// Whether something has happened that calls for a step. Time passing does too, but that is not urgent.
+    /// Whether something has happened that calls for a step. Time passing does too, but that is not
+    /// urgent.
     pub fn needs_step(&self) -> bool {
         self.needs_step
     }
@@ -174,7 +180,8 @@ impl Fleet {
         orders
     }
 
-    /// Hands over the changes of intent to write, and the count to pass to [`Self::handle_saved`] afterwards.
+    /// Hands over the changes of intent to write, and the count to pass to [`Self::handle_saved`]
+    /// afterwards.
     pub fn take_changes(&mut self) -> (Vec<Change>, u64) {
         (std::mem::take(&mut self.changes.unwritten), self.changes.made)
     }

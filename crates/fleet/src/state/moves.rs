@@ -27,7 +27,8 @@ pub(super) struct Move {
 }
 
 impl Move {
-    /// The best account of it. A host that is silent cannot overrule the other's word that it ended.
+    /// The best account of it. A host that is silent cannot overrule the other's word that it
+    /// ended.
     pub fn merged(&self, answers: impl Fn(&str) -> bool) -> Migration {
         let (phase, failure) = self.outcome(answers);
         let views = || self.source.iter().chain(&self.destination);
@@ -80,7 +81,8 @@ impl Move {
         }
     }
 
-    /// The cause as told by whoever saw it first, with the fate as told by whoever can vouch for it.
+    /// The cause as told by whoever saw it first, with the fate as told by whoever can vouch for
+    /// it.
     fn failure(&self) -> Option<Failure> {
         let failure =
             |view: &Option<Migration>| view.as_ref().and_then(|view| view.failure.clone());
@@ -111,7 +113,8 @@ impl Move {
         Some(Failure { fate, ..accounts.swap_remove(0) })
     }
 
-    /// Whether the destination waits for a source that is not coming. Ask only if the source answers.
+    /// Whether the destination waits for a source that is not coming. Ask only if the source
+    /// answers.
     pub fn is_orphan(&self) -> bool {
         let uncommitted = |view: &Migration| matches!(view.phase, Phase::Setup | Phase::Active);
         !self.ordering
@@ -199,11 +202,12 @@ impl Moves {
         self.entry(&view).side(host).replace(view).is_none_or(|earlier| earlier.phase != phase)
     }
 
-    /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its records.
-    /// `holds` says whether it still has a live copy of a VM.
+    /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its
+    /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        // Nothing certain is put in a host's mouth: the move may have gone further than its last report.
+        // Nothing certain is put in a host's mouth: the move may have gone further than its last
+        // report.
         let fate = Fate::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = format!("host `{host}` lost its records, as in a reboot");

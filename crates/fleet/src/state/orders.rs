@@ -10,12 +10,13 @@ use super::{Fleet, Repair};
 
 /// Work for the driver.
 ///
-/// It must answer each with [`Fleet::finished`], and only after feeding in a report that is later than the order's
-/// effects from each host involved, or saying that the host is unreachable. Until then the fleet assumes that the
-/// order may take effect at any moment.
+/// It must answer each with [`Fleet::finished`], and only after feeding in a report that is later
+/// than the order's effects from each host involved, or saying that the host is unreachable. Until
+/// then the fleet assumes that the order may take effect at any moment.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Order {
-    /// Tell the destination, then the source. If the source does not accept, cancel at the destination.
+    /// Tell the destination, then the source. If the source does not accept, cancel at the
+    /// destination.
     Move(Box<Outgoing>),
     /// Clear up after a move that went wrong.
     Repair {
@@ -24,7 +25,8 @@ pub enum Order {
         /// How.
         repair: Repair,
     },
-    /// Run the operator's hook, if there is one, and tell [`Fleet::patch_done`] or [`Fleet::patch_failed`].
+    /// Run the operator's hook, if there is one, and tell [`Fleet::patch_done`] or
+    /// [`Fleet::patch_failed`].
     Patch {
         /// The host to patch.
         host: String,

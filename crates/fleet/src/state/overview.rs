@@ -1,4 +1,5 @@
-//! The fleet in brief. Unlike the full views, this stays cheap with thousands of VMs and migrations.
+//! The fleet in brief. Unlike the full views, this stays cheap with thousands of VMs and
+//! migrations.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

@@ -47,7 +47,8 @@ impl Fleet {
         })
     }
 
-    /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the only one.
+    /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the
+    /// only one.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
         if self.is_complete_elsewhere(held) {
             return Some(false);

@@ -92,7 +92,8 @@ impl Fleet {
         Ok(())
     }
 
-    /// Forgets a host. Of one that does not answer, the operator thus vouches that no VM runs on it.
+    /// Forgets a host. Of one that does not answer, the operator thus vouches that no VM runs on
+    /// it.
     pub fn remove_host(&mut self, name: &str) -> Result<(), Error> {
         let host = self.known(name)?;
         if host.reachable && !host.is_empty() {
@@ -157,7 +158,8 @@ impl Fleet {
         }
     }
 
-    /// The hosts that must be told to kill their copy of a VM. Answer with [`Self::confirm_stopped`].
+    /// The hosts that must be told to kill their copy of a VM. Answer with
+    /// [`Self::confirm_stopped`].
     pub fn stop_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
         if self.is_expected(vm) {
             return Err(Error::Moving(vm.into()));
@@ -183,7 +185,8 @@ impl Fleet {
                 Error::Silent { host, vm }
             });
         }
-        // One copy may have been reported dead, and so enrolled again, while another was being killed.
+        // One copy may have been reported dead, and so enrolled again, while another was being
+        // killed.
         self.strike_off(vm);
         self.check_not_hidden(vm)
     }

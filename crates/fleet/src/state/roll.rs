@@ -1,7 +1,7 @@
 //! The roll: every VM that was booted and not stopped since, as it was last seen at rest.
 //!
-//! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So the roll is kept in
-//! the store, and read only for VMs of which no host reports a copy.
+//! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So
+//! the roll is kept in the store, and read only for VMs of which no host reports a copy.
 
 use std::collections::HashSet;
 
@@ -10,11 +10,13 @@ use decant_api::{Vm, VmSpec, VmState};
 use super::views::rank;
 use super::{Change, Fleet, Host};
 
-/// Far above any honest entry. A write that the store refuses would end the leader's term, and then its successor's.
+/// Far above any honest entry. A write that the store refuses would end the leader's term, and then
+/// its successor's.
 const MAX_ENTRY_BYTES: usize = 8192;
 
 impl Fleet {
-    /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one write.
+    /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one
+    /// write.
     pub(super) fn enrol(&mut self, copy: &Vm) {
         let VmSpec { name, memory_mib, vmm, .. } = &copy.spec;
         let at_rest = matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed);

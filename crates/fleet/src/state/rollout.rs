@@ -86,9 +86,11 @@ impl Fleet {
         }
     }
 
-    /// Stops waiting for hooks that an earlier controller started: the reboot will tell that they worked.
+    /// Stops waiting for hooks that an earlier controller started: the reboot will tell that they
+    /// worked.
     ///
-    /// They are not run again. The first might still be running, and reboot the host when VMs are back on it.
+    /// They are not run again. The first might still be running, and reboot the host when VMs are
+    /// back on it.
     pub fn adopt_hooks(&mut self) {
         if self.policy().reboot {
             for name in self.hosts_where(Host::is_patching) {
@@ -168,7 +170,8 @@ impl Fleet {
         }
     }
 
-    /// Takes out the hosts that the plan chose, puts back those that it cannot empty, and hands over what is ready.
+    /// Takes out the hosts that the plan chose, puts back those that it cannot empty, and hands
+    /// over what is ready.
     pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
         for name in std::mem::take(&mut self.plan.admitted) {
             self.set_turn(&name, Some(Turn::Draining));

@@ -101,7 +101,8 @@ impl Fleet {
         self.hosts.values().filter(|host| host.is_out()).count()
     }
 
-    /// The intent, and the reports of the hosts that answer, as they will be if every move under way completes.
+    /// The intent, and the reports of the hosts that answer, as they will be if every move under
+    /// way completes.
     pub fn at_rest(&self) -> (Intent, Vec<Report>) {
         let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
         let intent =

@@ -1,8 +1,8 @@
 //! The store for several controllers.
 //!
-//! Whoever creates the key `leader` leads, until the lease on that key runs out. The key holds the lease's id and a
-//! count of the leader's writes, and each write swaps it for the next. So a deposed leader can write nothing, and a
-//! write that timed out cannot land after a later one.
+//! Whoever creates the key `leader` leads, until the lease on that key runs out. The key holds the
+//! lease's id and a count of the leader's writes, and each write swaps it for the next. So a
+//! deposed leader can write nothing, and a write that timed out cannot land after a later one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -114,7 +114,8 @@ impl Lease {
         format!("{:x}/{writes}", self.id)
     }
 
-    /// Repeats a call until it works, the lead is lost, or a lease's time has passed: it may be etcd that is full.
+    /// Repeats a call until it works, the lead is lost, or a lease's time has passed: it may be
+    /// etcd that is full.
     async fn insist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,

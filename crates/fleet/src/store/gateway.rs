@@ -1,4 +1,5 @@
-//! The few calls to etcd that are needed, through its JSON gateway. See `journal/etcd-without-protoc.md`.
+//! The few calls to etcd that are needed, through its JSON gateway. See
+//! `journal/etcd-without-protoc.md`.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -63,8 +64,8 @@ impl Gateway {
         })
     }
 
-    /// The first few entries whose keys start with `prefix` and come after `after`. The read goes through the quorum,
-    /// so a member that lags cannot mislead.
+    /// The first few entries whose keys start with `prefix` and come after `after`. The read goes
+    /// through the quorum, so a member that lags cannot mislead.
     pub async fn range(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Entry>, Error> {
         let (start, end) =
             (after.map_or(prefix.into(), |key| format!("{key}\0")), format!("{prefix}\u{7f}"));
@@ -76,7 +77,8 @@ impl Gateway {
         answer["kvs"].as_array().into_iter().flatten().map(entry).collect()
     }
 
-    /// If `key` meets the condition, sets it to `value` under `lease` and writes the records, all at once.
+    /// If `key` meets the condition, sets it to `value` under `lease` and writes the records, all
+    /// at once.
     ///
     /// Returns whether `key` now holds `value`, so it is safe to repeat after an error.
     pub async fn swap(

@@ -26,7 +26,8 @@ const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
 
-/// How long a silent leader keeps the lead, and so the longest that a command stays valid after it is sent.
+/// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
+/// is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
 
 /// What is read: a key with its value.

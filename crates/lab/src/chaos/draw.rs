@@ -12,7 +12,8 @@ use crate::workload::{
     Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
 };
 
-/// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a dead one.
+/// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
+/// dead one.
 const GRACE: Seconds = 4.0;
 
 /// The fleet of one run. Every fault in it heals, and the drain can always finish.
@@ -70,7 +71,8 @@ impl Dice {
     fn vm(&mut self, index: usize, host: &str) -> Vm {
         let postcopy =
             self.pick([Postcopy::Auto, Postcopy::Force, Postcopy::Force, Postcopy::Never]);
-        // Without postcopy a VM must write slowly enough to converge on a share of the slowest link.
+        // Without postcopy a VM must write slowly enough to converge on a share of the slowest
+        // link.
         let rates =
             if postcopy == Postcopy::Never { [50., 100., 200.] } else { [500., 5000., 20_000.] };
         let guest = Guest {
@@ -131,7 +133,8 @@ impl Dice {
         let for_s = self.duration(kind);
         let fault = Fault { kind, target, when, vm: Some(vm.name.clone()), after_s, for_s };
         if matches!(kind, Crash | Rollback | AgentCrash) && self.chance(0.25) {
-            // A host that loses power closes no connection, and a peer may miss an agent's last words.
+            // A host that loses power closes no connection, and a peer may miss an agent's last
+            // words.
             let cut = Fault { kind: Cut, for_s: Some(0.5), ..fault.clone() };
             vec![cut, Fault { after_s: after_s + 0.0625, ..fault }]
         } else if when != Trigger::Drain && self.chance(0.3) {

@@ -90,7 +90,8 @@ pub fn run_one(seed: u64, run: u64, options: Options) -> Result<Report> {
 fn run_in_sandbox(seed: u64, run: u64, options: &Options, logs: &Path) -> Result<Report> {
     let mut command = Sandbox::command(&options.lab);
     command.arg(&options.lab).args(["chaos-run", &seed.to_string(), &run.to_string(), "--decant"]);
-    // The run mounts a directory of its own over ours, so it is given ours as its working directory.
+    // The run mounts a directory of its own over ours, so it is given ours as its working
+    // directory.
     command.arg(&options.decant).args(["--logs", "."]).current_dir(logs);
     command.args(options.plaintext.then_some("--plaintext"));
     command.stdout(Stdio::piped()).stderr(fs::File::create(logs.join("_lab.log"))?);

@@ -1,4 +1,5 @@
-//! A full-size patch night, simulated: the controller's real state machine and planner, against modelled hosts.
+//! A full-size patch night, simulated: the controller's real state machine and planner, against
+//! modelled hosts.
 
 mod draw;
 mod model;
@@ -197,10 +198,12 @@ impl Night {
     }
 }
 
-/// A host's capacity is lost to the fleet while it patches, and what its VMs take is needed twice while they cross.
+/// A host's capacity is lost to the fleet while it patches, and what its VMs take is needed twice
+/// while they cross.
 ///
-/// Both come out of the spare capacity, so the night is at least their sum, in byte-seconds, over that. A draining
-/// host takes no VMs, so the room that its departed VMs leave is idle too: on average, it is out by half.
+/// Both come out of the spare capacity, so the night is at least their sum, in byte-seconds, over
+/// that. A draining host takes no VMs, so the room that its departed VMs leave is idle too: on
+/// average, it is out by half.
 fn lower_bound_hours(machines: &[Machine], link_rate: f64) -> f64 {
     let used = |it: &Machine| it.vms.iter().map(|vm| (vm.1 << 20) as f64).sum::<f64>();
     let capacity = |it: &Machine| (it.capacity_mib << 20) as f64;

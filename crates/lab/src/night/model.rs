@@ -1,4 +1,5 @@
-//! What moving a guest takes, worked out from how it writes. `docs/rollouts.md` has its error against real drains.
+//! What moving a guest takes, worked out from how it writes. `docs/rollouts.md` has its error
+//! against real drains.
 
 use std::collections::HashMap;
 
@@ -36,7 +37,8 @@ pub struct Writer {
 }
 
 impl Load {
-    /// `link_rate` is in bytes a second. The move has the link to itself, as the oldest of a host's does.
+    /// `link_rate` is in bytes a second. The move has the link to itself, as the oldest of a host's
+    /// does.
     pub fn work(&self, link_rate: f64) -> Work {
         let (mut round, mut sent) = (self.bytes, 0.0);
         loop {

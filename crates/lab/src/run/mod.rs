@@ -150,7 +150,8 @@ fn check_pages(testbed: &Testbed) -> Result<()> {
             host.power_off(Harm::SwitchedOff, None).map(drop)?;
         }
     }
-    // The guests of a host that is frozen for good can be checked, unless they still need its agent.
+    // The guests of a host that is frozen for good can be checked, unless they still need its
+    // agent.
     for vm in history.vms.values() {
         if let Some(copy) = vm.running()
             && history.harms(&copy.hello.host).any(|harm| *harm == Harm::Frozen)

@@ -1,4 +1,5 @@
-//! The operator's part in a rollout: a host that is handed over is switched off, and comes back empty.
+//! The operator's part in a rollout: a host that is handed over is switched off, and comes back
+//! empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,8 @@ pub struct Patcher<'a> {
 }
 
 impl<'a> Patcher<'a> {
-    /// Starts the rollout. It is the lab that judges failures and lateness, so the rollout bears any.
+    /// Starts the rollout. It is the lab that judges failures and lateness, so the rollout bears
+    /// any.
     pub fn start(testbed: &'a Testbed) -> Result<Self> {
         let policy = Policy {
             max_failures: Some(usize::MAX),

@@ -16,7 +16,8 @@ use crate::sandbox::DIRECTORY;
 
 const REPLICAS: u16 = 3;
 const FIRST_PORT: u16 = 7300;
-/// Controllers share an address, so each runs in a group of its own, by which its packets are known.
+/// Controllers share an address, so each runs in a group of its own, by which its packets are
+/// known.
 const FIRST_GROUP: u32 = 7300;
 
 /// Where the controllers keep their intent.

@@ -1,4 +1,5 @@
-//! An agent, a controller or a member of etcd, as a process: starting it, killing it and keeping its accounts.
+//! An agent, a controller or a member of etcd, as a process: starting it, killing it and keeping
+//! its accounts.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;

@@ -45,7 +45,8 @@ fn machine(vm: &Description, plan: Plan<'_>, ram_bytes: u64) -> Vec<String> {
         // A host that lacks one of the model's features must refuse, not drop it. KVM pins pages
         // for a guest's own guests, so there are none.
         format!("-cpu {},enforce,vmx=off,svm=off", vm.cpu),
-        // Only 32-bit Windows gains from this option ROM, and loading its state lengthens the pause.
+        // Only 32-bit Windows gains from this option ROM, and loading its state lengthens the
+        // pause.
         "-global apic-common.vapic=off".into(),
         format!("-smp {}", vm.vcpus),
         format!("-m {ram_bytes}B"),

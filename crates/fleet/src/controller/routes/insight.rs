@@ -1,4 +1,5 @@
-//! The routes that only tell: overview, events, metrics, the API's own description and the web page.
+//! The routes that only tell: overview, events, metrics, the API's own description and the web
+//! page.
 
 use axum::Router;
 use axum::extract::State;

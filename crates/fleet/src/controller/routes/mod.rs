@@ -70,7 +70,8 @@ impl FromRequestParts<Seat> for Operator {
     }
 }
 
-/// The way for a handler to reach the fleet: an operator is asking, and this controller leads and has caught up.
+/// The way for a handler to reach the fleet: an operator is asking, and this controller leads and
+/// has caught up.
 struct Leading(Arc<Leader>);
 
 impl FromRequestParts<Seat> for Leading {
@@ -162,7 +163,8 @@ async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Rep
 async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
     let holders = leader.update(|fleet| fleet.stop_vm(&name))?;
     for host in holders {
-        // Killing one copy of a moving VM may end the other, so the outcome is judged by what is left.
+        // Killing one copy of a moving VM may end the other, so the outcome is judged by what is
+        // left.
         let _ = leader.command(&host, async |agent| agent.stop_vm(&name).await).await;
     }
     leader.update(|fleet| fleet.confirm_stopped(&name))?;

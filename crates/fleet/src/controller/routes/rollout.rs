@@ -14,7 +14,8 @@ use crate::controller::leader::now_ms;
 use crate::rehearsal::forecast;
 use crate::state::{Error, Fleet};
 
-/// A rollout's view covers every host, and every host reports. So the more hosts, the less often it is rebuilt.
+/// A rollout's view covers every host, and every host reports. So the more hosts, the less often it
+/// is rebuilt.
 const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);
 
 pub(super) fn router() -> Router<Seat> {
