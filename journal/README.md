@@ -29,3 +29,4 @@ One file for each key decision: the problem, the options with their numbers, the
 - The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [An independent check of the promises](independent-check.md), which found the most.
+- [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.

@@ -1,0 +1,47 @@
+# Reading the tree as a newcomer
+
+Everything but `engine` and `protocol`, and the lab's guests, benchmark and inquest, was read from top to bottom, following one drain from
+the command to "drained". Gaps that we already knew of were closed first. Those in fencing and hooks are in [fencing](fencing.md).
+
+## A VM that died with its host
+
+It was listed as `failed` only in the memory of the controller that saw the host reboot.
+
+| option | what still vanishes |
+| --- | --- |
+| Store what a controller saw die | A VM whose host dies while no controller watches. |
+| Store each host's copies | A VM that moves, and whose new host dies, while no controller watches. It also takes four writes a move. |
+| **Store a roll of the VMs that were booted and not stopped** | Chosen. One write a move, and it is read only for a VM of which no host reports a copy. |
+
+The price: a VM whose host was removed, or whose held copy was discarded, now keeps its name until `vm stop`. The lab's checker used to
+excuse a lost VM that was not listed after a crash. It no longer does.
+
+Our first roll had three faults, all found by reading and none by a test. It kept each VM's settings, so one VM with 2 MB of them would have
+made etcd refuse every leader's write. It read the whole store in one request with a limit of a second, which had been ample for hosts alone.
+And a `vm stop` that was refused struck the VM off all the same.
+
+## Other wrong answers that reading found
+
+- `decant certs` made a new key over the authority's old one if only `ca.pem` was missing. The key is the one file that has no copy.
+- `vm migrate` ended with "the VM did not move" even when the move was in doubt.
+- A host whose hook had been started by a dead controller was shown as "patched". Nobody knows that yet.
+- The check for an old store was skipped for a host that missed the leader's first call, and that is the host most likely to be rebooting.
+
+## What misled
+
+| it was | now |
+| --- | --- |
+| A drain was spread over `requests.rs` and `views.rs`, and the test for "drained", on which a reboot rests, sat under "what operators are shown". | `state/drain.rs` |
+| `orders.rs` both gave orders and judged held copies. | `state/repairs.rs` |
+| `fleet::fleet::Fleet`; a `Journal` that was not this one; a `Trust` that had nothing to do with certificates; a `Store` in the agent that was not the store. | `state::Fleet`, `Changes`, `Standard`, `Files` |
+| The engine pruned its history without knowing which held copies had been released, so it kept them all. | The agent says which moves it needs. |
+| Two kinds of mutex, four ways to make a `Problem`, and a VM's spec spelt out in eight tests and models. | One of each. |
+
+A search for unused public items, features and dependencies found two constants that were public for nobody, and no more.
+
+## Left as it is
+
+- The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.
+- "Fence" has two meanings, both in published formats. [ARCHITECTURE.md](../ARCHITECTURE.md#words) gives both.
+- A VM's first epoch is its host's clock. If a name is used again on a host whose clock is behind, hosts that remember the earlier VM can refuse the new one as stale.
+  It stays where it is, and the refusal is shown.
