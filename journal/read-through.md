@@ -25,7 +25,7 @@ And a `vm stop` that was refused struck the VM off all the same.
 - `decant certs` made a new key over the authority's old one if only `ca.pem` was missing. The key is the one file that has no copy.
 - `vm migrate` ended with "the VM did not move" even when the move was in doubt.
 - A host whose hook had been started by a dead controller was shown as "patched". Nobody knows that yet.
-- The check for an old store was skipped for a host that missed the leader's first call, and that is the host most likely to be rebooting.
+- The check for an old store was skipped for a host that missed the leader's first call.
 
 ## What misled
 
@@ -35,7 +35,7 @@ And a `vm stop` that was refused struck the VM off all the same.
 | `orders.rs` both gave orders and judged held copies. | `state/repairs.rs` |
 | `fleet::fleet::Fleet`; a `Journal` that was not this one; a `Trust` that had nothing to do with certificates; a `Store` in the agent that was not the store. | `state::Fleet`, `Changes`, `Standard`, `Files` |
 | The engine pruned its history without knowing which held copies had been released, so it kept them all. | The agent says which moves it needs. |
-| Two kinds of mutex, four ways to make a `Problem`, and a VM's spec spelt out in eight tests and models. | One of each. |
+| Two kinds of mutex, three ways to make a `Problem`, and a VM's spec spelt out in eight tests and models. | One of each. |
 
 A search for unused public items, features and dependencies found two constants that were public for nobody, and no more.
 

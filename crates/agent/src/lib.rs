@@ -1,8 +1,8 @@
 //! The daemon that owns one host's VMs, and serves [`decant_api::agent`].
 //!
-//! [`inventory`] decides, without I/O. [`host`] owns all state and acts on those decisions, never
-//! waiting. [`commands`] does what takes time, outside the host's lock. The agent may be killed at
-//! any instant: [`files`] keeps what its successor needs, and [`recovery`] picks up from there.
+//! `inventory` decides, without I/O. `host` owns all state and acts on those decisions, never
+//! waiting. `commands` does what takes time, outside the host's lock. The agent may be killed at
+//! any instant: `files` keeps what its successor needs, and `recovery` picks up from there.
 
 mod commands;
 mod config;
