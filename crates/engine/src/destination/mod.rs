@@ -44,7 +44,9 @@ pub fn start(host: &Arc<Host>, attempt: Attempt, guest: Guest) -> Result<Move, E
 }
 
 pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
-    if matches!(step, Step::Running | Step::Completed | Step::Lost | Step::Unknown) {
+    // As at the source, only its guest can vouch for a record from before the commit.
+    let is_uncommitted = matches!(step, Step::Receiving | Step::Loaded) && guest.is_some();
+    if !(is_uncommitted || step == Step::Renounced) {
         this.try_commit();
     }
     this.span().in_scope(|| {

@@ -44,7 +44,9 @@ pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move,
 }
 
 pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
-    if matches!(step, Step::Committed | Step::Completed | Step::InDoubt) {
+    // Only its guest can vouch for a record from before the commit, which may be an old one.
+    let is_uncommitted = matches!(step, Step::Precopy | Step::Pausing) && guest.is_some();
+    if !(is_uncommitted || step == Step::Stayed) {
         this.try_commit();
     }
     let serving = guest.as_ref().filter(|_| step == Step::Committed);
