@@ -27,6 +27,14 @@ And a `vm stop` that was refused struck the VM off all the same.
 - A host whose hook had been started by a dead controller was shown as "patched". Nobody knows that yet.
 - The check for an old store was skipped for a host that missed the leader's first call.
 
+## Three that the inquest found meanwhile
+
+The short inquest in `make test` failed once. Running it 24 times with its logs kept gave three more failures, each with a cause of its own.
+
+- A source whose records were put back, after its VM had left, accepted a `cancel` of that completed move.
+- A destination that had loaded the state was not told that the VM had stayed, if the source's agent died before saying so. It held the room, unlisted, until its patience ran out.
+- A held copy whose move had no record was never discarded, though its successor had taken the commit and died. The list showed only the dead copy.
+
 ## What misled
 
 | it was | now |

@@ -116,10 +116,14 @@ impl Move {
     /// Whether the destination waits for a source that is not coming. Ask only if the source
     /// answers.
     pub fn is_orphan(&self) -> bool {
-        let uncommitted = |view: &Migration| matches!(view.phase, Phase::Setup | Phase::Active);
-        !self.ordering
-            && self.destination.as_ref().is_some_and(uncommitted)
-            && self.source.as_ref().is_none_or(|view| view.failure.is_some())
+        let fate = self.source.as_ref().and_then(|view| view.failure.as_ref()).map(|it| it.fate);
+        match self.destination.as_ref().map(|view| view.phase) {
+            _ if self.ordering => false,
+            Some(Phase::Setup | Phase::Active) => self.source.is_none() || fate.is_some(),
+            // Unless the source has resumed the guest, its commit may be on the way.
+            Some(Phase::Handover) => fate == Some(Fate::Stayed),
+            _ => false,
+        }
     }
 
     fn is_open(&self) -> bool {

@@ -50,7 +50,9 @@ impl Fleet {
     /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the
     /// only one.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
-        if self.is_complete_elsewhere(held) {
+        // A destination keeps a dead copy only if it had taken the commit.
+        let died_later = |other: &Vm| other.state == VmState::Failed && other.epoch >= held.epoch;
+        if self.is_complete_elsewhere(held) || self.copies_of(&held.spec.name).any(died_later) {
             return Some(false);
         }
         let handover = self.moves.all().filter(|it| {

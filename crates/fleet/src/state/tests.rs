@@ -111,6 +111,16 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     assert_eq!(script.expect_move().epoch, 3);
 }
 
+#[test]
+fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Handover)));
+    assert_eq!(script.step(), []);
+    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
+    let cancel = Order::Repair { host: "b".into(), repair: Repair::Cancel(attempt.id) };
+    assert_eq!(script.step(), [cancel]);
+}
+
 fn in_doubt() -> (Script, Attempt) {
     let (mut script, attempt) = Script::draining();
     script.fleet.handle_silence("b", "cut off");
@@ -135,6 +145,16 @@ fn a_held_copy_is_settled_by_its_destinations_word() {
     let refusal = script.fleet.release_vm("vm", ReleaseVm { resume: true });
     assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
     script.says("b", Some((Running, 2)), None);
+    assert_eq!(script.step(), release(false));
+}
+
+#[test]
+fn a_held_copy_does_not_linger_behind_a_successor_that_died_with_no_record_of_the_move() {
+    let mut script = Script::new();
+    script.says("a", Some((Held, 2)), None);
+    script.says("b", Some((Failed, 1)), None);
+    assert!(!script.step().contains(&release(false)[0]));
+    script.says("b", Some((Failed, 2)), None);
     assert_eq!(script.step(), release(false));
 }
 
