@@ -78,7 +78,7 @@ pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
         for index in 0..VMS {
             let goals = Goals { streams: 3, ..goals(GRACE) };
             let spec = spec(format!("vm{index}"), MEMORY_MIB, HABITS, goals);
-            scope.spawn(move || operators.tend(&spec, 0.15, generator([seed, index])));
+            scope.spawn(move || operators.tend(&spec, 0.15, 1.0, generator([seed, index])));
         }
         scope.spawn(|| operators.watch(0.04));
         scope.spawn(|| {

@@ -47,8 +47,9 @@ impl<'a> Operators<'a> {
         self.dismissed.store(true, Relaxed);
     }
 
-    /// Keeps one VM on the move, and boots it afresh whenever it is gone. Looks at it at least once in each `lull`.
-    pub fn tend(&self, spec: &VmSpec, lull: Seconds, mut random: Generator) {
+    /// Boots one VM afresh whenever it is gone. Looks at it at least once in each `lull`, and has a whim at
+    /// that share of the looks.
+    pub fn tend(&self, spec: &VmSpec, lull: Seconds, whims: f64, mut random: Generator) {
         let (vm, mut not_held) = (&spec.name, clock::now());
         while self.is_on() {
             rest(random.random_range(0.0..lull));
@@ -61,6 +62,7 @@ impl<'a> Operators<'a> {
                 None => drop(self.start(spec, None)),
                 Some(VmState::Failed) => self.stop(vm),
                 Some(VmState::Held) if clock::now() > not_held + HELD_PATIENCE => self.stop(vm),
+                Some(_) if !random.random_bool(whims) => {}
                 Some(_) if random.random_bool(0.004) => {
                     self.record.note(clock::now(), Fact::Unwanted(vm.into()));
                     self.stop(vm);

@@ -24,7 +24,7 @@ const PATIENCE: Seconds = 3.0 * PATCH_TIMEOUT;
 pub struct Outcome {
     pub took_s: Seconds,
     pub patched: usize,
-    /// Hosts that did not come back, or were gone before their turn.
+    /// Hosts that did not come back, or whose turn never came.
     pub unpatched: Vec<String>,
     /// How long the controller took over each answer about it, from the least.
     pub status_ms: Vec<f32>,
@@ -36,15 +36,15 @@ pub struct Patcher<'a> {
 }
 
 impl Patcher<'_> {
-    /// Takes every host through one rollout, but for those that are gone.
-    pub fn patch_all(&self) -> Result<Outcome> {
+    /// Takes every host through one rollout, but for those that are gone. Aborts it at the `deadline`.
+    pub fn patch_all(&self, deadline: Seconds) -> Result<Outcome> {
         let mut rollout = self.start()?;
         let (began, mut stirred) = (clock::now(), clock::now());
         let (mut handed_over, mut status_ms) = (BTreeMap::new(), Vec::new());
         while rollout.ended_ms.is_none() {
             let awaited: Vec<_> = rollout.hosts.iter().filter(|it| self.is_awaited(it)).collect();
             ensure!(clock::now() < stirred + PATIENCE, "a rollout is stuck, at {awaited:?}");
-            if awaited.is_empty() {
+            if awaited.is_empty() || clock::now() > deadline {
                 self.operators.call("abort".into(), async |api| api.abort_rollout().await);
             }
             rest(INTERVAL);
@@ -56,6 +56,9 @@ impl Patcher<'_> {
                 stirred = clock::now();
             }
             rollout = now;
+        }
+        for (name, span) in handed_over {
+            self.operators.record.note_span(span, Fact::Drained(name));
         }
         let (patched, others): (Vec<_>, _) =
             rollout.hosts.into_iter().partition(|it| it.stage == Stage::Patched);

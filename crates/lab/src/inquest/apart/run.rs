@@ -11,7 +11,7 @@ use decant_memory::PAGE_BYTES;
 use rand::RngExt;
 
 use super::recorder::Recorder;
-use super::rollouts::Patcher;
+use super::rollouts::{Outcome, Patcher};
 use super::{Access, DOSSIER, Dossier, Summary, judge, linux};
 use crate::clock::{self, Seconds};
 use crate::draw::generator;
@@ -38,12 +38,13 @@ pub struct Plan {
     /// The pages that a VM visits in a second, give or take a half. It rewrites a quarter of them
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(200..))]
     rate: u32,
-    /// Start another rollout until this much time has passed
+    /// Start one rollout after another, and abort the one that is under way after this long. The first is never aborted
     #[arg(long, default_value_t = 0)]
     seconds: u32,
-    /// Meanwhile move, hurry, cancel, stop and boot VMs at random, and make their handovers slow
-    #[arg(long)]
-    restless: bool,
+    /// Boot lost VMs afresh, and make handovers slow. Look at each VM every 5 s, and at this percentage of
+    /// the looks move, hurry, cancel or stop it
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+    restless: Option<u8>,
     /// Also run Linux on QEMU, from the hosts' `--images`
     #[arg(long, requires = "restless", value_name = "DIRECTORY")]
     images: Option<PathBuf>,
@@ -125,7 +126,7 @@ impl Plan {
         let mut random = generator([self.seed, host as u64]);
         let vm = |(index, &memory_mib)| {
             let steps = (self.steps_a_beat() * random.random_range(0.5..1.5)).ceil() as u64;
-            let dawdle = if self.restless { 0.2 } else { 0.0 };
+            let dawdle = if self.restless.is_some() { 0.2 } else { 0.0 };
             let habits = Habits { fills: true, steps, beat: BEAT, note_every: NOTE_EVERY, dawdle };
             let name = format!("{}-{index}", self.hosts[host].0);
             spec(name, memory_mib, habits, goals(self.grace_s.into()))
@@ -140,9 +141,11 @@ impl Plan {
         rest(self.time_for(|script| script.pages / THREADS as u64));
         thread::scope(|scope| {
             scope.spawn(|| operators.watch(self.hosts.len() as f64 * 0.005));
-            if self.restless {
+            if let Some(whims) = self.restless.map(|percent| f64::from(percent) / 100.0) {
                 for (vm, index) in vms.iter().chain(&linux).zip(0..) {
-                    scope.spawn(move || operators.tend(vm, 10.0, generator([self.seed, index, 0])));
+                    scope.spawn(move || {
+                        operators.tend(vm, 10.0, whims, generator([self.seed, index, 0]))
+                    });
                 }
             } else {
                 scope.spawn(|| discard_held(operators));
@@ -170,11 +173,12 @@ impl Plan {
         Dossier { seed, grace, facts, clocks, rollouts, consoles, listed, rested, problems }
     }
 
-    fn patch(&self, patcher: &Patcher, outcomes: &mut Vec<super::rollouts::Outcome>) -> Result<()> {
+    fn patch(&self, patcher: &Patcher, outcomes: &mut Vec<Outcome>) -> Result<()> {
         let until = clock::now() + f64::from(self.seconds);
         while outcomes.is_empty() || clock::now() < until {
             progress(format_args!("starting rollout {}", outcomes.len() + 1));
-            outcomes.push(patcher.patch_all()?);
+            let deadline = if outcomes.is_empty() { f64::INFINITY } else { until };
+            outcomes.push(patcher.patch_all(deadline)?);
         }
         Ok(())
     }
