@@ -64,6 +64,7 @@ impl Agent {
             stamp,
             capacity_mib: self.config.capacity_mib,
             stream_port: self.engine.port(),
+            highest_epoch: host.inventory.epochs.highest(),
             features: self.engine.features(),
             vmms: self.config.vmm.keys().cloned().collect(),
             vms: host.vms(&self.config.name),

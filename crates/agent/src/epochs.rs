@@ -29,6 +29,11 @@ impl Epochs {
         self.vms.get(vm).map_or(0, |newest| newest.epoch)
     }
 
+    /// The highest seen for any VM.
+    pub fn highest(&self) -> u64 {
+        self.vms.values().map(|newest| newest.epoch).max().unwrap_or(0)
+    }
+
     /// Whether `attempt` was seen before, or a later one was.
     pub fn is_stale(&self, attempt: &Attempt) -> bool {
         self.vms.get(&attempt.vm.name).is_some_and(|newest| {

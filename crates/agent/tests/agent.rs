@@ -86,6 +86,7 @@ async fn a_vm_moves_and_every_command_can_be_repeated() {
 
     a.restart().await;
     assert_eq!(a.api.outgoing(&outgoing).await.unwrap().phase, Phase::Completed);
+    assert_eq!(a.api.report().await.unwrap().highest_epoch, outgoing.attempt.epoch);
     let stale = Attempt { epoch: vm.epoch, ..plan(2, &vm, &b, &a).attempt };
     assert_eq!(refusal(a.api.incoming(&stale).await), ProblemKind::Conflict);
     for _ in 0..2 {

@@ -28,6 +28,9 @@ pub struct Report {
     pub features: Vec<String>,
     /// The VMMs that it can launch.
     pub vmms: Vec<String>,
+    /// The highest epoch that it remembers, of any VM. An attempt above that is never stale here.
+    #[serde(default)]
+    pub highest_epoch: u64,
     /// Its copies of VMs.
     pub vms: Vec<Vm>,
     /// Its migrations in and out: all that are under way, and the latest that ended.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing};
+use decant_api::agent::{Report, Attempt, Outgoing};
 use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 
@@ -88,11 +88,14 @@ impl Fleet {
         goals: Option<Goals>,
     ) -> Outgoing {
         let copy = self.hosts[source].live_copy(vm).expect("the planner saw this copy");
+        let report = self.hosts[destination].report.as_ref().expect("a destination has reported");
+        let Report { highest_epoch, stream_port, .. } = *report;
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
             vm: copy.spec.clone(),
-            epoch: copy.epoch.max(self.moves.last_epoch(vm)) + 1,
+            // It may remember an earlier VM of this name, whose first epoch came from a faster clock.
+            epoch: copy.epoch.max(self.moves.last_epoch(vm)).max(highest_epoch) + 1,
             source: source.into(),
             destination: destination.into(),
             goals: goals.unwrap_or(copy.spec.goals),
@@ -101,8 +104,7 @@ impl Fleet {
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());
-        let port = host.report.as_ref().expect("a destination has reported").stream_port;
-        Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), port) }
+        Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), stream_port) }
     }
 }
 

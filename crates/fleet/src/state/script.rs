@@ -74,6 +74,7 @@ impl Script {
             stamp: Stamp::default(),
             capacity_mib: 10,
             stream_port: 1,
+            highest_epoch: 0,
             features: Vec::new(),
             vmms: vec!["vmm".into()],
             vms: copy.map(vm).into_iter().collect(),

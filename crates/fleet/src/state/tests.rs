@@ -76,6 +76,15 @@ fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
 }
 
 #[test]
+fn a_vm_that_booted_by_a_slow_clock_is_not_stale_where_its_name_is_remembered() {
+    let mut script = Script::new();
+    let report = script.report("b", None, None);
+    script.fleet.handle_report(Report { highest_epoch: 3_600_000, ..report });
+    script.drain("a");
+    assert_eq!(script.expect_move().epoch, 3_600_001);
+}
+
+#[test]
 fn a_blocked_drain_goes_on_when_its_destination_returns() {
     let (mut script, first) = Script::draining();
     script.fleet.handle_silence("b", "cut off");
