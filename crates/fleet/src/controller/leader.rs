@@ -49,6 +49,8 @@ pub(super) enum End {
 pub(super) struct Leader {
     pub tenure: Tenure,
     pub setup: Setup,
+    /// When the term began, and the time of day then.
+    began: (Instant, u64),
     fleet: Mutex<Fleet>,
     pub chronicle: Mutex<Chronicle>,
     links: Mutex<HashMap<String, Arc<Link>>>,
@@ -72,6 +74,7 @@ impl Leader {
         let leader = Arc::new(Self {
             tenure,
             setup,
+            began: (Instant::now(), now_ms()),
             fleet: Mutex::new(fleet),
             chronicle: Mutex::default(),
             links: Mutex::default(),
@@ -122,7 +125,7 @@ impl Leader {
         let mut rested = Instant::now();
         loop {
             let started = Instant::now();
-            for order in self.update(|fleet| fleet.step(now_ms())) {
+            for order in self.update(|fleet| fleet.step(self.steady_ms())) {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }
@@ -166,6 +169,11 @@ impl Leader {
         let told: FuturesUnordered<_> = agents.map(tell).collect();
         let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
         let _ = tokio::time::timeout(WITNESS_PATIENCE, any).await;
+    }
+
+    /// The time of day, had nobody set the clock in this term. Setting it must neither end a wait nor prolong one.
+    pub fn steady_ms(&self) -> u64 {
+        self.began.1 + self.began.0.elapsed().as_millis() as u64
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {

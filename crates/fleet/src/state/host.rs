@@ -18,6 +18,8 @@ pub(super) struct Host {
     pub handover_unsaved: bool,
     /// Since when its drain has been blocked.
     pub blocked_ms: Option<u64>,
+    /// Since when this controller has waited for its patching. An earlier one's time would be by another clock.
+    pub patching_ms: Option<u64>,
     pub reachable: bool,
     /// Why its agent last failed to answer.
     pub silence: Option<String>,
@@ -41,6 +43,7 @@ impl Host {
             last_change: 0,
             handover_unsaved: false,
             blocked_ms: None,
+            patching_ms: None,
             reachable: false,
             silence: None,
             report,

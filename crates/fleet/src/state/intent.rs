@@ -54,8 +54,6 @@ pub enum Turn {
     Patching {
         /// Its boot at that time.
         boot: String,
-        /// That time.
-        since_ms: u64,
         /// The operator's step has ended.
         done: bool,
     },

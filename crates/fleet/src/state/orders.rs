@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Report, Attempt, Outgoing};
+use decant_api::agent::{Attempt, Outgoing, Report};
 use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 

@@ -69,8 +69,8 @@ impl Fleet {
     /// Notes that a host's patching is done. It returns to service once its agent is back.
     pub fn patch_done(&mut self, name: &str) -> Result<(), Error> {
         match self.known(name)?.intent.turn.clone() {
-            Some(Turn::Patching { boot, since_ms, .. }) => {
-                self.set_turn(name, Some(Turn::Patching { boot, since_ms, done: true }));
+            Some(Turn::Patching { boot, .. }) => {
+                self.set_turn(name, Some(Turn::Patching { boot, done: true }));
                 Ok(())
             }
             Some(Turn::Patched) => Ok(()),
@@ -144,20 +144,23 @@ impl Fleet {
             match host.intent.turn.as_ref().expect("it is out") {
                 Turn::Draining if state == State::Aborted => self.set_turn(&name, None),
                 Turn::Draining if state == State::Running && self.is_drained(&name, host) => {
-                    let turn =
-                        Turn::Patching { boot: boot_now.into(), since_ms: now_ms, done: false };
+                    let turn = Turn::Patching { boot: boot_now.into(), done: false };
                     self.set_turn(&name, Some(turn));
-                    self.host_mut(&name).handover_unsaved = true;
+                    let host = self.host_mut(&name);
+                    (host.handover_unsaved, host.patching_ms) = (true, Some(now_ms));
                 }
                 Turn::Patching { boot, done: true, .. }
                     if host.is_empty() && (boot != boot_now || !policy.reboot) =>
                 {
                     self.set_turn(&name, Some(Turn::Patched));
                 }
-                &Turn::Patching { since_ms, done, .. }
-                    if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms =>
-                {
-                    self.patch_failed(&name, lateness(done, host.reachable).into());
+                &Turn::Patching { done, .. } => {
+                    let host = self.host_mut(&name);
+                    let since_ms = *host.patching_ms.get_or_insert(now_ms);
+                    if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms {
+                        let reason = lateness(done, host.reachable).into();
+                        self.patch_failed(&name, reason);
+                    }
                 }
                 _ => {}
             }

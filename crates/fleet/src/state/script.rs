@@ -45,7 +45,7 @@ impl Script {
 
     pub fn with_a_new_controller(self) -> Self {
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        let intent = Intent { hosts, vms: self.fleet.roll, rollout: None };
+        let intent = Intent { hosts, vms: self.fleet.roll, rollout: self.fleet.rollout };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 

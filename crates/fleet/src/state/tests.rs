@@ -2,6 +2,7 @@
 
 use decant_api::agent::{Attempt, Release};
 use decant_api::controller::{Drain, ReleaseVm, StartVm};
+use decant_api::rollout::{Stage, StartRollout};
 use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 
 use super::script::{Script, failed, going, spec};
@@ -82,6 +83,32 @@ fn a_vm_that_booted_by_a_slow_clock_is_not_stale_where_its_name_is_remembered() 
     script.fleet.handle_report(Report { highest_epoch: 3_600_000, ..report });
     script.drain("a");
     assert_eq!(script.expect_move().epoch, 3_600_001);
+}
+
+#[test]
+fn a_new_controller_gives_a_host_its_time_to_patch_whatever_its_clock_says() {
+    const DAY_MS: u64 = 86_400_000;
+    for new_clock_ms in [0, 2 * DAY_MS] {
+        let mut script = Script::new();
+        script.now_ms = DAY_MS;
+        let rollout = StartRollout { hosts: vec!["b".into()], ..StartRollout::default() };
+        let timeout_ms = rollout.policy.patch_timeout_ms;
+        script.fleet.start_rollout(rollout, DAY_MS).unwrap();
+        script.step();
+        script.fleet.handle_saved(script.fleet.changes_made());
+        script.step();
+
+        let mut script = script.with_a_new_controller();
+        script.says("a", Some((Running, 1)), None);
+        script.fleet.handle_silence("b", "rebooting");
+        let mut stage_after = |ms| {
+            script.now_ms = new_clock_ms + ms;
+            script.step();
+            script.fleet.rollout().unwrap().hosts.remove(0).stage
+        };
+        assert_eq!([stage_after(0), stage_after(timeout_ms - 1)], [const { Stage::Patching }; 2]);
+        assert!(matches!(stage_after(timeout_ms), Stage::Failed { .. }));
+    }
 }
 
 #[test]

@@ -24,7 +24,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 
 use super::Setup;
-use super::leader::{Leader, now_ms};
+use super::leader::Leader;
 use crate::state::{self, Fleet};
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
@@ -116,7 +116,7 @@ async fn host_migrations(
 }
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
-    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, now_ms()))?))
+    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, leader.steady_ms()))?))
 }
 
 async fn add_host(
