@@ -1,0 +1,239 @@
+//! The command line of `decant-lab`.
+
+use std::env;
+use std::ffi::OsString;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+use decant_lab::inquest::apart;
+use decant_lab::qemu;
+use decant_lab::testbed::Options;
+
+/// Runs real agents, a controller and page-checking guests on one machine. Needs root.
+#[derive(Parser)]
+#[command(name = "decant-lab", version)]
+pub enum Command {
+    /// Drain the fleet that a file describes, check every page, and report
+    Run {
+        /// A fleet file; see docs/workloads.md
+        file: PathBuf,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// Keep no reserve of warm memory, even where free memory goes back to a hypervisor
+        #[arg(long)]
+        cold: bool,
+        /// Drain with the `decant` command, and show its progress bars
+        #[arg(long, conflicts_with = "json")]
+        show_cli: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Start the fleet that a file describes, and leave it for use by hand
+    Up {
+        /// A fleet file; see docs/workloads.md
+        file: PathBuf,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Drain many small random fleets while random faults strike
+    Chaos {
+        /// The seed of every draw
+        #[arg(long)]
+        seed: u64,
+        /// How many runs
+        #[arg(long)]
+        runs: NonZeroU64,
+        /// The number of the first run, to replay one that failed
+        #[arg(long, default_value_t = 0)]
+        first: u32,
+        /// How many runs at a time [default: half the cores]
+        #[arg(long)]
+        jobs: Option<NonZeroUsize>,
+        /// Print the summary as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        subject: Subject,
+    },
+    /// Check the promises on one long-lived fleet, with a guest and a judge of its own; see docs/promises.md
+    Inquest {
+        /// The seed of the faults and requests
+        #[arg(long)]
+        seed: u64,
+        /// For how long they go on
+        #[arg(long, default_value_t = 150)]
+        seconds: u32,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Check the promises on separate machines; see docs/apart.md
+    #[command(subcommand)]
+    Apart(Apart),
+    /// Move a stock QEMU to and fro while its guest checks itself; see docs/qemu.md
+    Qemu {
+        /// How many moves
+        #[arg(long)]
+        moves: NonZeroU64,
+        /// What runs in the VM
+        #[arg(long, value_enum, default_value_t = qemu::Guest::Linux)]
+        guest: qemu::Guest,
+        /// The VM's RAM
+        #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u64).range(512..=65536))]
+        memory_mib: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Compare decant with QEMU's own migration; see docs/bench.md
+    Bench {
+        /// Runs of each row
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+        repeats: u32,
+        /// The guest's RAM; a run needs a little over three times as much
+        #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u64).range(512..=65536))]
+        memory_mib: u64,
+        /// Only the cases whose names begin so, such as `hot` or `hot, 25`
+        #[arg(long, value_name = "CASE")]
+        only: Option<String>,
+        /// Also draw the results in this SVG file
+        #[arg(long, value_name = "FILE")]
+        plot: Option<PathBuf>,
+        /// Print every run, as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test [default: the `decant` beside this one]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+    },
+    /// One run of `bench`
+    #[command(hide = true)]
+    BenchRun {
+        trial: String,
+        #[command(flatten)]
+        subject: Subject,
+    },
+    /// Simulate a full-size patch night, with the real controller and modelled migrations
+    Night {
+        /// The size of the fleet
+        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=100_000))]
+        hosts: u32,
+        /// The share of each 25 Gbit link that migrations get
+        #[arg(long, default_value_t = 1.0)]
+        link_share: f64,
+        /// The seed of every draw
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Patch many small hosts with a real rollout, while the leader, etcd and agents are killed
+    Rollout {
+        /// How many hosts, of twelve guests each
+        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=1000))]
+        hosts: u32,
+        /// The seed of every draw
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Print the `drain_s` that the night's model expects of a fleet file, to compare with `run`
+    Predict {
+        /// A fleet file with links of one rate, and no faults or `patch_s`
+        file: PathBuf,
+    },
+    /// One run of `chaos`
+    #[command(hide = true)]
+    ChaosRun {
+        seed: u64,
+        run: u64,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// The VMM that the lab's agents launch
+    #[command(hide = true)]
+    Guest {
+        #[arg(long)]
+        host: String,
+    },
+    /// The VMM of `inquest`
+    #[command(hide = true)]
+    Diary {
+        #[arg(long)]
+        host: String,
+        #[arg(long)]
+        book: PathBuf,
+    },
+    /// Process 1 of a sandbox
+    #[command(hide = true)]
+    Init { caller: u32, command: Vec<OsString> },
+}
+
+#[derive(Subcommand)]
+pub enum Apart {
+    /// Be one of the hosts: run an agent, keep its guests' diaries, and reboot when a rollout says so
+    Host(apart::Machine),
+    /// Fill the hosts with VMs, patch them, record what happens, and judge it
+    Run {
+        #[command(flatten)]
+        plan: apart::Plan,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Judge a run's records again
+    Judge {
+        /// Its `--record`
+        record: PathBuf,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct Subject {
+    /// Use plain TCP in place of mutual TLS
+    #[arg(long)]
+    pub plaintext: bool,
+    /// The program to test [default: the `decant` beside this one]
+    #[arg(long, value_name = "FILE")]
+    pub decant: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Testbed {
+    #[command(flatten)]
+    subject: Subject,
+    /// Put no limit on the links' rates
+    #[arg(long)]
+    unthrottled: bool,
+    /// Keep the daemons' logs in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    logs: Option<PathBuf>,
+}
+
+impl Subject {
+    pub fn options(self) -> Result<Options> {
+        let defaults = Options::new(&env::current_exe()?);
+        let decant = std::path::absolute(self.decant.unwrap_or(defaults.decant.clone()))?;
+        Ok(Options { decant, plaintext: self.plaintext, ..defaults })
+    }
+}
+
+impl Testbed {
+    pub fn options(self) -> Result<Options> {
+        let options = self.subject.options()?;
+        let logs = self.logs.unwrap_or(options.logs.clone());
+        Ok(Options { logs, unthrottled: self.unthrottled, ..options })
+    }
+}
