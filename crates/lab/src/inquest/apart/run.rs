@@ -106,8 +106,9 @@ impl Plan {
             }
             let vms = self.vms_of(index);
             for vm in &vms {
-                // No VM starts while some other host has yet to answer.
-                while operators.start(vm, Some(name.clone())).is_none() {
+                // No VM starts while some other host has yet to answer. One may start though no answer comes.
+                while operators.start(vm, Some(name.clone())).is_none() && !is_listed(operators, vm)
+                {
                     ensure!(clock::now() < deadline, "cannot start {}; is there room?", vm.name);
                     rest(0.5);
                 }
@@ -194,6 +195,11 @@ impl Plan {
             * BEAT
             * 1.5
     }
+}
+
+fn is_listed(operators: &Operators, vm: &VmSpec) -> bool {
+    let vms = operators.ask(async |api| api.vms().await).unwrap_or_default();
+    vms.iter().any(|it| it.spec.name == vm.name && it.state == VmState::Running)
 }
 
 /// Gives up the held VMs that the controller cannot settle, since they keep their hosts from being patched.
