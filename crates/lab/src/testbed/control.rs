@@ -166,10 +166,18 @@ fn controller(index: u16, options: &Options, trust: &Trust) -> Result<Daemon> {
     Ok(daemon)
 }
 
+/// A socket that has been closed has no group, yet the kernel goes on sending what was written to
+/// it. So its port is remembered.
 fn cut(controller: usize, packets: &str) -> Result<Heal<'static>> {
     let group = FIRST_GROUP as usize + controller;
     drop_packets(&format!(
-        "chain sent {{ type filter hook output priority 0; meta skgid {group} {packets} drop; }}"
+        "set ports {{ type inet_service; flags dynamic; }}
+         chain sent {{
+             type filter hook output priority 0
+             meta skgid != {group} accept
+             meta skgid {group} {packets} add @ports {{ tcp sport }}
+             {packets} tcp sport @ports drop
+         }}"
     ))
 }
 
