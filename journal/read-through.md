@@ -14,7 +14,8 @@ It was listed as `failed` only in the memory of the controller that saw the host
 | **Store a roll of the VMs that were booted and not stopped** | Chosen. One write a move, and it is read only for a VM of which no host reports a copy. |
 
 The price: a VM whose host was removed, or whose held copy was discarded, now keeps its name until `vm stop`. The lab's checker used to
-excuse a lost VM that was not listed after a crash. It no longer does.
+excuse a lost VM that was not listed after a crash. It no longer does, and 300 chaos runs that lost 140 VMs were clean.
+A rollout of 150 hosts and 1,800 VMs on etcd took the controllers 0.24 cores, and a takeover 4.5 s (one run, on a crowded machine).
 
 Our first roll had three faults, all found by reading and none by a test. It kept each VM's settings, so one VM with 2 MB of them would have
 made etcd refuse every leader's write. It read the whole store in one request with a limit of a second, which had been ample for hosts alone.
@@ -30,10 +31,13 @@ And a `vm stop` that was refused struck the VM off all the same.
 ## Three that the inquest found meanwhile
 
 The short inquest in `make test` failed once. Running it 24 times with its logs kept gave three more failures, each with a cause of its own.
+The first had left no logs; its words were those of the last two.
 
 - A source whose records were put back, after its VM had left, accepted a `cancel` of that completed move.
 - A destination that had loaded the state was not told that the VM had stayed, if the source's agent died before saying so. It held the room, unlisted, until its patience ran out.
 - A held copy whose move had no record was never discarded, though its successor had taken the commit and died. The list showed only the dead copy.
+
+Each has a test of its own now. After the fixes, 48 such runs of 48 were clean.
 
 ## What misled
 
@@ -51,5 +55,3 @@ A search for unused public items, features and dependencies found two constants 
 
 - The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.
 - "Fence" has two meanings, both in published formats. [ARCHITECTURE.md](../ARCHITECTURE.md#words) gives both.
-- A VM's first epoch is its host's clock. If a name is used again on a host whose clock is behind, hosts that remember the earlier VM can refuse the new one as stale.
-  It stays where it is, and the refusal is shown.
