@@ -100,6 +100,25 @@ The same reader went through the other changed tests:
 | The drain test without its overtaken report | No, but that case is gone: reports come on one ordered stream, and `link.rs` drops those of a stream that it has given up. No unit test holds that guard. |
 | The frozen leader | Only one version was ever committed. Nothing makes sure that its request is in the socket before the leader wakes. |
 
+## Later changes, by a second reader
+
+These were read, not run.
+
+| change | as strict? |
+| --- | --- |
+| A lost VM must be listed even after its host crashed | Stricter: an excuse was removed, and a test holds that. |
+| Two state tests stop the VM in their set-up | Yes. They need a free name, which now takes a `vm stop`. No assertion changed. |
+| The leader that is cut off from etcd | It shows that a drain that cannot be saved moves nothing, and that the leader commands nothing once that save has failed. With nothing to save, it may still obey `vm migrate` for as long as its lease lasts. |
+| Each controller in a Unix group of its own | Yes. It only marks their packets. |
+| The cut remembers a controller's ports | Stricter: a closed socket has no group, so its last write got through. The test failed because it was not cut off, and is unchanged. |
+| The inquest's judge, rewritten for separate machines | Yes on one machine, where clocks have no doubt and no disk is erased; and it now finds forks with no clock. One thing is looser: it knows a leftover process by its pulse, so it would miss one that is stopped. |
+
+The same reader looked for a history in which the controller discards the only good copy, and found one. A held copy was discarded if any
+host had a dead copy of that name with as high an epoch. But epochs start from the clock of the host that boots a VM, so an earlier VM of the name
+can have a higher one, and it comes back when a host's records are put back or a lost store is filled again. It even outranked the destination's
+word that the guest never ran. Now the dead copy must have the very epoch, and be on the move's destination if that is known. The price: a held copy
+whose VM moved on and died further away, with no word from its destination, waits for `vm stop`.
+
 ## What is left
 
 - A VM that went down with its host is listed as `failed` only until the controller restarts.

@@ -3,6 +3,7 @@
 use decant_api::agent::Release;
 use decant_api::{Fate, MigrationId, Phase, Vm, VmState};
 
+use super::moves::Move;
 use super::{Fleet, Order};
 
 /// A command that clears up after a move.
@@ -50,24 +51,33 @@ impl Fleet {
     /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the
     /// only one.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
-        // A destination keeps a dead copy only if it had taken the commit.
-        let died_later = |other: &Vm| other.state == VmState::Failed && other.epoch >= held.epoch;
-        if self.is_complete_elsewhere(held) || self.copies_of(&held.spec.name).any(died_later) {
+        let handover = self.handover_of(held);
+        // A destination keeps a dead copy only if it had taken the commit. Any other dead copy,
+        // however high its epoch, may be of an earlier VM of this name.
+        let is_dead_heir = |other: &Vm| {
+            (other.state, other.epoch) == (VmState::Failed, held.epoch)
+                && handover.is_none_or(|it| it.attempt.destination == other.host)
+        };
+        if self.is_complete_elsewhere(held) || self.copies_of(&held.spec.name).any(is_dead_heir) {
             return Some(false);
         }
-        let handover = self.moves.all().filter(|it| {
+        let verdict = handover?.destination.as_ref()?;
+        match (verdict.phase, verdict.failure.as_ref().map(|failure| failure.fate)) {
+            (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
+            (_, Some(Fate::Stayed)) => Some(true),
+            _ => None,
+        }
+    }
+
+    /// The move that left a copy held, unless its record was lost.
+    fn handover_of(&self, held: &Vm) -> Option<&Move> {
+        let candidates = self.moves.all().filter(|it| {
             let attempt = &it.attempt;
             attempt.vm == held.spec.name
                 && attempt.epoch == held.epoch
                 && attempt.source == held.host
         });
         // Controllers may have given two attempts one epoch. Only one can have reached the source.
-        let verdict = handover.filter(|it| it.source.is_some()).max_by_key(|it| it.number)?;
-        let verdict = verdict.destination.as_ref()?;
-        match (verdict.phase, verdict.failure.as_ref().map(|failure| failure.fate)) {
-            (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
-            (_, Some(Fate::Stayed)) => Some(true),
-            _ => None,
-        }
+        candidates.filter(|it| it.source.is_some()).max_by_key(|it| it.number)
     }
 }

@@ -194,6 +194,23 @@ fn a_held_copy_does_not_linger_behind_a_successor_that_died_with_no_record_of_th
     assert_eq!(script.step(), release(false));
 }
 
+/// Epochs start from the clock of the host that boots a VM, so an earlier VM's may be as high.
+#[test]
+fn a_held_copy_is_not_discarded_for_a_dead_vm_of_the_same_name() {
+    for epoch in [2, 3_600_000] {
+        let (mut script, attempt) = in_doubt();
+        script.add("c");
+        script.says("c", Some((Failed, epoch)), None);
+        assert_eq!(script.step(), []);
+        script.says("b", None, failed(&attempt, Fate::Stayed));
+        assert_eq!(script.step(), release(true));
+    }
+    let mut script = Script::new();
+    script.says("a", Some((Held, 2)), None);
+    script.says("b", Some((Failed, 3_600_000)), None);
+    assert_eq!(script.step(), []);
+}
+
 #[test]
 fn a_held_copy_whose_destination_forgot_is_left_to_an_operator() {
     let (mut script, _) = in_doubt();
