@@ -62,6 +62,8 @@ impl Credentials {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate.clone()], key)?;
         client.resumption = Resumption::disabled();
+        // The engine encrypts pages where they lie, with the keys that rustls agrees.
+        (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
 
         Ok(Self { principal, certificate, server: server.into(), client: client.into(), verifier })
     }

@@ -83,7 +83,7 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     let attempt = this.attempt();
     let is_incoming = matches!(this.standing().0, record::Step::Destination(_));
     let is_source = host.settings.identity.is_none()
-        || connection.peer() == Some(Principal::Host(attempt.source.clone()));
+        || connection.peer == Some(Principal::Host(attempt.source.clone()));
     if !(is_incoming && is_source && label == this.label()) {
         return Err(Refusal::Unknown);
     }

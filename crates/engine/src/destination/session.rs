@@ -75,7 +75,7 @@ impl Session {
     pub fn serve(&self, arrival: &Arrival, lane: Lane, connection: Connection) {
         let patience = (lane == Lane::Control).then_some(silence::CONNECTION);
         let connection = connection.with_patience(patience);
-        let Connection { sender, mut receiver } =
+        let Connection { sender, mut receiver, .. } =
             if lane == Lane::Urgent { connection.eager() } else { connection };
         let Err(error) = match lane {
             Lane::Control => self.serve_control(arrival, &mut receiver),

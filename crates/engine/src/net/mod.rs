@@ -1,9 +1,11 @@
 //! Frames over TCP, with or without TLS.
 
+mod records;
+mod socket;
 mod transport;
 
-use std::io::{self, IoSlice};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +13,13 @@ use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label, Malformed};
 use decant_protocol::handshake::{self, Hello, Reply};
 use decant_protocol::message;
 use decant_trust::{Identity, Principal};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::transport::{Reader, Transport, Wait};
+pub use self::socket::listen;
+use self::socket::{Socket, Wait};
+use self::transport::{Reader, Writer};
 use crate::silence;
 
 /// How long a thread on the urgent path stays awake after its last work.
@@ -34,7 +39,8 @@ pub enum Error {
 /// The sending half of a connection, which threads may share. It can also close the whole.
 #[derive(Clone)]
 pub struct Sender {
-    transport: Arc<Transport>,
+    socket: Arc<Socket>,
+    writer: Arc<Mutex<Writer>>,
     label: Label,
     wait: Wait,
 }
@@ -52,13 +58,8 @@ pub struct Receiver {
 pub struct Connection {
     pub sender: Sender,
     pub receiver: Receiver,
-}
-
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(address)?;
-    // Several migrations open all their streams at once, and a dropped SYN costs a second.
-    rustix::net::listen(&listener, 4096)?;
-    Ok(listener)
+    /// Whose certificate the peer showed, if the connection has TLS.
+    pub peer: Option<Principal>,
 }
 
 impl Connection {
@@ -75,7 +76,7 @@ impl Connection {
             let server = Principal::Host(name.into()).server_name();
             rustls::ClientConnection::new(identity.client_config(), server).map(Into::into)
         });
-        let socket = TcpStream::connect_timeout(&address, silence::CONNECTION / 3)?;
+        let socket = Socket::connect(address, silence::CONNECTION / 3)?;
         let mut this = Self::new(socket, tls, label, wait)?;
         this.sender.greet(hello)?;
         let reply = handshake::decode(this.receiver.frame(&[Kind::Handshake])?.1)?;
@@ -87,7 +88,8 @@ impl Connection {
         let wait = Wait::Until(Instant::now() + silence::CONNECTION);
         let tls =
             identity.map(|it| rustls::ServerConnection::new(it.server_config()).map(Into::into));
-        let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
+        let mut this =
+            Self::new(Socket::new(socket)?, tls, Label { migration: 0, epoch: 0 }, wait)?;
         let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
         let hello = handshake::decode(body)?;
         (this.sender.label, this.receiver.label) = (header.label, header.label);
@@ -95,15 +97,18 @@ impl Connection {
     }
 
     fn new(
-        socket: TcpStream,
+        socket: Socket,
         tls: Option<Result<rustls::Connection, rustls::Error>>,
         label: Label,
         wait: Wait,
     ) -> io::Result<Self> {
-        let transport = Transport::open(socket, tls.transpose().map_err(io::Error::other)?, wait)?;
-        let receiver =
-            Receiver { reader: Reader::new(transport.clone()), label, wait, body: Vec::new() };
-        Ok(Self { sender: Sender { transport, label, wait }, receiver })
+        let (socket, tls) = (Arc::new(socket), tls.transpose().map_err(io::Error::other)?);
+        let (writer, reader, certificate) = transport::open(&socket, tls, wait)?;
+        Ok(Self {
+            sender: Sender { socket, writer: Arc::new(writer.into()), label, wait },
+            receiver: Receiver { reader, label, wait, body: Vec::new() },
+            peer: certificate.and_then(|it| Principal::of(&it).ok()),
+        })
     }
 
     /// From now on, gives up only after this long without progress. `None` is never.
@@ -118,11 +123,6 @@ impl Connection {
         self.receiver.wait = Wait::Eagerly;
         self
     }
-
-    /// Whose certificate the peer showed, if the connection has TLS.
-    pub fn peer(&self) -> Option<Principal> {
-        Principal::of(&self.sender.transport.peer_certificate()?).ok()
-    }
 }
 
 impl Sender {
@@ -131,16 +131,15 @@ impl Sender {
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
-        self.transport.socket().local_addr()
+        self.socket.local_address()
     }
 
     /// Sends a frame, whole, and gives its size.
     pub fn frame(&self, header: Header, body: &[u8]) -> Result<usize, Error> {
         let sealed = header.seal(body);
-        let written =
-            self.transport.write(&mut [IoSlice::new(&sealed), IoSlice::new(body)], self.wait);
+        let mut writer = self.writer.lock();
         // Half a frame may have gone, so nothing can follow it.
-        written.inspect_err(|_| self.close())?;
+        writer.write(&sealed, body, self.wait).inspect_err(|_| self.close())?;
         Ok(HEADER_BYTES + body.len())
     }
 
@@ -157,7 +156,7 @@ impl Sender {
 
     /// Ends the connection, and wakes the threads that wait on it.
     pub fn close(&self) {
-        _ = self.transport.socket().shutdown(std::net::Shutdown::Both);
+        self.socket.close();
     }
 }
 

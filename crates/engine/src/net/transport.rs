@@ -1,209 +1,165 @@
-//! A byte stream that one thread reads while others write.
-//!
-//! TLS keeps both directions in one object, so nobody may wait for the socket while holding it.
-//! The socket therefore never blocks, and waiting is a `poll` between tries.
+//! The two directions of a byte stream, with or without TLS.
 
-use std::io::{self, BufReader, ErrorKind, IoSlice, Read, Write};
-use std::net::TcpStream;
+use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use nix::sys::socket::setsockopt;
-use nix::{libc, setsockopt_impl, sockopt_impl};
-use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::net::sockopt;
 use rustls::pki_types::CertificateDer;
 
-/// The most that one TLS record carries.
-const RECORD_BYTES: usize = 16 << 10;
+use super::records::{self, Key};
+use super::socket::{Socket, Wait};
 
-/// How long to wait for the socket.
-#[derive(Clone, Copy, Debug)]
-pub enum Wait {
-    /// Until then, in all.
-    Until(Instant),
-    /// This long for each bit of progress, or for ever.
-    Each(Option<Duration>),
-    /// For ever, and at first without sleeping, since waking a core takes longer than a fault should.
-    Eagerly,
+/// The most to take from the kernel at once. It is decrypted while it is still in the cache.
+const INTAKE_BYTES: usize = 128 << 10;
+
+pub struct Writer {
+    socket: Arc<Socket>,
+    key: Option<Key>,
+    sealed: Vec<u8>,
 }
 
-pub struct Transport {
-    socket: TcpStream,
-    tls: Option<Mutex<rustls::Connection>>,
-    /// Keeps one thread's bytes together.
-    writing: Mutex<()>,
-}
-
-impl Transport {
-    /// Sets the socket up, and goes through the TLS handshake if there is one.
-    pub fn open(
-        socket: TcpStream,
-        tls: Option<rustls::Connection>,
-        wait: Wait,
-    ) -> io::Result<Arc<Self>> {
-        socket.set_nodelay(true)?;
-        socket.set_nonblocking(true)?;
-        // BBR's probing shows in the tail of fault latency. Without cubic, the default will do.
-        _ = sockopt::set_tcp_congestion(&socket, "cubic");
-        let this = Self { socket, tls: tls.map(Mutex::new), writing: ().into() };
-        if let Some(tls) = &this.tls {
-            // A frame that goes to the kernel in one piece wakes its receiver less often.
-            tls.lock().set_buffer_limit(Some(1 << 20));
-            while tls.lock().is_handshaking() {
-                let ready = if tls.lock().wants_write() { PollFlags::OUT } else { PollFlags::IN };
-                match tls.lock().complete_io(&mut &this.socket) {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                        this.wait(ready, wait)?
-                    }
-                    other => drop(other?),
-                }
-            }
-        }
-        Ok(Arc::new(this))
-    }
-
-    pub fn socket(&self) -> &TcpStream {
-        &self.socket
-    }
-
-    pub fn peer_certificate(&self) -> Option<CertificateDer<'static>> {
-        self.tls.as_ref()?.lock().peer_certificates()?.first().cloned()
-    }
-
-    pub fn write(&self, mut parts: &mut [IoSlice], wait: Wait) -> io::Result<()> {
-        let _turn = self.writing.lock();
-        while !parts.is_empty() {
-            let taken = match &self.tls {
-                None => {
-                    self.retry(PollFlags::OUT, wait, || (&self.socket).write_vectored(parts))?
-                }
-                Some(tls) => {
-                    let taken = tls.lock().writer().write_vectored(parts)?;
-                    while tls.lock().wants_write() {
-                        self.retry(PollFlags::OUT, wait, || {
-                            tls.lock().write_tls(&mut &self.socket)
-                        })?;
-                    }
-                    taken
-                }
-            };
-            IoSlice::advance_slices(&mut parts, taken);
-        }
-        Ok(())
-    }
-
-    fn retry<T>(
-        &self,
-        ready: PollFlags,
-        wait: Wait,
-        mut attempt: impl FnMut() -> io::Result<T>,
-    ) -> io::Result<T> {
-        let mut began = None;
-        loop {
-            match attempt() {
-                Err(error)
-                    if error.kind() == ErrorKind::WouldBlock
-                        && matches!(wait, Wait::Eagerly)
-                        && began.get_or_insert_with(Instant::now).elapsed() < super::EAGER =>
-                {
-                    std::thread::yield_now()
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(ready, wait)?,
-                outcome => return outcome,
-            }
-        }
-    }
-
-    fn wait(&self, ready: PollFlags, wait: Wait) -> io::Result<()> {
-        let patience = match wait {
-            Wait::Until(deadline) => {
-                Some(deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?)
-            }
-            Wait::Each(patience) => patience,
-            Wait::Eagerly => None,
-        };
-        let timeout = patience.and_then(|patience| Timespec::try_from(patience).ok());
-        match rustix::event::poll(&mut [PollFd::new(&self.socket, ready)], timeout.as_ref()) {
-            Ok(0) => Err(ErrorKind::TimedOut.into()),
-            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-}
-
-/// The reading end of a transport.
 pub struct Reader {
-    transport: Arc<Transport>,
-    /// rustls would ask the kernel for 4 KiB at a time.
-    socket: BufReader<Socket>,
+    intake: Intake,
+    key: Option<Key>,
+    /// The contents of a record that had more than was asked for.
+    spare: Buffer,
 }
 
-struct Socket {
-    transport: Arc<Transport>,
-    /// How many bytes must have come before a `poll` returns.
-    low_water: usize,
-    /// How many more bytes the reader is sure to get.
-    expected: usize,
+/// Bytes from the socket.
+struct Intake {
+    socket: Arc<Socket>,
+    buffer: Buffer,
 }
 
-sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+struct Buffer {
+    bytes: Vec<u8>,
+    unread: Range<usize>,
+}
 
-impl Read for Socket {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let read = (&self.transport.socket).read(into);
-        // Sleep until the frame is here, instead of waking for each packet of it.
-        if read.is_err() && self.low_water != self.expected {
-            setsockopt(&self.transport.socket, LowWater, &self.expected)?;
-            self.low_water = self.expected;
+/// Goes through the TLS handshake if there is one, and gives the peer's certificate too.
+pub fn open(
+    socket: &Arc<Socket>,
+    tls: Option<rustls::Connection>,
+    wait: Wait,
+) -> io::Result<(Writer, Reader, Option<CertificateDer<'static>>)> {
+    let room = if tls.is_some() { INTAKE_BYTES } else { 4 << 10 };
+    let intake = Intake { socket: socket.clone(), buffer: Buffer::new(room) };
+    let mut reader = Reader { intake, key: None, spare: Buffer::new(records::MAX_BYTES) };
+    let mut writer = Writer { socket: socket.clone(), key: None, sealed: Vec::new() };
+    let Some(mut tls) = tls else { return Ok((writer, reader, None)) };
+
+    shake_hands(&mut tls, &mut reader.intake, wait)?;
+    let certificate = tls.peer_certificates().and_then(|chain| chain.first().cloned());
+    let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
+    (writer.key, reader.key) = (Some(Key::new(secrets.tx)), Some(Key::new(secrets.rx)));
+    Ok((writer, reader, certificate))
+}
+
+/// rustls gets one record at a time, so that it swallows nothing that follows the handshake.
+fn shake_hands(tls: &mut rustls::Connection, intake: &mut Intake, wait: Wait) -> io::Result<()> {
+    let mut outcome = Ok(());
+    loop {
+        // After a failure, this is the alert that tells the peer why.
+        let mut flight = Vec::new();
+        while tls.wants_write() {
+            tls.write_tls(&mut flight)?;
         }
-        read
+        let written = intake.socket.write_all(&mut [IoSlice::new(&flight)], wait);
+        outcome.and(written)?;
+        if !tls.is_handshaking() {
+            return Ok(());
+        }
+        let mut record = intake.record(1, wait)?;
+        while tls.read_tls(&mut record)? > 0 && !record.is_empty() {}
+        outcome = tls.process_new_packets().map(drop).map_err(io::Error::other);
+    }
+}
+
+impl Writer {
+    /// Gives a frame to the kernel in one piece, which wakes its receiver less often.
+    pub fn write(&mut self, header: &[u8], body: &[u8], wait: Wait) -> io::Result<()> {
+        let Some(key) = &mut self.key else {
+            return self.socket.write_all(&mut [IoSlice::new(header), IoSlice::new(body)], wait);
+        };
+        let middle = records::sealed_bytes(header.len());
+        let end = middle + records::sealed_bytes(body.len());
+        self.sealed.resize(self.sealed.len().max(end), 0);
+        key.seal(header, &mut self.sealed[..middle]).map_err(io::Error::other)?;
+        key.seal(body, &mut self.sealed[middle..end]).map_err(io::Error::other)?;
+        self.socket.write_all(&mut [IoSlice::new(&self.sealed[..end])], wait)
     }
 }
 
 impl Reader {
-    pub fn new(transport: Arc<Transport>) -> Self {
-        let capacity = if transport.tls.is_some() { 64 << 10 } else { 4 << 10 };
-        let socket = Socket { transport: transport.clone(), low_water: 1, expected: 1 };
-        Self { socket: BufReader::with_capacity(capacity, socket), transport }
-    }
-
     pub fn read_exact(&mut self, mut into: &mut [u8], wait: Wait) -> io::Result<()> {
-        let Self { transport, socket } = self;
         while !into.is_empty() {
-            // TLS may already hold all but a byte of one record.
-            socket.get_mut().expected = into.len().saturating_sub(RECORD_BYTES).max(1);
-            let read = transport.retry(PollFlags::IN, wait, || match &transport.tls {
-                None => socket.read(into),
-                Some(tls) => decrypt(&mut tls.lock(), socket, into),
-            });
-            match read {
-                Ok(0) => return Err(closed()),
-                Ok(len) => into = &mut into[len..],
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(closed()),
-                Err(error) => return Err(error),
-            }
+            let len = self.read(into, wait)?;
+            into = &mut into[len..];
         }
         Ok(())
     }
-}
 
-fn decrypt(
-    tls: &mut rustls::Connection,
-    socket: &mut impl Read,
-    into: &mut [u8],
-) -> io::Result<usize> {
-    loop {
-        match tls.reader().read(into) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            outcome => return outcome,
+    /// Fills some of `into`, all of which is sure to come.
+    fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
+        let Some(key) = &mut self.key else { return self.intake.read(into, wait) };
+        if self.spare.unread.is_empty() {
+            let record = self.intake.record(into.len(), wait)?;
+            if records::opened_bytes(record) <= into.len() {
+                return key.open(record, into).map_err(io::Error::other);
+            }
+            let len = key.open(record, &mut self.spare.bytes).map_err(io::Error::other)?;
+            self.spare.unread = 0..len;
         }
-        tls.read_tls(socket)?;
-        tls.process_new_packets().map_err(io::Error::other)?;
+        Ok(self.spare.take_into(into))
     }
 }
 
-fn closed() -> io::Error {
-    io::Error::new(ErrorKind::UnexpectedEof, "it was closed")
+impl Intake {
+    fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
+        if self.buffer.unread.is_empty() && into.len() >= self.buffer.bytes.len() {
+            return self.socket.read(into, into.len(), wait);
+        }
+        self.fill(1, into.len(), wait)?;
+        Ok(self.buffer.take_into(into))
+    }
+
+    /// The next TLS record. At least `expected` bytes are sure to come, counting from its start.
+    fn record(&mut self, expected: usize, wait: Wait) -> io::Result<&[u8]> {
+        let header = self.fill(records::HEADER_BYTES, expected, wait)?.first_chunk();
+        let length = records::length(*header.expect("it was filled")).map_err(io::Error::other)?;
+        self.fill(length, expected, wait)?;
+        Ok(self.buffer.take(length))
+    }
+
+    /// Gives all that is unread, once that is `least` bytes.
+    fn fill(&mut self, least: usize, expected: usize, wait: Wait) -> io::Result<&[u8]> {
+        let Buffer { bytes, unread } = &mut self.buffer;
+        if unread.len() < least {
+            bytes.copy_within(unread.clone(), 0);
+            *unread = 0..unread.len();
+            while unread.end < least {
+                let expected = expected.max(least) - unread.end;
+                unread.end += self.socket.read(&mut bytes[unread.end..], expected, wait)?;
+            }
+        }
+        Ok(&bytes[unread.clone()])
+    }
+}
+
+impl Buffer {
+    fn new(room: usize) -> Self {
+        Self { bytes: vec![0; room], unread: 0..0 }
+    }
+
+    fn take(&mut self, most: usize) -> &[u8] {
+        let start = self.unread.start;
+        self.unread.start = self.unread.end.min(start + most);
+        &self.bytes[start..self.unread.start]
+    }
+
+    fn take_into(&mut self, into: &mut [u8]) -> usize {
+        let taken = self.take(into.len());
+        into[..taken.len()].copy_from_slice(taken);
+        taken.len()
+    }
 }

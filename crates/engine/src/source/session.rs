@@ -118,7 +118,7 @@ impl Dialer {
 
     /// Fails if the session could not begin. The end of one that did is reported at once instead.
     fn run_session(&self, outbox: &Outbox) -> Result<(), Error> {
-        let Connection { sender: control, mut receiver } = self.dial_control()?;
+        let Connection { sender: control, mut receiver, .. } = self.dial_control()?;
         if !self.catch_up(&mut receiver, outbox)? {
             return Ok(());
         }

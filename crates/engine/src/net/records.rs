@@ -1,0 +1,172 @@
+//! TLS 1.3's records (RFC 8446, section 5), under the keys that rustls has agreed. No I/O.
+//!
+//! ```text
+//! 23 | 3, 3 | length u16 | encrypted: contents, their type, any zeros | tag
+//! ```
+//!
+//! rustls would copy every page four more times, and make a connection's reader and writer share a
+//! lock. It hands over its keys for kernel TLS, which does just what this does.
+
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use rustls::crypto::cipher::{self, Iv};
+use rustls::{AlertDescription, ConnectionTrafficSecrets};
+
+pub const HEADER_BYTES: usize = 5;
+
+/// The most that one record carries.
+pub const CONTENT_BYTES: usize = 16 << 10;
+
+/// The longest record that a peer may send.
+pub const MAX_BYTES: usize = HEADER_BYTES + CONTENT_BYTES + 256;
+
+const TAG_BYTES: usize = 16;
+const ALERT: u8 = 21;
+const DATA: u8 = 23;
+
+/// As many records as AES-GCM should protect with one key: 256 GiB of pages.
+const KEY_RECORDS: u64 = 1 << 24;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the peer does not speak TLS; do both hosts agree on TLS or plain TCP?")]
+    NotTls,
+    #[error("a TLS record was damaged or forged")]
+    Forged,
+    #[error("the peer ended TLS with the alert {0:?}")]
+    Alert(AlertDescription),
+    #[error("the peer sent a TLS message that has no place after the handshake")]
+    Unexpected,
+    /// Connections are replaced when they break, so there is no need to replace keys as well.
+    #[error("the connection has carried all that its key should")]
+    WornOut,
+}
+
+/// One direction of a connection.
+pub struct Key {
+    key: LessSafeKey,
+    iv: Iv,
+    sequence: u64,
+}
+
+/// The length of the record that starts with `header`, header and all.
+pub fn length(header: [u8; HEADER_BYTES]) -> Result<usize, Error> {
+    let length = HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]));
+    if header[1] == 3 && length <= MAX_BYTES { Ok(length) } else { Err(Error::NotTls) }
+}
+
+/// The room that `bytes` of contents take, once sealed.
+pub fn sealed_bytes(bytes: usize) -> usize {
+    bytes + bytes.div_ceil(CONTENT_BYTES) * (HEADER_BYTES + 1 + TAG_BYTES)
+}
+
+/// The room that opening `record` needs, which is a little more than its contents.
+pub fn opened_bytes(record: &[u8]) -> usize {
+    record.len().saturating_sub(HEADER_BYTES + TAG_BYTES)
+}
+
+impl Key {
+    pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
+        let (algorithm, key, iv) = match secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
+            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
+            _ => unreachable!("only AES-GCM is offered"),
+        };
+        let key = UnboundKey::new(algorithm, key.as_ref()).expect("the key fits its cipher");
+        Self { key: LessSafeKey::new(key), iv, sequence }
+    }
+
+    /// Fills `into`, which has [`sealed_bytes`], with records of `contents`.
+    pub fn seal(&mut self, contents: &[u8], into: &mut [u8]) -> Result<(), Error> {
+        let records = into.chunks_mut(sealed_bytes(CONTENT_BYTES));
+        for (contents, record) in contents.chunks(CONTENT_BYTES).zip(records) {
+            let (header, body) = record.split_at_mut(HEADER_BYTES);
+            let [high, low] = (body.len() as u16).to_be_bytes();
+            header.copy_from_slice(&[DATA, 3, 3, high, low]);
+            let (nonce, (hidden, tail)) = (self.next_nonce()?, body.split_at_mut(contents.len()));
+            self.key
+                .seal_out_of_place_scatter(
+                    nonce,
+                    Aad::from(header),
+                    contents,
+                    hidden,
+                    &[DATA],
+                    tail,
+                )
+                .expect("the lengths agree");
+        }
+        Ok(())
+    }
+
+    /// Puts the contents of `record` at the start of `into`, and says how long they are.
+    pub fn open(&mut self, record: &[u8], into: &mut [u8]) -> Result<usize, Error> {
+        let (header, body) = record.split_at(HEADER_BYTES);
+        let (hidden, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::Forged)?;
+        let (nonce, opened) = (self.next_nonce()?, &mut into[..hidden.len()]);
+        let intact = self.key.open_separate_gather(nonce, Aad::from(header), hidden, tag, opened);
+        intact.map_err(|_| Error::Forged)?;
+        let end = opened.iter().rposition(|&byte| byte != 0).ok_or(Error::Unexpected)?;
+        match (opened[end], &opened[..end]) {
+            (DATA, _) => Ok(end),
+            (ALERT, &[_level, description]) => Err(Error::Alert(description.into())),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    fn next_nonce(&mut self) -> Result<Nonce, Error> {
+        if self.sequence >= KEY_RECORDS {
+            return Err(Error::WornOut);
+        }
+        let nonce = cipher::Nonce::new(&self.iv, self.sequence);
+        self.sequence += 1;
+        Ok(Nonce::assume_unique_for_key(nonce.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(sequence: u64) -> Key {
+        let (key, iv) = ([7; 32].into(), [9; 12].into());
+        Key::new((sequence, ConnectionTrafficSecrets::Aes256Gcm { key, iv }))
+    }
+
+    fn seal(key: &mut Key, contents: &[u8]) -> Result<Vec<u8>, Error> {
+        let mut record = vec![0; sealed_bytes(contents.len())];
+        key.seal(contents, &mut record).map(|()| record)
+    }
+
+    fn open(key: &mut Key, record: &[u8]) -> Result<Vec<u8>, Error> {
+        let mut contents = vec![0; opened_bytes(record)];
+        key.open(record, &mut contents).map(|len| contents[..len].to_vec())
+    }
+
+    #[test]
+    fn opens_a_record_once_and_in_its_turn() {
+        let (mut sender, mut receiver) = (key(0), key(0));
+        let [first, second] = [b"one\0", b"two\0"].map(|it| seal(&mut sender, it).unwrap());
+        assert_eq!(open(&mut key(0), &second), Err(Error::Forged));
+        assert_eq!(open(&mut receiver, &first).unwrap(), b"one\0");
+        assert_eq!(open(&mut receiver, &first), Err(Error::Forged));
+    }
+
+    #[test]
+    fn every_flipped_bit_and_every_shortening_is_caught() {
+        let record = seal(&mut key(0), b"a page").unwrap();
+        for bit in 0..record.len() * 8 {
+            let mut damaged = record.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(open(&mut key(0), &damaged), Err(Error::Forged), "bit {bit}");
+        }
+        for len in HEADER_BYTES..record.len() {
+            assert_eq!(open(&mut key(0), &record[..len]), Err(Error::Forged), "{len} bytes");
+        }
+    }
+
+    #[test]
+    fn a_key_wears_out() {
+        let mut key = key(KEY_RECORDS - 1);
+        assert!(seal(&mut key, b"last").is_ok());
+        assert_eq!(seal(&mut key, b"more"), Err(Error::WornOut));
+    }
+}
