@@ -29,8 +29,7 @@ use decant_vmm::Vmm;
 use parking_lot::Mutex;
 
 use crate::destination::Arrival;
-/// For the fuzzer, which gives it a memory of its own.
-#[doc(hidden)]
+/// For the fuzzer, which gives it a memory of its own.#[doc(hidden)]
 pub use crate::destination::stage;
 pub use crate::error::Error;
 use crate::link::Link;
@@ -116,6 +115,7 @@ struct Host {
     format: Format,
     listener: TcpListener,
     link: Link,
+    porters: Arc<net::Porters>,
     moves: Mutex<BTreeMap<MigrationId, Move>>,
     /// The incoming migrations that still take connections.
     arrivals: Mutex<BTreeMap<MigrationId, Arc<Arrival>>>,
@@ -129,6 +129,7 @@ impl Engine {
             net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
         Ok(Self(Arc::new(Host {
             format: Format::ours(settings.zero_pages),
+            porters: net::Porters::start(),
             link: Link::new(settings.bandwidth),
             settings,
             listener,

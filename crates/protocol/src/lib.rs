@@ -6,6 +6,7 @@
 //! - [`handover`] decides which host may run the guest.
 
 pub mod backlog;
+mod buffer;
 pub mod claims;
 pub mod compression;
 pub mod frame;
@@ -17,5 +18,6 @@ pub mod pages;
 mod text;
 mod units;
 
+pub use buffer::Buffer;
 pub use page_set::PageSet;
 pub use units::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span, StreamId};

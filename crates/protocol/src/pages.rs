@@ -11,7 +11,7 @@ use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, Round, Span};
+use crate::{Buffer, PAGE_BYTES, Round, Span};
 
 /// The most pages whose contents one frame carries.
 pub const MAX_DATA_PAGES: u32 = 128;
@@ -62,8 +62,7 @@ struct WireRun {
 /// Builds bodies, one after another, in one buffer.
 #[derive(Debug, Default)]
 pub struct Builder {
-    /// Never shrinks, so that reusing it costs no zeroing.
-    buffer: Vec<u8>,
+    buffer: Buffer,
     data_bytes: usize,
     runs: Vec<Run>,
 }
@@ -85,7 +84,7 @@ impl Builder {
     pub fn page(&mut self, span: Span, elide_zeros: bool, copy: impl FnOnce(&mut [u8])) {
         static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
         assert_eq!(span.len(), 1);
-        let contents = self.room(self.data_bytes, PAGE_BYTES);
+        let contents = self.buffer.refill(self.data_bytes, PAGE_BYTES);
         // Look at the copy, not the original, which a running guest may change in between.
         copy(contents);
         if elide_zeros && *contents == ZEROS {
@@ -102,17 +101,16 @@ impl Builder {
     }
 
     /// The finished body.
-    pub fn finish(&mut self) -> &[u8] {
-        let mut end = self.data_bytes;
-        for index in 0..self.runs.len() {
-            let Run { span, fill } = self.runs[index];
+    pub fn finish(&mut self) -> &mut Buffer {
+        self.buffer.truncate(self.data_bytes);
+        for &Run { span, fill } in &self.runs {
             let len = u16::try_from(span.len()).expect("a batch is at most MAX_PAGES");
             let run =
                 WireRun { start: span.start.into(), len: len.into(), fill: fill as u8, zero: 0 };
-            end = self.append(end, run.as_bytes());
+            self.buffer.append(run.as_bytes());
         }
-        end = self.append(end, U32::new(self.runs.len() as u32).as_bytes());
-        &self.buffer[..end]
+        self.buffer.append(U32::new(self.runs.len() as u32).as_bytes());
+        &mut self.buffer
     }
 
     fn push(&mut self, run: Run) {
@@ -122,18 +120,6 @@ impl Builder {
             }
             _ => self.runs.push(run),
         }
-    }
-
-    fn append(&mut self, at: usize, bytes: &[u8]) -> usize {
-        self.room(at, bytes.len()).copy_from_slice(bytes);
-        at + bytes.len()
-    }
-
-    fn room(&mut self, at: usize, len: usize) -> &mut [u8] {
-        if self.buffer.len() < at + len {
-            self.buffer.resize(at + len, 0);
-        }
-        &mut self.buffer[at..at + len]
     }
 }
 

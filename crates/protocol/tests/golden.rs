@@ -127,7 +127,7 @@ fn pages_plain_and_packed() {
         builder.page(Span::page(page), true, |contents| contents.fill(byte));
     }
     builder.mark(Run { span: Span::new(512, 812), fill: Fill::Keep });
-    let body = builder.finish();
+    let body: &[u8] = builder.finish();
     let header = Header { kind: Kind::Pages, label: LABEL, round: Round::FINAL, batch: BatchId(9) };
     assert_frame(&bytes("pages"), header, body);
     let pages = Pages::parse(body, header.round, 1024).unwrap();

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+pub use self::path::Ping;
 use self::scheduler::{FlowId, Scheduler, Turn};
 
 #[derive(Clone)]
@@ -119,9 +120,8 @@ impl Flow {
         self.link.change(|scheduler, _| scheduler.set_urgent(self.id, urgent));
     }
 
-    /// A ping came back, and says whether a guest is arriving at the destination.
-    pub fn pinged(&self, round_trip: Duration, has_arrivals: bool) {
-        self.link.change(|scheduler, now| scheduler.pinged(self.id, round_trip, has_arrivals, now));
+    pub fn pinged(&self, ping: Ping) {
+        self.link.change(|scheduler, now| scheduler.pinged(self.id, ping, now));
     }
 
     /// There will be no more pings until the next session.

@@ -22,6 +22,16 @@ const SATURATED: Duration = Duration::from_micros(500);
 /// Pings without a queue that show room on the network. A full one's queue can be empty for a moment.
 const CLEAR_PINGS: u8 = 3;
 
+/// What a ping found.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ping {
+    pub round_trip: Duration,
+    /// How long bulk frames wait to get into the kernel. Pings and faults go past that queue.
+    pub backlog: Duration,
+    /// Whether a guest is arriving at the destination.
+    pub has_arrivals: bool,
+}
+
 #[derive(Debug)]
 pub struct Path {
     in_flight: usize,
@@ -35,6 +45,7 @@ pub struct Path {
     idle_trip: Option<Duration>,
     /// The last few pings, the latest first.
     trips: [Duration; 8],
+    backlog: Duration,
     /// How many more pings must meet no queue before it is clear.
     doubt: u8,
 }
@@ -49,6 +60,7 @@ impl Path {
             latency: None,
             idle_trip: None,
             trips: Default::default(),
+            backlog: Duration::ZERO,
             doubt: 0,
         }
     }
@@ -81,7 +93,7 @@ impl Path {
 
     /// Whether the network is the bottleneck.
     pub fn is_saturated(&self) -> bool {
-        self.latest_queue() >= SATURATED
+        self.latest_queue() + self.backlog >= SATURATED
     }
 
     /// How long a rate must be watched to be believed.
@@ -103,14 +115,15 @@ impl Path {
         self.trips[0].saturating_sub(self.idle_trip())
     }
 
-    pub fn pinged(&mut self, round_trip: Duration, unloaded: bool) {
+    pub fn pinged(&mut self, Ping { round_trip, backlog, .. }: Ping, unloaded: bool) {
+        self.backlog = backlog;
         self.trips.rotate_right(1);
         self.trips[0] = round_trip;
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }
         self.doubt = if self.is_saturated() { CLEAR_PINGS } else { self.doubt.saturating_sub(1) };
-        let queue = self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip());
+        let queue = self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip()) + backlog;
         let slack = (self.slack + WANTED_QUEUE / 4).saturating_sub(queue / 4);
         self.slack = slack.clamp(*SLACK.start(), *SLACK.end());
     }

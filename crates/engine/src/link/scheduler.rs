@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 use super::pacer::{Clock, Pace};
-use super::path::Path;
+use super::path::{Path, Ping};
 
 /// The queue at which pacing retreats, if round trips are short.
 const TOLERATED: Duration = Duration::from_micros(150);
@@ -207,12 +207,12 @@ impl Scheduler {
         }
     }
 
-    pub fn pinged(&mut self, id: FlowId, round_trip: Duration, asked_to_hurry: bool, now: Instant) {
-        self.flow(id).asked_to_hurry = asked_to_hurry;
+    pub fn pinged(&mut self, id: FlowId, ping: Ping, now: Instant) {
+        self.flow(id).asked_to_hurry = ping.has_arrivals;
         let (to, steers) = (self.flows[&id].to, self.is_hurried(&self.flows[&id]));
         let unloaded = self.is_idle() || self.pace.is_some();
         let path = self.paths.get_mut(&to).expect("a flow has its path");
-        path.pinged(round_trip, unloaded);
+        path.pinged(ping, unloaded);
         if let Some(pace) = self.pace.as_mut().filter(|_| steers)
             && path.queue() > TOLERATED.max(path.idle_trip() / 2)
         {

@@ -1,8 +1,12 @@
 //! Frames over TCP, with or without TLS.
 
+mod crew;
+mod parcel;
+mod porters;
+mod reader;
 mod records;
 mod socket;
-mod transport;
+mod tls;
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
@@ -11,15 +15,18 @@ use std::time::{Duration, Instant};
 
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label, Malformed};
 use decant_protocol::handshake::{self, Hello, Reply};
-use decant_protocol::message;
+use decant_protocol::{Buffer, message};
 use decant_trust::{Identity, Principal};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::parcel::Parcel;
+pub use self::porters::Porters;
+use self::reader::Reader;
+use self::records::Key;
 pub use self::socket::listen;
 use self::socket::{Socket, Wait};
-use self::transport::{Reader, Writer};
 use crate::silence;
 
 /// How long a thread on the urgent path stays awake after its last work.
@@ -40,7 +47,9 @@ pub enum Error {
 #[derive(Clone)]
 pub struct Sender {
     socket: Arc<Socket>,
-    writer: Arc<Mutex<Writer>>,
+    /// Held while a frame is sealed and written, which keeps frames whole and in order.
+    key: Arc<Mutex<Option<Key>>>,
+    porters: Option<Arc<Porters>>,
     label: Label,
     wait: Wait,
 }
@@ -50,8 +59,7 @@ pub struct Receiver {
     reader: Reader,
     label: Label,
     wait: Wait,
-    /// Never shrinks, so that reusing it costs no zeroing.
-    body: Vec<u8>,
+    body: Buffer,
 }
 
 /// A connection that has been through its handshake.
@@ -102,13 +110,18 @@ impl Connection {
         label: Label,
         wait: Wait,
     ) -> io::Result<Self> {
-        let (socket, tls) = (Arc::new(socket), tls.transpose().map_err(io::Error::other)?);
-        let (writer, reader, certificate) = transport::open(&socket, tls, wait)?;
-        Ok(Self {
-            sender: Sender { socket, writer: Arc::new(writer.into()), label, wait },
-            receiver: Receiver { reader, label, wait, body: Vec::new() },
-            peer: certificate.and_then(|it| Principal::of(&it).ok()),
-        })
+        let socket = Arc::new(socket);
+        let (key, reader, peer) = match tls.transpose().map_err(io::Error::other)? {
+            None => (None, Reader::plain(socket.clone()), None),
+            Some(tls) => {
+                let tls::Agreed { sending_key, reader, peer } =
+                    tls::shake_hands(&socket, tls, wait)?;
+                (Some(sending_key), reader, peer)
+            }
+        };
+        let sender = Sender { socket, key: Arc::new(key.into()), porters: None, label, wait };
+        let receiver = Receiver { reader, label, wait, body: Buffer::default() };
+        Ok(Self { sender, receiver, peer })
     }
 
     /// From now on, gives up only after this long without progress. `None` is never.
@@ -134,24 +147,39 @@ impl Sender {
         self.socket.local_address()
     }
 
-    /// Sends a frame, whole, and gives its size.
-    pub fn frame(&self, header: Header, body: &[u8]) -> Result<usize, Error> {
-        let sealed = header.seal(body);
-        let mut writer = self.writer.lock();
+    /// From now on, its frames take their turn with the host's other bulk traffic.
+    pub fn through(self, porters: Arc<Porters>) -> Self {
+        Self { porters: Some(porters), ..self }
+    }
+
+    /// Sends a frame, whole, and gives its size. It may leave `body` encrypted.
+    pub fn frame(&self, header: Header, body: &mut Buffer) -> Result<usize, Error> {
+        let mut key = self.key.lock();
+        let sent =
+            Parcel::new(header, std::mem::take(body), key.as_mut()).and_then(|mut parcel| {
+                if let Some(porters) = &self.porters {
+                    parcel = porters.carry(&self.socket, parcel);
+                }
+                parcel.write(&self.socket, self.wait).map(|()| parcel.body)
+            });
         // Half a frame may have gone, so nothing can follow it.
-        writer.write(&sealed, body, self.wait).inspect_err(|_| self.close())?;
+        *body = sent.inspect_err(|_| self.close())?;
         Ok(HEADER_BYTES + body.len())
     }
 
     /// Sends a [`Hello`] or a [`Reply`].
     pub fn greet(&self, greeting: &impl Serialize) -> Result<(), Error> {
-        self.frame(Header::plain(Kind::Handshake, self.label), &handshake::encode(greeting))
-            .map(drop)
+        self.frame(
+            Header::plain(Kind::Handshake, self.label),
+            &mut handshake::encode(greeting).into(),
+        )
+        .map(drop)
     }
 
     /// Sends a message. A failure closes the connection, which is how its reader hears of it.
     pub fn tell(&self, message: &impl Serialize) {
-        _ = self.frame(Header::plain(Kind::Message, self.label), &message::encode(message));
+        _ = self
+            .frame(Header::plain(Kind::Message, self.label), &mut message::encode(message).into());
     }
 
     /// Ends the connection, and wakes the threads that wait on it.
@@ -177,14 +205,13 @@ impl Receiver {
         self.reader.read_exact(&mut header, self.wait)?;
         let expected = Header::open(header, kinds)?;
         // The buffer grows only as the body really comes, whatever length the header claims.
-        let mut filled = 0;
-        while filled < expected.body_bytes {
-            let end = expected.body_bytes.min(filled + (1 << 20));
-            self.body.resize(self.body.len().max(end), 0);
-            self.reader.read_exact(&mut self.body[filled..end], self.wait)?;
-            filled = end;
+        self.body.truncate(0);
+        while self.body.len() < expected.body_bytes {
+            let filled = self.body.len();
+            let more = self.body.refill(filled, (expected.body_bytes - filled).min(1 << 20));
+            self.reader.read_exact(more, self.wait)?;
         }
-        expected.verify(&self.body[..filled])?;
-        Ok((expected.header, &self.body[..filled]))
+        expected.verify(&self.body)?;
+        Ok((expected.header, &self.body))
     }
 }

@@ -20,6 +20,7 @@ pub const CONTENT_BYTES: usize = 16 << 10;
 pub const MAX_BYTES: usize = HEADER_BYTES + CONTENT_BYTES + 256;
 
 const TAG_BYTES: usize = 16;
+const TAIL_BYTES: usize = 1 + TAG_BYTES;
 const ALERT: u8 = 21;
 const DATA: u8 = 23;
 
@@ -48,15 +49,16 @@ pub struct Key {
     sequence: u64,
 }
 
+/// What goes before and after a record's encrypted contents.
+pub struct Wrapping {
+    pub header: [u8; HEADER_BYTES],
+    pub tail: [u8; TAIL_BYTES],
+}
+
 /// The length of the record that starts with `header`, header and all.
 pub fn length(header: [u8; HEADER_BYTES]) -> Result<usize, Error> {
     let length = HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]));
     if header[1] == 3 && length <= MAX_BYTES { Ok(length) } else { Err(Error::NotTls) }
-}
-
-/// The room that `bytes` of contents take, once sealed.
-pub fn sealed_bytes(bytes: usize) -> usize {
-    bytes + bytes.div_ceil(CONTENT_BYTES) * (HEADER_BYTES + 1 + TAG_BYTES)
 }
 
 /// The room that opening `record` needs, which is a little more than its contents.
@@ -75,26 +77,16 @@ impl Key {
         Self { key: LessSafeKey::new(key), iv, sequence }
     }
 
-    /// Fills `into`, which has [`sealed_bytes`], with records of `contents`.
-    pub fn seal(&mut self, contents: &[u8], into: &mut [u8]) -> Result<(), Error> {
-        let records = into.chunks_mut(sealed_bytes(CONTENT_BYTES));
-        for (contents, record) in contents.chunks(CONTENT_BYTES).zip(records) {
-            let (header, body) = record.split_at_mut(HEADER_BYTES);
-            let [high, low] = (body.len() as u16).to_be_bytes();
-            header.copy_from_slice(&[DATA, 3, 3, high, low]);
-            let (nonce, (hidden, tail)) = (self.next_nonce()?, body.split_at_mut(contents.len()));
-            self.key
-                .seal_out_of_place_scatter(
-                    nonce,
-                    Aad::from(header),
-                    contents,
-                    hidden,
-                    &[DATA],
-                    tail,
-                )
-                .expect("the lengths agree");
-        }
-        Ok(())
+    /// Encrypts up to [`CONTENT_BYTES`] in place.
+    pub fn seal(&mut self, contents: &mut [u8]) -> Result<Wrapping, Error> {
+        assert!(contents.len() <= CONTENT_BYTES);
+        let [high, low] = ((contents.len() + TAIL_BYTES) as u16).to_be_bytes();
+        let (header, mut tail) = ([DATA, 3, 3, high, low], [0; TAIL_BYTES]);
+        let nonce = self.next_nonce()?;
+        self.key
+            .seal_in_place_scatter(nonce, Aad::from(header), contents, &[DATA], &mut tail)
+            .expect("the tail has room for the type and the tag");
+        Ok(Wrapping { header, tail })
     }
 
     /// Puts the contents of `record` at the start of `into`, and says how long they are.
@@ -132,8 +124,8 @@ mod tests {
     }
 
     fn seal(key: &mut Key, contents: &[u8]) -> Result<Vec<u8>, Error> {
-        let mut record = vec![0; sealed_bytes(contents.len())];
-        key.seal(contents, &mut record).map(|()| record)
+        let mut contents = contents.to_vec();
+        key.seal(&mut contents).map(|it| [&it.header, &contents[..], &it.tail].concat())
     }
 
     fn open(key: &mut Key, record: &[u8]) -> Result<Vec<u8>, Error> {

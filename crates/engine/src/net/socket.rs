@@ -17,6 +17,8 @@ sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 /// How long to wait for the socket.
 #[derive(Clone, Copy, Debug)]
 pub enum Wait {
+    /// Not at all.
+    Never,
     /// Until then, in all.
     Until(Instant),
     /// This long for each bit of progress, or for ever.
@@ -95,13 +97,9 @@ impl Socket {
         }
     }
 
-    pub fn write_all(&self, mut parts: &mut [IoSlice], wait: Wait) -> io::Result<()> {
-        while !parts.is_empty() {
-            let taken =
-                self.retry(PollFlags::OUT, wait, || (&self.stream).write_vectored(parts))?;
-            IoSlice::advance_slices(&mut parts, taken);
-        }
-        Ok(())
+    /// Writes at least a byte.
+    pub fn write(&self, parts: &[IoSlice], wait: Wait) -> io::Result<usize> {
+        self.retry(PollFlags::OUT, wait, || (&self.stream).write_vectored(parts))
     }
 
     fn retry<T>(
@@ -129,6 +127,7 @@ impl Socket {
     /// Says whether the socket is ready. If not, a signal came.
     fn sleep(&self, ready: PollFlags, wait: Wait) -> io::Result<bool> {
         let patience = match wait {
+            Wait::Never => return Err(ErrorKind::WouldBlock.into()),
             Wait::Until(deadline) => {
                 Some(deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?)
             }

@@ -22,7 +22,7 @@ use decant_protocol::{PageSet, Round, StreamId, compression};
 use super::driver::{Inbox, Input};
 use super::outbox::Outbox;
 use super::streams::Streams;
-use crate::link::Flow;
+use crate::link::{Flow, Ping};
 use crate::net::{self, Connection, Receiver, Sender};
 use crate::silence::{self, Ear, TICK};
 use crate::{Error, Host, Move};
@@ -84,7 +84,7 @@ impl Dialer {
     pub fn dial_stream(&self) -> Result<(StreamId, Sender, bool), Error> {
         let stream = StreamId(self.streams.fetch_add(1, Ordering::Relaxed));
         let (connection, features) = self.dial(Lane::Bulk(stream))?;
-        let sender = connection.with_patience(None).sender;
+        let sender = connection.with_patience(None).sender.through(self.host.porters.clone());
         self.this.add_stream(sender.local_address().map_err(net::Error::from)?);
         Ok((stream, sender, features.contains(compression::FEATURE)))
     }
@@ -173,7 +173,7 @@ impl Dialer {
         control.tell(&ToDestination::Ping);
         let Pong { heard, has_arrivals } = pongs.recv().ok()?;
         let round_trip = heard.saturating_duration_since(sent);
-        self.flow.pinged(round_trip, has_arrivals);
+        self.flow.pinged(Ping { round_trip, backlog: self.host.porters.backlog(), has_arrivals });
         Some(round_trip)
     }
 

@@ -26,5 +26,5 @@ pub fn feed(input: &[u8]) -> Option<()> {
 }
 
 fn pack(body: &[u8]) -> Vec<u8> {
-    Codec::default().pack(body).expect("it is repetitive").into()
+    Codec::default().pack(body).expect("it is repetitive").to_vec()
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use decant_protocol::PAGE_BYTES;
 use decant_protocol::pages::MAX_DATA_PAGES;
 
-use super::{FlowId, Scheduler, Turn};
+use super::{FlowId, Ping, Scheduler, Turn};
 
 /// In bytes a second.
 pub const GBIT: f64 = 1.25e8;
@@ -126,7 +126,7 @@ impl Network {
     fn ping(&mut self, id: FlowId) {
         let (now, sender) = (self.now, self.sender(id));
         if let Some((left, answered)) = sender.ping.take_if(|ping| ping.1 <= now) {
-            self.scheduler.pinged(id, answered - left, false, now);
+            self.scheduler.pinged(id, Ping { round_trip: answered - left, ..Ping::default() }, now);
             let (next, queue) =
                 (left + self.scheduler.ping_interval(id), answered - left - self.round_trip);
             let sender = self.sender(id);

@@ -1,0 +1,113 @@
+//! The bytes that come from a socket, with or without TLS.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::records::{self, Key};
+use super::socket::{Socket, Wait};
+
+pub struct Reader {
+    intake: Intake,
+    key: Option<Key>,
+    /// The contents of a record that had more than was asked for.
+    spare: Pending,
+}
+
+/// Bytes from the socket.
+pub struct Intake {
+    socket: Arc<Socket>,
+    pending: Pending,
+}
+
+struct Pending {
+    bytes: Vec<u8>,
+    unread: Range<usize>,
+}
+
+impl Reader {
+    pub fn plain(socket: Arc<Socket>) -> Self {
+        Self { intake: Intake::new(socket, 4 << 10), key: None, spare: Pending::new(0) }
+    }
+
+    /// Carries on from a TLS handshake.
+    pub fn decrypting(intake: Intake, key: Key) -> Self {
+        Self { intake, key: Some(key), spare: Pending::new(records::MAX_BYTES) }
+    }
+
+    pub fn read_exact(&mut self, mut into: &mut [u8], wait: Wait) -> io::Result<()> {
+        while !into.is_empty() {
+            let len = self.read(into, wait)?;
+            into = &mut into[len..];
+        }
+        Ok(())
+    }
+
+    /// Fills some of `into`, all of which is sure to come.
+    fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
+        let Some(key) = &mut self.key else { return self.intake.read(into, wait) };
+        if self.spare.unread.is_empty() {
+            let record = self.intake.record(into.len(), wait)?;
+            if records::opened_bytes(record) <= into.len() {
+                return key.open(record, into).map_err(io::Error::other);
+            }
+            let len = key.open(record, &mut self.spare.bytes).map_err(io::Error::other)?;
+            self.spare.unread = 0..len;
+        }
+        Ok(self.spare.take_into(into))
+    }
+}
+
+impl Intake {
+    pub fn new(socket: Arc<Socket>, room: usize) -> Self {
+        Self { socket, pending: Pending::new(room) }
+    }
+
+    fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
+        if self.pending.unread.is_empty() && into.len() >= self.pending.bytes.len() {
+            return self.socket.read(into, into.len(), wait);
+        }
+        self.fill(1, into.len(), wait)?;
+        Ok(self.pending.take_into(into))
+    }
+
+    /// The next TLS record. At least `expected` bytes are sure to come, counting from its start.
+    pub fn record(&mut self, expected: usize, wait: Wait) -> io::Result<&[u8]> {
+        let header = self.fill(records::HEADER_BYTES, expected, wait)?.first_chunk();
+        let length = records::length(*header.expect("it was filled")).map_err(io::Error::other)?;
+        self.fill(length, expected, wait)?;
+        Ok(self.pending.take(length))
+    }
+
+    /// Gives all that is unread, once that is `least` bytes.
+    fn fill(&mut self, least: usize, expected: usize, wait: Wait) -> io::Result<&[u8]> {
+        let Pending { bytes, unread } = &mut self.pending;
+        if unread.len() < least {
+            bytes.copy_within(unread.clone(), 0);
+            *unread = 0..unread.len();
+            while unread.end < least {
+                let expected = expected.max(least) - unread.end;
+                unread.end += self.socket.read(&mut bytes[unread.end..], expected, wait)?;
+            }
+        }
+        Ok(&bytes[unread.clone()])
+    }
+}
+
+impl Pending {
+    fn new(room: usize) -> Self {
+        Self { bytes: vec![0; room], unread: 0..0 }
+    }
+
+    fn take(&mut self, most: usize) -> &[u8] {
+        let start = self.unread.start;
+        self.unread.start = self.unread.end.min(start + most);
+        &self.bytes[start..self.unread.start]
+    }
+
+    fn take_into(&mut self, into: &mut [u8]) -> usize {
+        let taken = self.take(into.len());
+        into[..taken.len()].copy_from_slice(taken);
+        taken.len()
+    }
+}

@@ -1,0 +1,52 @@
+//! The TLS handshake, which is rustls's. What follows it is left to [`records`](super::records).
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use decant_trust::Principal;
+
+use super::reader::{Intake, Reader};
+use super::records::Key;
+use super::socket::{Socket, Wait};
+
+/// The most to take from the kernel at once. It is decrypted while it is still in the cache.
+const INTAKE_BYTES: usize = 128 << 10;
+
+/// What a handshake leaves.
+pub struct Agreed {
+    pub sending_key: Key,
+    pub reader: Reader,
+    pub peer: Option<Principal>,
+}
+
+pub fn shake_hands(
+    socket: &Arc<Socket>,
+    mut tls: rustls::Connection,
+    wait: Wait,
+) -> io::Result<Agreed> {
+    let mut intake = Intake::new(socket.clone(), INTAKE_BYTES);
+    send_flight(socket, &mut tls, wait)?;
+    while tls.is_handshaking() {
+        // One record at a time, so that rustls swallows nothing that follows the handshake.
+        let mut record = intake.record(1, wait)?;
+        while !record.is_empty() && tls.read_tls(&mut record)? > 0 {}
+        let outcome = tls.process_new_packets().map_err(io::Error::other);
+        // After a failure, this is the alert that tells the peer why.
+        outcome.and(send_flight(socket, &mut tls, wait))?;
+    }
+    let peer = tls.peer_certificates().and_then(|chain| Principal::of(chain.first()?).ok());
+    let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
+    let reader = Reader::decrypting(intake, Key::new(secrets.rx));
+    Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer })
+}
+
+fn send_flight(socket: &Socket, tls: &mut rustls::Connection, wait: Wait) -> io::Result<()> {
+    let mut flight = Vec::new();
+    while tls.wants_write() {
+        tls.write_tls(&mut flight)?;
+    }
+    while !flight.is_empty() {
+        flight.drain(..socket.write(&[IoSlice::new(&flight)], wait)?);
+    }
+    Ok(())
+}
