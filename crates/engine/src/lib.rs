@@ -5,6 +5,7 @@
 
 mod destination;
 mod error;
+mod haste;
 mod link;
 mod moves;
 mod net;

@@ -20,7 +20,7 @@ use super::session::Session;
 use super::stage::{self, Stage};
 use crate::link::Link;
 use crate::silence::{Ear, TICK};
-use crate::{Move, net};
+use crate::{Move, haste, net};
 
 /// Threads that allocate ahead of the streams, and publish ahead of the guest.
 const CHORE_THREADS: usize = 4;
@@ -151,7 +151,9 @@ impl Arrival {
         let answered = self.with_room(is_full, || self.stage.answer(page))?;
         if answered {
             self.waits.lock().end(page, Instant::now());
-            _ = self.soon.0.send(Chore::Publish(page));
+            if self.stage.has_hidden(page) {
+                _ = self.soon.0.send(Chore::Publish(page));
+            }
         }
         Ok(answered)
     }
@@ -196,6 +198,7 @@ impl Arrival {
 
     fn serve_faults(&self) -> Result<(), decant_memory::Error> {
         let view = &self.stage.memory().view;
+        haste::take_precedence();
         // An earlier agent may have died with faults in hand.
         view.repeat_faults()?;
         let mut eager_until = Instant::now();
@@ -205,7 +208,7 @@ impl Arrival {
             if faults.is_empty() {
                 std::thread::yield_now();
             } else {
-                eager_until = Instant::now() + net::EAGER;
+                eager_until = Instant::now() + *haste::VIGIL;
             }
             for page in faults {
                 if self.answer(page)? {

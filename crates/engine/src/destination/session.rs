@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::arrival::Arrival;
 use super::driver::Input;
 use crate::net::{Connection, Error, Receiver, Sender};
-use crate::{MAX_STREAMS, Move, record, silence};
+use crate::{MAX_STREAMS, Move, haste, record, silence};
 
 pub struct Session {
     id: u64,
@@ -171,6 +171,7 @@ impl Session {
             Lanes { closed: false, urgent: urgent @ None, .. } => *urgent = Some(sender.clone()),
             _ => return Err(Malformed::Invalid("its session has no place for it").into()),
         }
+        haste::take_precedence();
         // Fetches that were asked of an earlier session will never be answered.
         arrival.stage.memory().view.repeat_faults().map_err(|error| arrival.fail(error))?;
         loop {
@@ -179,9 +180,9 @@ impl Session {
                 return Err(Malformed::Invalid("an urgent page is not final").into());
             }
             let pages = arrival.place(header, body)?;
-            // The page may have been final already, by a verdict, or be a hole. Its thread still waits.
-            if let Some((run, _)) = pages.runs().next() {
-                arrival.answer(run.span.start).map_err(|error| arrival.fail(error))?;
+            // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
+            for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
+                arrival.answer(page).map_err(|error| arrival.fail(error))?;
             }
         }
     }

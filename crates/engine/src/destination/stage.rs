@@ -188,6 +188,11 @@ impl<M: Memory> Stage<M> {
         Ok(is_final)
     }
 
+    /// Whether the chunk of `page` has final pages that are still hidden.
+    pub fn has_hidden(&self, page: Page) -> bool {
+        !self.chunks[Span::page(page).chunk()].lock().unpublished.is_empty()
+    }
+
     /// Publishes the final pages that are still hidden in the chunk of `page`, which has memory.
     pub fn publish_rest(&self, page: Page) -> Result<(), MemoryError> {
         let hidden = std::mem::take(&mut self.chunks[Span::page(page).chunk()].lock().unpublished);

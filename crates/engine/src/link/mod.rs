@@ -1,6 +1,7 @@
 //! The host's link, which all its migrations share. The [`scheduler`] decides; this makes threads
 //! wait for it.
 
+mod crew;
 mod meter;
 mod pacer;
 mod path;
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+pub use self::crew::Orders;
+pub use self::pacer::Clock;
 pub use self::path::Ping;
 use self::scheduler::{FlowId, Scheduler, Turn};
 
@@ -60,6 +63,11 @@ impl Link {
     pub fn hurry(&self) -> Hurry {
         self.change(|scheduler, _| scheduler.arrivals += 1);
         Hurry(self.clone())
+    }
+
+    /// How many threads should write to it.
+    pub fn orders(&self) -> Orders {
+        self.0.lock().scheduler.orders(Instant::now())
     }
 
     /// Whether a guest that is arriving here depends on short queues.
@@ -118,6 +126,12 @@ impl Flow {
     /// Whether its guest is about to wait for the link, or does. Urgent flows go first.
     pub fn set_urgent(&self, urgent: bool) {
         self.link.change(|scheduler, _| scheduler.set_urgent(self.id, urgent));
+    }
+
+    /// Once it is urgent, waits up to `patience` for the other flows' queue to go.
+    pub fn await_calm(&self, patience: Duration) {
+        let calm_at = self.link.0.lock().scheduler.calm_at();
+        std::thread::sleep(calm_at.saturating_duration_since(Instant::now()).min(patience));
     }
 
     pub fn pinged(&self, ping: Ping) {

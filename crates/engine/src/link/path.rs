@@ -16,6 +16,12 @@ const FIRST_SLACK: Duration = Duration::from_millis(6);
 /// The queue that keeps the link busy when a thread is late.
 const WANTED_QUEUE: Duration = Duration::from_millis(2);
 
+/// The same while a guest waits.
+const HURRIED_QUEUE: Duration = Duration::from_micros(400);
+
+/// The rate, in bytes a second, from which frames are as long as they get.
+const FAST: f64 = 3e9;
+
 /// A queue this long is not a thread that woke late.
 const SATURATED: Duration = Duration::from_micros(500);
 
@@ -46,6 +52,8 @@ pub struct Path {
     /// The last few pings, the latest first.
     trips: [Duration; 8],
     backlog: Duration,
+    /// A guest waits on it.
+    hurried: bool,
     /// How many more pings must meet no queue before it is clear.
     doubt: u8,
 }
@@ -61,6 +69,7 @@ impl Path {
             idle_trip: None,
             trips: Default::default(),
             backlog: Duration::ZERO,
+            hurried: false,
             doubt: 0,
         }
     }
@@ -83,7 +92,9 @@ impl Path {
     pub fn is_full(&self) -> bool {
         let time = 2 * self.latency.unwrap_or_default() + self.slack;
         let window = self.rate() * time.as_secs_f64();
-        self.in_flight >= LEAST_WINDOW_BYTES.max(window as usize)
+        // On a slow path even the least window is a long queue, so it shrinks with the slack.
+        let share = if self.hurried { self.slack.div_duration_f64(*SLACK.end()) } else { 1.0 };
+        self.in_flight as f64 >= window.max(LEAST_WINDOW_BYTES as f64 * share.max(0.125))
     }
 
     /// Whether the network plainly has room.
@@ -91,9 +102,18 @@ impl Path {
         self.doubt == 0
     }
 
-    /// Whether the network is the bottleneck.
+    /// Whether frames come faster than they can leave.
     pub fn is_saturated(&self) -> bool {
-        self.latest_queue() + self.backlog >= SATURATED
+        self.latest_wait() >= SATURATED
+    }
+
+    /// Whether the last two pings met a queue on the network.
+    pub fn has_queue(&self) -> bool {
+        self.recent_queue() >= SATURATED
+    }
+
+    fn recent_queue(&self) -> Duration {
+        self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip())
     }
 
     /// How long a rate must be watched to be believed.
@@ -110,22 +130,33 @@ impl Path {
         self.trips.into_iter().min().unwrap_or_default().saturating_sub(self.idle_trip())
     }
 
-    /// The queue that the latest ping met.
-    pub fn latest_queue(&self) -> Duration {
-        self.trips[0].saturating_sub(self.idle_trip())
+    /// How long a frame would wait, by the latest ping: to get into the kernel, and on the network.
+    pub fn latest_wait(&self) -> Duration {
+        self.backlog + self.trips[0].saturating_sub(self.idle_trip())
     }
 
-    pub fn pinged(&mut self, Ping { round_trip, backlog, .. }: Ping, unloaded: bool) {
-        self.backlog = backlog;
+    /// It is `unloaded` if this host cannot have delayed the ping, and `hurried` if a guest waits.
+    pub fn pinged(&mut self, ping: Ping, unloaded: bool, hurried: bool) {
+        let Ping { round_trip, backlog, .. } = ping;
         self.trips.rotate_right(1);
-        self.trips[0] = round_trip;
+        (self.trips[0], self.backlog, self.hurried) = (round_trip, backlog, hurried);
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }
         self.doubt = if self.is_saturated() { CLEAR_PINGS } else { self.doubt.saturating_sub(1) };
-        let queue = self.trips[0].min(self.trips[1]).saturating_sub(self.idle_trip()) + backlog;
-        let slack = (self.slack + WANTED_QUEUE / 4).saturating_sub(queue / 4);
-        self.slack = slack.clamp(*SLACK.start(), *SLACK.end());
+        self.steer_slack();
+    }
+
+    fn steer_slack(&mut self) {
+        let (queue, wanted, least) = if self.hurried {
+            // A slower path has shorter frames, which take the hosts less time.
+            let least = SLACK.start().mul_f64((self.rate() / FAST).min(1.0));
+            (self.recent_queue(), HURRIED_QUEUE, least)
+        } else {
+            (self.recent_queue() + self.backlog, WANTED_QUEUE, *SLACK.start())
+        };
+        let slack = (self.slack + wanted.max(self.idle_trip()) / 4).saturating_sub(queue / 4);
+        self.slack = slack.clamp(least, *SLACK.end());
     }
 
     /// Pacing has ended. It kept the queue empty, which was no sign that the network has room.

@@ -7,11 +7,13 @@
 //!   those ahead only if they are stuck on other paths and its own shows no queue.
 //! - **While any guest waits on the link, frames are paced** to just under its rate, so that a fault
 //!   finds no queue. That guest may be leaving, arriving here, or arriving at a destination of ours.
+//!   The window of its path closes in too, in case that path is slower than the link.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use super::crew::{Crew, Orders};
 use super::meter::Meter;
 use super::pacer::{Clock, Pace};
 use super::path::{Path, Ping};
@@ -76,6 +78,7 @@ pub struct Scheduler {
     /// What it has lately delivered.
     throughput: Meter,
     pace: Option<Pace>,
+    crew: Crew,
     clock: Clock,
 }
 
@@ -90,6 +93,7 @@ impl Scheduler {
             capacity: Meter::new(now),
             throughput: Meter::new(now),
             pace: None,
+            crew: Crew::new(now),
             clock: Clock::new(now),
         }
     }
@@ -98,6 +102,7 @@ impl Scheduler {
         if self.flows.is_empty() && self.paths.values().all(Path::is_idle) {
             // What was learnt in an earlier drain may no longer hold.
             self.paths.clear();
+            self.crew = Crew::new(now);
             (self.capacity, self.throughput) = (Meter::new(now), Meter::new(now));
         }
         self.paths.entry(to).or_insert_with(|| Path::new(now));
@@ -168,11 +173,7 @@ impl Scheduler {
 
     /// Gives the destination.
     pub fn sent(&mut self, id: FlowId, bytes: usize, now: Instant) -> IpAddr {
-        let rate = self
-            .pace
-            .as_ref()
-            .map_or(self.cap, |pace| pace.rate(now).max(SLOWEST_PACE).min(self.cap));
-        self.clock.charge(bytes, rate, now);
+        self.clock.charge(bytes, self.pace(now), now);
         if self.is_idle() {
             self.capacity.spoil();
             self.throughput.spoil();
@@ -204,6 +205,7 @@ impl Scheduler {
             }
             self.capacity.count(bytes, interval, now);
             self.throughput.count(bytes, interval, now);
+            self.crew.delivered(bytes, now);
         }
     }
 
@@ -211,17 +213,32 @@ impl Scheduler {
         self.flow(id).asked_to_hurry = ping.has_arrivals;
         let (to, steers) = (self.flows[&id].to, self.is_hurried(&self.flows[&id]));
         let unloaded = self.is_idle() || self.pace.is_some();
-        let path = self.paths.get_mut(&to).expect("a flow has its path");
-        path.pinged(ping, unloaded);
-        if let Some(pace) = self.pace.as_mut().filter(|_| steers)
-            && path.queue() > TOLERATED.max(path.idle_trip() / 2)
-        {
-            if path.queue() > OVERLOADED.max(path.idle_trip() / 2) {
+        self.path(to).pinged(ping, unloaded, steers);
+        self.steer_crew(ping, now);
+        if steers {
+            self.steer_pace(to, now);
+        }
+    }
+
+    fn steer_crew(&mut self, ping: Ping, now: Instant) {
+        // A queue on the way to one destination of several is not this link's.
+        if !self.is_idle() && self.paths.values().all(|path| path.is_idle() || path.has_queue()) {
+            self.crew.overfilled(now);
+        } else if !ping.backlog.is_zero() {
+            self.crew.fell_behind(now);
+        }
+    }
+
+    fn steer_pace(&mut self, to: IpAddr, now: Instant) {
+        let (Some(pace), Some(path)) = (&mut self.pace, self.paths.get_mut(&to)) else { return };
+        let (queue, jitter) = (path.queue(), path.idle_trip() / 2);
+        if queue > TOLERATED.max(jitter) {
+            if queue > OVERLOADED.max(jitter) {
                 pace.retreat(self.throughput.best(), now);
             } else {
                 pace.hesitate(now);
             }
-            self.clock.drain(path.queue(), now);
+            self.clock.drain(queue, now);
             path.forget_queue();
         }
     }
@@ -240,10 +257,20 @@ impl Scheduler {
             let path = &self.paths[&to];
             self.pace = Some(Pace::new(capacity, path.idle_trip(), now));
             if !self.is_idle() {
-                self.clock.drain(path.latest_queue().min(path.interval()), now);
+                self.clock.drain(path.latest_wait().min(path.interval()), now);
             }
             self.paths.values_mut().for_each(Path::forget_queue);
         }
+    }
+
+    pub fn orders(&self, now: Instant) -> Orders {
+        let orders = self.crew.orders();
+        Orders { floor: orders.floor.min(self.pace(now)), ..orders }
+    }
+
+    /// When the queue that was there as pacing began will have gone.
+    pub fn calm_at(&self) -> Instant {
+        self.clock.next()
     }
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
@@ -252,11 +279,18 @@ impl Scheduler {
 
     pub fn frame_bytes(&self, id: FlowId) -> usize {
         let time = if self.pace.is_some() { PACED_FRAME_TIME } else { FRAME_TIME };
-        (self.path_of(id).rate() * time.as_secs_f64()) as usize
+        // On a long path a fault hardly notices a longer frame.
+        let path = self.path_of(id);
+        (path.rate() * time.max(path.idle_trip() / 2).as_secs_f64()) as usize
     }
 
     pub fn is_link_bound(&self, id: FlowId) -> bool {
         self.pace.is_some() || self.cap.is_finite() || self.path_of(id).is_saturated()
+    }
+
+    /// The most bytes a second that may be sent.
+    fn pace(&self, now: Instant) -> f64 {
+        self.pace.as_ref().map_or(self.cap, |pace| pace.rate(now).max(SLOWEST_PACE).min(self.cap))
     }
 
     fn is_hurried(&self, flow: &Flow) -> bool {

@@ -1,6 +1,5 @@
 //! Frames over TCP, with or without TLS.
 
-mod crew;
 mod parcel;
 mod porters;
 mod reader;
@@ -28,9 +27,6 @@ use self::records::Key;
 pub use self::socket::listen;
 use self::socket::{Socket, Wait};
 use crate::silence;
-
-/// How long a thread on the urgent path stays awake after its last work.
-pub const EAGER: Duration = Duration::from_millis(2);
 
 /// Why a connection is of no further use.
 #[derive(Debug, thiserror::Error)]
@@ -200,6 +196,11 @@ impl Receiver {
         Ok(message::decode(self.frame(&[Kind::Message])?.1)?)
     }
 
+    /// Whether another frame has begun to arrive, as far as is known without asking the kernel.
+    pub fn has_more(&self) -> bool {
+        self.reader.has_more()
+    }
+
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
         let mut header = [0; HEADER_BYTES];
         self.reader.read_exact(&mut header, self.wait)?;
@@ -215,3 +216,6 @@ impl Receiver {
         Ok((expected.header, &self.body))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,9 +1,9 @@
-//! Lets only a few threads at a time hand bulk frames to the kernel.
+//! Hands a host's bulk frames to the kernel, one at a time if that will fill the link.
 //!
 //! Writers that overlap fight for the lock of the link's queue, and their packets overtake each
-//! other, which TCP takes for loss. So the [`Crew`] is as small as will fill the link. A stream that
-//! finds it all at work leaves its frame to a porter, who goes from one frame to the next without
-//! the gap that waking each stream in turn would leave.
+//! other, which TCP takes for loss. So a stream that finds another writing leaves its frame to a
+//! porter, who goes from frame to frame without the gap that waking each stream in turn would leave.
+//! More join in only as the link's [`Orders`] allow.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::crew::{self, Crew};
 use super::parcel::Parcel;
 use super::socket::{Socket, Wait};
+
+use crate::link::{Clock, Orders};
 
 pub struct Porters {
     state: Mutex<State>,
@@ -21,8 +22,10 @@ pub struct Porters {
 }
 
 struct State {
-    crew: Crew,
     writing: usize,
+    orders: Orders,
+    /// When the next frame must begin, to keep up with the floor.
+    clock: Clock,
     errands: VecDeque<Errand>,
 }
 
@@ -35,12 +38,21 @@ struct Errand {
 
 impl Porters {
     pub fn start() -> Arc<Self> {
-        let state = State { crew: Crew::new(Instant::now()), writing: 0, errands: VecDeque::new() };
+        let state = State {
+            writing: 0,
+            orders: Orders::ALL_HANDS,
+            clock: Clock::new(Instant::now()),
+            errands: VecDeque::new(),
+        };
         let this = Arc::new(Self { state: state.into(), call: Condvar::new() });
-        for porter in std::iter::repeat_n(this.clone(), crew::LARGEST) {
+        for porter in std::iter::repeat_n(this.clone(), Orders::ALL_HANDS.most) {
             crate::spawn("porter", move || porter.run_errands());
         }
         this
+    }
+
+    pub fn follow(&self, orders: Orders) {
+        self.state.lock().orders = orders;
     }
 
     /// How long the first frame in line has waited.
@@ -60,6 +72,7 @@ impl Porters {
         let (receipt, returned) = crossbeam_channel::bounded(1);
         let (socket, since) = (socket.clone(), Instant::now());
         state.errands.push_back(Errand { socket, parcel, since, receipt });
+        self.call_if_needed(&state);
         drop(state);
         returned.recv().expect("porters work for as long as the process lives")
     }
@@ -76,12 +89,12 @@ impl Porters {
     }
 
     fn write(&self, state: &mut MutexGuard<State>, socket: &Socket, parcel: &mut Parcel) {
+        let floor = state.orders.floor;
+        state.clock.charge(parcel.body.len(), floor, Instant::now());
         state.writing += 1;
         self.call_if_needed(state);
         MutexGuard::unlocked(state, || _ = parcel.write(socket, Wait::Never));
         state.writing -= 1;
-        let is_behind = !state.errands.is_empty();
-        state.crew.wrote(parcel.body.len(), is_behind, Instant::now());
     }
 
     fn call_if_needed(&self, state: &State) {
@@ -93,7 +106,8 @@ impl Porters {
 
 impl State {
     fn has_room(&self) -> bool {
-        self.writing < self.crew.size()
+        self.writing == 0
+            || (self.writing < self.orders.most && self.clock.next() <= Instant::now())
     }
 
     fn needs_porter(&self) -> bool {

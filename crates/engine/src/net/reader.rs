@@ -35,6 +35,10 @@ impl Reader {
         Self { intake, key: Some(key), spare: Pending::new(records::MAX_BYTES) }
     }
 
+    pub fn has_more(&self) -> bool {
+        !(self.spare.unread.is_empty() && self.intake.pending.unread.is_empty())
+    }
+
     pub fn read_exact(&mut self, mut into: &mut [u8], wait: Wait) -> io::Result<()> {
         while !into.is_empty() {
             let len = self.read(into, wait)?;

@@ -12,6 +12,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 
+use crate::haste;
+
 sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 
 /// How long to wait for the socket.
@@ -23,7 +25,7 @@ pub enum Wait {
     Until(Instant),
     /// This long for each bit of progress, or for ever.
     Each(Option<Duration>),
-    /// For ever, and at first without sleeping, since waking a core takes longer than a fault should.
+    /// For ever, and at first without sleeping.
     Eagerly,
 }
 
@@ -115,7 +117,7 @@ impl Socket {
                 outcome => return outcome,
             }
             if matches!(wait, Wait::Eagerly)
-                && began.get_or_insert_with(Instant::now).elapsed() < super::EAGER
+                && began.get_or_insert_with(Instant::now).elapsed() < *haste::VIGIL
             {
                 std::thread::yield_now();
             } else {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use decant_protocol::backlog::{Backlog, Batch};
-use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
+use decant_protocol::pages::MAX_DATA_PAGES;
 use decant_protocol::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
 use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -243,22 +243,17 @@ impl Outbox {
         Ok(())
     }
 
-    /// The batch that answers a fault on `page` of the paused guest. Bulk traffic goes on from there.
-    pub fn fetch(&self, page: Page) -> Batch {
-        let span = Span::page(page);
-        let hollow = {
-            let state = &mut *self.state.lock();
-            state.backlog.fetched(span);
-            if let Stage::Paused { cursor: Some(cursor), .. } = &mut state.stage {
-                *cursor = page;
-            }
-            state.backlog.hollow().count(span) > 0
-        };
-        // The last scan may not have come this far, so only the kernel can say that it is still a hole.
-        let fill = if hollow && self.reader.is_hole(span) { Fill::Zero } else { Fill::Data };
+    /// The batch that answers faults on these pages of the paused guest, unless all is over.
+    pub fn fetch(&self, pages: &[Page]) -> Option<Batch> {
+        // Bulk traffic leaves them out and goes on from there, but that is not worth a fault's wait.
+        if let Some(mut state) = self.state.try_lock() {
+            let Stage::Paused { cursor, .. } = &mut state.stage else { return None };
+            *cursor = cursor.and(pages.first().copied());
+            pages.iter().for_each(|&page| state.backlog.fetched(Span::page(page)));
+        }
         let mut batch = Batch::empty(Round::FINAL);
-        batch.runs.push(Run { span, fill });
-        batch
+        batch.runs.extend(pages.iter().map(|&page| self.reader.run_of(page)));
+        Some(batch)
     }
 
     /// Ends everything. No page is protected after this returns.

@@ -33,6 +33,8 @@ pub struct Precopy<'a> {
     began: Instant,
     /// When the round began, and how many pages had been sent.
     round_began: (Instant, u64),
+    /// Pages that can be sent before another survey is likely to change anything.
+    leeway: u64,
 }
 
 /// Copies memory while the guest runs, and says why it is time to switch over.
@@ -43,12 +45,14 @@ pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Resul
     control.tell(&ToDestination::Allocate(data));
 
     let began = Instant::now();
-    let mut precopy = Precopy { this, outbox, flow, policy, began, round_began: (began, 0) };
+    let mut precopy =
+        Precopy { this, outbox, flow, policy, began, round_began: (began, 0), leeway: 0 };
     let reason = precopy.rounds();
     precopy.end_round();
     if reason.is_ok() {
         outbox.hold()?;
         flow.set_urgent(true);
+        flow.await_calm(TICK);
         // A stream that has stalled is about to be retired, and had better not be there in the pause.
         while !outbox.await_placed() {}
     }
@@ -67,7 +71,7 @@ impl Precopy<'_> {
             }
             let is_due = progress.round_over || progress.sent >= due;
             if is_due {
-                due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap);
+                due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap.max(self.leeway));
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
@@ -88,6 +92,7 @@ impl Precopy<'_> {
         let straggling = round_over && is_promised && !self.outbox.await_placed();
         let (elapsed, round) = (self.began.elapsed(), self.outbox.round());
         let Survey { written, stale, missing, sent, delivered } = self.outbox.survey()?;
+        self.leeway = missing.saturating_sub(16 * u64::from(written.len())) / 4;
         let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use decant_memory::{Error as MemoryError, Ram, Tracker};
 use decant_protocol::backlog::Batch;
 use decant_protocol::handshake::ZeroPages;
-use decant_protocol::pages::{Builder, Fill};
-use decant_protocol::{CHUNK_PAGES, PageSet, Span};
+use decant_protocol::pages::{Builder, Fill, Run};
+use decant_protocol::{CHUNK_PAGES, Page, PageSet, Span};
 use decant_vmm::Vmm;
 
 use crate::{Error, Guest};
@@ -54,8 +54,11 @@ impl Reader {
         Ok(PageSet::of(self.all().end, self.all().without(data)))
     }
 
-    pub fn is_hole(&self, span: Span) -> bool {
-        self.ram.is_hole(span).unwrap_or(false)
+    /// How to send a page of the paused guest, without filling it if it is a hole.
+    pub fn run_of(&self, page: Page) -> Run {
+        let span = Span::page(page);
+        let is_hole = self.elide_zeros && self.ram.is_hole(span).unwrap_or(false);
+        Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
     }
 
     /// Every page written since it was last protected.

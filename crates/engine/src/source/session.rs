@@ -17,7 +17,7 @@ use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{Fetch, ToDestination, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{PageSet, Round, StreamId, compression};
+use decant_protocol::{Page, PageSet, Round, Span, StreamId, compression};
 
 use super::driver::{Inbox, Input};
 use super::outbox::Outbox;
@@ -25,10 +25,13 @@ use super::streams::Streams;
 use crate::link::{Flow, Ping};
 use crate::net::{self, Connection, Receiver, Sender};
 use crate::silence::{self, Ear, TICK};
-use crate::{Error, Host, Move};
+use crate::{Error, Host, Move, haste};
 
 /// The wait between two tries to connect.
 pub const REDIAL: Duration = Duration::from_millis(100);
+
+/// More would keep the first of them waiting.
+const FETCHES_AN_ANSWER: usize = 8;
 
 struct Pong {
     heard: Instant,
@@ -174,6 +177,7 @@ impl Dialer {
         let Pong { heard, has_arrivals } = pongs.recv().ok()?;
         let round_trip = heard.saturating_duration_since(sent);
         self.flow.pinged(Ping { round_trip, backlog: self.host.porters.backlog(), has_arrivals });
+        self.host.porters.follow(self.host.link.orders());
         Some(round_trip)
     }
 
@@ -233,28 +237,41 @@ impl Dialer {
         outbox: &Outbox,
         streams: &Streams,
     ) -> Result<(), net::Error> {
+        haste::take_precedence();
         let mut body = Builder::default();
-        loop {
-            let Fetch(page) = urgent.receiver.message()?;
-            if page >= outbox.all().end {
-                return Err(Malformed::Invalid("it asks for a page outside the guest").into());
+        let mut pages = next_fetches(&mut urgent.receiver, outbox.all())?;
+        // Only a paused guest's pages are final. If it is ever resumed, no commit will follow.
+        while !outbox.await_pause(TICK) {
+            if streams.is_over() {
+                return Ok(());
             }
-            // Only a paused guest's pages are final.
-            while !outbox.await_pause(TICK) {
-                if streams.is_over() {
-                    return Ok(());
-                }
-            }
-            outbox.reader.read(&outbox.fetch(page), &mut body);
-            let header =
-                Header { round: Round::FINAL, ..Header::plain(Kind::Pages, self.this.label()) };
+        }
+        let header =
+            Header { round: Round::FINAL, ..Header::plain(Kind::Pages, self.this.label()) };
+        while let Some(batch) = outbox.fetch(&pages) {
+            outbox.reader.read(&batch, &mut body);
             let sent = urgent.sender.frame(header, body.finish())?;
             self.this.figures(|figures| figures.sent_bytes += sent as u64);
+            pages = next_fetches(&mut urgent.receiver, outbox.all())?;
         }
+        Ok(())
     }
 
     pub fn report(&self, input: Input) {
         // The driver may have finished.
         _ = self.inbox.send(input);
     }
+}
+
+/// The pages asked for next. One answer to all that are waiting costs little more than one to each.
+fn next_fetches(urgent: &mut Receiver, all: Span) -> Result<Vec<Page>, net::Error> {
+    let mut pages = Vec::new();
+    while pages.is_empty() || (urgent.has_more() && pages.len() < FETCHES_AN_ANSWER) {
+        let Fetch(page) = urgent.message()?;
+        if page >= all.end {
+            return Err(Malformed::Invalid("it asks for a page outside the guest").into());
+        }
+        pages.push(page);
+    }
+    Ok(pages)
 }

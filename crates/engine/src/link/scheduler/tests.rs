@@ -136,3 +136,15 @@ fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {
     scheduler.set_urgent(capped, true);
     assert_eq!(scheduler.ask(capped, now), Turn::Now);
 }
+
+#[test]
+fn a_guest_on_a_slow_destination_gets_a_short_queue_beside_a_fast_flow() {
+    let mut network = Network::new(25.0, NEAR);
+    let [slow, fast] = [1, 25].map(|gbit| network.open(gbit));
+    network.run(500);
+    network.scheduler.set_urgent(slow, true);
+    network.run(100);
+    let shares = network.run(500);
+    assert!(shares[&slow].gbit > 0.9 && shares[&slow].queue < 4 * SHORT, "{shares:?}");
+    assert!(shares[&fast].gbit > 0.0, "{shares:?}");
+}

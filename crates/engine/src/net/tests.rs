@@ -1,0 +1,74 @@
+use std::io::{Read, Write};
+use std::thread;
+
+use decant_protocol::handshake::{Format, Lane, ZeroPages};
+use decant_trust::Authority;
+
+use super::*;
+
+const LABEL: Label = Label { migration: 1, epoch: 2 };
+
+fn identity() -> Identity {
+    let (authority, host) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let principal = Principal::Host("a".into());
+    Authority::open_or_create(&authority).unwrap().issue(&principal, &host).unwrap();
+    Identity::load(&host).unwrap()
+}
+
+fn hello() -> Hello {
+    let format = Format::ours(ZeroPages::Markers);
+    Hello { format, ticket: String::new(), pages: 1, session: 1, lane: Lane::Control }
+}
+
+fn sealed(kind: Kind, body: &[u8]) -> Vec<u8> {
+    [&Header::plain(kind, LABEL).seal(body), body].concat()
+}
+
+fn body(len: usize) -> Vec<u8> {
+    (0..len).map(|index| (index % 251) as u8).collect()
+}
+
+/// Answers one caller, and sends each of its frames back.
+fn echo(identity: Option<Identity>) -> SocketAddr {
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        let socket = listener.accept().unwrap().0;
+        let answered = Connection::answer(socket, identity.as_ref()).unwrap().0;
+        let Connection { sender, mut receiver, .. } = answered.with_patience(None);
+        let sender = sender.through(Porters::start());
+        while let Ok((header, body)) = receiver.frame(&[Kind::Message]) {
+            sender.frame(header, &mut body.to_vec().into()).unwrap();
+        }
+    });
+    address
+}
+
+/// Sends frames in `pieces` that ignore their bounds. The last is too long for a socket's buffer.
+fn converse(mut peer: impl Read + Write, pieces: usize) {
+    let frames = [0, 1, 16_383, 16_384, 16_385, 40_000, 24 << 20];
+    let frames = frames.map(|len| sealed(Kind::Message, &body(len))).concat();
+    let said = [&sealed(Kind::Handshake, &handshake::encode(&hello())), &frames[..]].concat();
+    said.chunks(pieces).for_each(|piece| peer.write_all(piece).unwrap());
+    let mut heard = vec![0; frames.len()];
+    peer.read_exact(&mut heard).unwrap();
+    assert!(heard == frames, "in pieces of {pieces}");
+}
+
+#[test]
+fn frames_come_through_whole_however_they_are_cut() {
+    for pieces in [997, 1 << 20] {
+        converse(TcpStream::connect(echo(None)).unwrap(), pieces);
+    }
+}
+
+#[test]
+fn our_records_and_those_of_rustls_are_the_same() {
+    let identity = identity();
+    for pieces in [997, 16_384, 1 << 20] {
+        let name = identity.principal().server_name();
+        let tls = rustls::ClientConnection::new(identity.client_config(), name).unwrap();
+        let socket = TcpStream::connect(echo(Some(identity.clone()))).unwrap();
+        converse(rustls::StreamOwned::new(tls, socket), pieces);
+    }
+}
