@@ -16,8 +16,8 @@ const FIRST_SLACK: Duration = Duration::from_millis(6);
 /// The queue that keeps the link busy when a thread is late.
 const WANTED_QUEUE: Duration = Duration::from_millis(2);
 
-/// The same while a guest waits.
-const HURRIED_QUEUE: Duration = Duration::from_micros(400);
+/// The same for a narrow window.
+const NARROW_QUEUE: Duration = Duration::from_micros(400);
 
 /// The rate, in bytes a second, from which frames are as long as they get.
 const FAST: f64 = 3e9;
@@ -52,8 +52,8 @@ pub struct Path {
     /// The last few pings, the latest first.
     trips: [Duration; 8],
     backlog: Duration,
-    /// A guest waits on it.
-    hurried: bool,
+    /// Whether its window, and not pacing, keeps its queue short.
+    narrow: bool,
     /// How many more pings must meet no queue before it is clear.
     doubt: u8,
 }
@@ -69,7 +69,7 @@ impl Path {
             idle_trip: None,
             trips: Default::default(),
             backlog: Duration::ZERO,
-            hurried: false,
+            narrow: false,
             doubt: 0,
         }
     }
@@ -93,7 +93,7 @@ impl Path {
         let time = 2 * self.latency.unwrap_or_default() + self.slack;
         let window = self.rate() * time.as_secs_f64();
         // On a slow path even the least window is a long queue, so it shrinks with the slack.
-        let share = if self.hurried { self.slack.div_duration_f64(*SLACK.end()) } else { 1.0 };
+        let share = if self.narrow { self.slack.div_duration_f64(*SLACK.end()) } else { 1.0 };
         self.in_flight as f64 >= window.max(LEAST_WINDOW_BYTES as f64 * share.max(0.125))
     }
 
@@ -135,11 +135,11 @@ impl Path {
         self.backlog + self.trips[0].saturating_sub(self.idle_trip())
     }
 
-    /// It is `unloaded` if this host cannot have delayed the ping, and `hurried` if a guest waits.
-    pub fn pinged(&mut self, ping: Ping, unloaded: bool, hurried: bool) {
+    /// It is `unloaded` if none of this host's traffic can have delayed the ping.
+    pub fn pinged(&mut self, ping: Ping, unloaded: bool, narrow: bool) {
         let Ping { round_trip, backlog, .. } = ping;
         self.trips.rotate_right(1);
-        (self.trips[0], self.backlog, self.hurried) = (round_trip, backlog, hurried);
+        (self.trips[0], self.backlog, self.narrow) = (round_trip, backlog, narrow);
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }
@@ -148,14 +148,14 @@ impl Path {
     }
 
     fn steer_slack(&mut self) {
-        let (queue, wanted, least) = if self.hurried {
+        let (queue, wanted, least) = if self.narrow {
             // A slower path has shorter frames, which take the hosts less time.
             let least = SLACK.start().mul_f64((self.rate() / FAST).min(1.0));
-            (self.recent_queue(), HURRIED_QUEUE, least)
+            (self.recent_queue(), NARROW_QUEUE, least)
         } else {
             (self.recent_queue() + self.backlog, WANTED_QUEUE, *SLACK.start())
         };
-        let slack = (self.slack + wanted.max(self.idle_trip()) / 4).saturating_sub(queue / 4);
+        let slack = (self.slack + wanted / 4).saturating_sub(queue / 4);
         self.slack = slack.clamp(least, *SLACK.end());
     }
 

@@ -7,7 +7,7 @@
 //!   those ahead only if they are stuck on other paths and its own shows no queue.
 //! - **While any guest waits on the link, frames are paced** to just under its rate, so that a fault
 //!   finds no queue. That guest may be leaving, arriving here, or arriving at a destination of ours.
-//!   The window of its path closes in too, in case that path is slower than the link.
+//!   If its path is far slower than the link, a narrow window keeps that path's own queue short.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -211,11 +211,16 @@ impl Scheduler {
 
     pub fn pinged(&mut self, id: FlowId, ping: Ping, now: Instant) {
         self.flow(id).asked_to_hurry = ping.has_arrivals;
-        let (to, steers) = (self.flows[&id].to, self.is_hurried(&self.flows[&id]));
+        let (to, steers) = (self.flows[&id].to, self.steers_pace(id));
+        let narrow = self.is_hurried(&self.flows[&id]) && !steers;
         let unloaded = self.is_idle() || self.pace.is_some();
-        self.path(to).pinged(ping, unloaded, steers);
+        self.path(to).pinged(ping, unloaded, narrow);
         self.steer_crew(ping, now);
         if steers {
+            // A link that is shared with a byway may never have been full for long enough to measure.
+            if self.pace.is_none() && self.paths[&to].has_queue() {
+                self.throughput.best().into_iter().for_each(|rate| self.capacity.suggest(rate));
+            }
             self.steer_pace(to, now);
         }
     }
@@ -274,14 +279,13 @@ impl Scheduler {
     }
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
-        Duration::from_micros(if self.is_hurried(&self.flows[&id]) { 300 } else { 4000 })
+        let is_watched = self.is_hurried(&self.flows[&id]) || self.steers_pace(id);
+        Duration::from_micros(if is_watched { 300 } else { 4000 })
     }
 
     pub fn frame_bytes(&self, id: FlowId) -> usize {
         let time = if self.pace.is_some() { PACED_FRAME_TIME } else { FRAME_TIME };
-        // On a long path a fault hardly notices a longer frame.
-        let path = self.path_of(id);
-        (path.rate() * time.max(path.idle_trip() / 2).as_secs_f64()) as usize
+        (self.path_of(id).rate() * time.as_secs_f64()) as usize
     }
 
     pub fn is_link_bound(&self, id: FlowId) -> bool {
@@ -295,6 +299,20 @@ impl Scheduler {
 
     fn is_hurried(&self, flow: &Flow) -> bool {
         flow.urgent || flow.asked_to_hurry || self.arrivals > 0
+    }
+
+    /// Whether the path is so much slower than another in use that its queue is not the link's.
+    fn is_byway(&self, to: IpAddr) -> bool {
+        let mut in_use = self.flows.values().filter(|flow| flow.busy);
+        in_use.any(|flow| self.paths[&flow.to].rate() > 2.0 * self.paths[&to].rate())
+    }
+
+    /// Whether its pings are the best sign of the queue that a waiting guest meets on the link.
+    fn steers_pace(&self, id: FlowId) -> bool {
+        let is_on_byway = |flow: &Flow| self.is_byway(flow.to);
+        let mut hurried = self.flows.iter().filter(|(_, flow)| self.is_hurried(flow));
+        !is_on_byway(&self.flows[&id])
+            && hurried.any(|(&other, flow)| other == id || is_on_byway(flow))
     }
 
     fn is_idle(&self) -> bool {

@@ -146,5 +146,5 @@ fn a_guest_on_a_slow_destination_gets_a_short_queue_beside_a_fast_flow() {
     network.run(100);
     let shares = network.run(500);
     assert!(shares[&slow].gbit > 0.9 && shares[&slow].queue < 4 * SHORT, "{shares:?}");
-    assert!(shares[&fast].gbit > 0.0, "{shares:?}");
+    assert!(shares[&fast].gbit > 16.0, "{shares:?}");
 }
