@@ -5,6 +5,7 @@
 
 mod destination;
 mod error;
+mod guest;
 mod haste;
 mod link;
 mod moves;
@@ -22,17 +23,17 @@ use std::thread::{JoinHandle, Scope};
 
 use decant_api::MigrationId;
 use decant_api::agent::{Attempt, Outgoing};
-use decant_memory::{GuestView, Ram};
 use decant_protocol::handshake::Format;
 pub use decant_protocol::handshake::ZeroPages;
 use decant_trust::Identity;
-use decant_vmm::Vmm;
 use parking_lot::Mutex;
 
 use crate::destination::Arrival;
-/// For the fuzzer, which gives it a memory of its own.#[doc(hidden)]
+/// For the fuzzer, which gives it a memory of its own.
+#[doc(hidden)]
 pub use crate::destination::stage;
 pub use crate::error::Error;
+pub use crate::guest::Guest;
 use crate::link::Link;
 pub use crate::moves::{Custody, Move};
 use crate::record::{Record, Step};
@@ -60,50 +61,6 @@ pub struct Settings {
     pub records: PathBuf,
     /// Called at every change of a migration's phase, milestones or custody. It must not wait.
     pub on_change: Arc<dyn Fn() + Send + Sync>,
-}
-
-/// One copy of a VM.
-#[derive(Clone)]
-pub struct Guest {
-    /// Its process.
-    pub vmm: Arc<dyn Vmm>,
-    /// Its RAM file.
-    pub ram: PathBuf,
-}
-
-impl Guest {
-    fn memory(&self) -> Result<(Ram, GuestView), Error> {
-        let (ram, vmm) = (Ram::open(&self.ram)?, self.vmm.attachment());
-        let view = GuestView::new(vmm.process, vmm.userfaultfd, vmm.address, &ram)?;
-        Ok((ram, view))
-    }
-
-    /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
-    fn resume(&self, this: &Move) -> Result<(), Error> {
-        loop {
-            match self.vmm.resume() {
-                Err(error @ decant_vmm::Error::Failed { .. }) => {
-                    this.set_hindrance(Some(error.to_string()))
-                }
-                outcome => {
-                    this.set_hindrance(None);
-                    return Ok(outcome?);
-                }
-            }
-            std::thread::sleep(10 * silence::TICK);
-        }
-    }
-
-    /// Lets it see all its RAM, untracked and through huge mappings, as if it had never moved.
-    fn restore(&self) {
-        let restored = self.memory().and_then(|(ram, view)| {
-            view.release()?;
-            Ok(view.collapse(&ram)?)
-        });
-        if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
-            tracing::warn!(%error, "the guest may run slower than before");
-        }
-    }
 }
 
 /// See the [crate].

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, StreamId, compression};
+use crate::{PAGE_BYTES, StreamId, compression, message};
 
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
@@ -51,7 +51,7 @@ impl Format {
             versions: VERSIONS.into(),
             page_bytes: PAGE_BYTES as u32,
             requires: ["crc32c", zero_pages].map(String::from).into(),
-            offers: [compression::FEATURE.into()].into(),
+            offers: [compression::FEATURE, message::JOINT_ANSWERS].map(String::from).into(),
         }
     }
 

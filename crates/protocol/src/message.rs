@@ -13,6 +13,9 @@ use crate::{BatchId, Page, Span, StreamId};
 /// The longest device state that fits in a message.
 pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
 
+/// The feature that lets one frame answer several [`Fetch`]es.
+pub const JOINT_ANSWERS: &str = "joint-answers";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDestination {

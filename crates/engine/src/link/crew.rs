@@ -5,17 +5,20 @@
 //! write, and in between they do so only while they fall short of what the link has been seen to take.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-/// Enough for 100 Gbit/s, and never so few that one slow thread can starve the link.
-const WRITERS: RangeInclusive<usize> = 2..=8;
+use super::turns::Quota;
+
+/// With fewer, one slow thread could starve the link.
+const FEWEST: usize = 2;
 
 /// The time over which a rate is measured. Acknowledgements come in bursts, so it cannot be short.
 const SHIFT: Duration = Duration::from_millis(40);
 
-/// How many shifts are remembered, and how many lie between two sprints.
+/// How many shifts are remembered.
 const MEMORY: usize = 32;
+
+/// The most shifts between two sprints.
 const RESPITE: usize = 10;
 
 /// How long a crew that falls short is tried before it grows.
@@ -27,77 +30,83 @@ const SURE: f64 = 0.99;
 /// Rates that differ by less than this factor may differ by chance.
 const CLEARLY: f64 = 1.03;
 
-/// The rule for the writers: one at a time, but up to `most` while they are under `floor`.
-#[derive(Clone, Copy, Debug)]
-pub struct Orders {
-    pub most: usize,
-    /// In bytes a second.
-    pub floor: f64,
-}
-
 #[derive(Debug)]
 pub struct Crew {
     most: usize,
     grows_at: Instant,
+    gait: Gait,
     /// When this shift began, and the bytes delivered in it.
     shift: (Instant, usize),
     /// Bytes a second in the last shifts, the latest first.
     rates: VecDeque<f64>,
-    /// The second best of them.
-    ceiling: f64,
-    /// Shifts until the next sprint.
-    respite: usize,
 }
 
-impl Orders {
-    pub const ALL_HANDS: Self = Self { most: *WRITERS.end(), floor: f64::INFINITY };
+#[derive(Clone, Copy, Debug)]
+enum Gait {
+    Sprint,
+    Steady { floor: f64, shifts_left: usize },
 }
 
 impl Crew {
     pub fn new(now: Instant) -> Self {
-        let (most, rates) = (*WRITERS.end(), VecDeque::new());
-        Self { most, grows_at: now, shift: (now, 0), rates, ceiling: 0.0, respite: 0 }
+        let (most, rates) = (Quota::ALL_HANDS.most, VecDeque::new());
+        Self { most, grows_at: now, gait: Gait::Sprint, shift: (now, 0), rates }
     }
 
-    pub fn orders(&self) -> Orders {
-        let floor = if self.respite == 0 { f64::INFINITY } else { SURE * self.ceiling };
-        Orders { most: self.most, floor }
+    pub fn quota(&self) -> Quota {
+        match self.gait {
+            Gait::Sprint => Quota { most: self.most, floor: f64::INFINITY },
+            Gait::Steady { floor, .. } => Quota { most: self.most, floor },
+        }
     }
 
     pub fn delivered(&mut self, bytes: usize, now: Instant) {
-        let (since, sum) = &mut self.shift;
-        *sum += bytes;
-        if now - *since < SHIFT {
-            return;
+        let (since, sum) = (self.shift.0, self.shift.1 + bytes);
+        self.shift = (since, sum);
+        if now - since >= SHIFT {
+            self.shift = (now, 0);
+            self.end_shift(sum as f64 / (now - since).as_secs_f64());
         }
-        let rate = *sum as f64 / (now - *since).as_secs_f64();
-        // A sprint goes on for as long as it finds more.
-        self.respite = match self.respite {
-            _ if rate > CLEARLY * self.ceiling => 0,
-            0 => RESPITE.min(self.rates.len()),
-            respite => respite - 1,
-        };
-        self.shift = (now, 0);
+    }
+
+    fn end_shift(&mut self, rate: f64) {
+        let found_more = rate > CLEARLY * self.ceiling();
         self.rates.truncate(MEMORY - 1);
         self.rates.push_front(rate);
+        let shifts_left = match self.gait {
+            _ if found_more => 0,
+            // The less that is known, the sooner the next.
+            Gait::Sprint => RESPITE.min(self.rates.len() - 1),
+            Gait::Steady { shifts_left, .. } => shifts_left - 1,
+        };
+        let steady = Gait::Steady { floor: SURE * self.ceiling(), shifts_left };
+        self.gait = if shifts_left == 0 { Gait::Sprint } else { steady };
+    }
+
+    /// What the link has lately been seen to take. The very best rate may have been a burst.
+    fn ceiling(&self) -> f64 {
         let mut rates = Vec::from(self.rates.clone());
         rates.sort_by(|a, b| b.total_cmp(a));
-        self.ceiling = rates.get(1).copied().unwrap_or_default();
+        rates.get(1).copied().unwrap_or_default()
     }
 
     /// The network has a queue, so more writers would only get in each other's way.
     pub fn overfilled(&mut self, now: Instant) {
-        (self.most, self.grows_at) = ((self.most - 1).max(*WRITERS.start()), now + TRIAL);
+        self.resize(self.most - 1, now);
     }
 
     /// Frames wait for the writers, and the network has no queue.
     pub fn fell_behind(&mut self, now: Instant) {
         let latest = self.rates.front().copied().unwrap_or_default();
-        if CLEARLY * latest >= self.orders().floor {
-            self.grows_at = now + TRIAL;
+        if CLEARLY * latest >= self.quota().floor {
+            self.resize(self.most, now);
         } else if now >= self.grows_at {
-            (self.most, self.grows_at) = ((self.most + 1).min(*WRITERS.end()), now + TRIAL);
+            self.resize(self.most + 1, now);
         }
+    }
+
+    fn resize(&mut self, most: usize, now: Instant) {
+        (self.most, self.grows_at) = (most.clamp(FEWEST, Quota::ALL_HANDS.most), now + TRIAL);
     }
 }
 
@@ -111,7 +120,7 @@ mod tests {
         let (mut sum, mut crowded) = (0.0, 0);
         for _ in 0..ms {
             *now += Duration::from_millis(1);
-            let Orders { most, floor } = crew.orders();
+            let Quota { most, floor } = crew.quota();
             let offered = (floor / 1e9).clamp(each, most as f64 * each);
             (sum, crowded) = (sum + offered.min(link), crowded + u32::from(offered > each));
             crew.delivered((offered.min(link) * 1e6) as usize, *now);

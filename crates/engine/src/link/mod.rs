@@ -6,6 +6,7 @@ mod meter;
 mod pacer;
 mod path;
 mod scheduler;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,10 +15,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-pub use self::crew::Orders;
-pub use self::pacer::Clock;
 pub use self::path::Ping;
 use self::scheduler::{FlowId, Scheduler, Turn};
+pub use self::turns::{Quota, Turns};
 
 #[derive(Clone)]
 pub struct Link(Arc<Mutex<State>>);
@@ -66,8 +66,8 @@ impl Link {
     }
 
     /// How many threads should write to it.
-    pub fn orders(&self) -> Orders {
-        self.0.lock().scheduler.orders(Instant::now())
+    pub fn quota(&self) -> Quota {
+        self.0.lock().scheduler.quota(Instant::now())
     }
 
     /// Whether a guest that is arriving here depends on short queues.

@@ -53,7 +53,7 @@ pub struct Path {
     trips: [Duration; 8],
     backlog: Duration,
     /// Whether its window, and not pacing, keeps its queue short.
-    narrow: bool,
+    pub narrow: bool,
     /// How many more pings must meet no queue before it is clear.
     doubt: u8,
 }
@@ -136,10 +136,10 @@ impl Path {
     }
 
     /// It is `unloaded` if none of this host's traffic can have delayed the ping.
-    pub fn pinged(&mut self, ping: Ping, unloaded: bool, narrow: bool) {
+    pub fn pinged(&mut self, ping: Ping, unloaded: bool) {
         let Ping { round_trip, backlog, .. } = ping;
         self.trips.rotate_right(1);
-        (self.trips[0], self.backlog, self.narrow) = (round_trip, backlog, narrow);
+        (self.trips[0], self.backlog) = (round_trip, backlog);
         if unloaded || self.idle_trip.is_some() {
             self.idle_trip = Some(self.idle_trip.map_or(round_trip, |least| least.min(round_trip)));
         }

@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use super::crew::{Crew, Orders};
+use super::crew::Crew;
 use super::meter::Meter;
 use super::pacer::{Clock, Pace};
 use super::path::{Path, Ping};
+use super::turns::Quota;
 
 /// The queue at which pacing retreats, if round trips are short.
 const TOLERATED: Duration = Duration::from_micros(150);
@@ -212,9 +213,9 @@ impl Scheduler {
     pub fn pinged(&mut self, id: FlowId, ping: Ping, now: Instant) {
         self.flow(id).asked_to_hurry = ping.has_arrivals;
         let (to, steers) = (self.flows[&id].to, self.steers_pace(id));
-        let narrow = self.is_hurried(&self.flows[&id]) && !steers;
+        self.path(to).narrow = self.is_hurried(&self.flows[&id]) && !steers;
         let unloaded = self.is_idle() || self.pace.is_some();
-        self.path(to).pinged(ping, unloaded, narrow);
+        self.path(to).pinged(ping, unloaded);
         self.steer_crew(ping, now);
         if steers {
             // A link that is shared with a byway may never have been full for long enough to measure.
@@ -268,9 +269,9 @@ impl Scheduler {
         }
     }
 
-    pub fn orders(&self, now: Instant) -> Orders {
-        let orders = self.crew.orders();
-        Orders { floor: orders.floor.min(self.pace(now)), ..orders }
+    pub fn quota(&self, now: Instant) -> Quota {
+        let quota = self.crew.quota();
+        Quota { floor: quota.floor.min(self.pace(now)), ..quota }
     }
 
     /// When the queue that was there as pacing began will have gone.

@@ -3,7 +3,7 @@
 //! Writers that overlap fight for the lock of the link's queue, and their packets overtake each
 //! other, which TCP takes for loss. So a stream that finds another writing leaves its frame to a
 //! porter, who goes from frame to frame without the gap that waking each stream in turn would leave.
-//! More join in only as the link's [`Orders`] allow.
+//! More join in only as the link's [`Quota`] allow.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,8 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::parcel::Parcel;
 use super::socket::{Socket, Wait};
-
-use crate::link::{Clock, Orders};
+use crate::link::{Quota, Turns};
 
 pub struct Porters {
     state: Mutex<State>,
@@ -22,10 +21,7 @@ pub struct Porters {
 }
 
 struct State {
-    writing: usize,
-    orders: Orders,
-    /// When the next frame must begin, to keep up with the floor.
-    clock: Clock,
+    turns: Turns,
     errands: VecDeque<Errand>,
 }
 
@@ -38,21 +34,16 @@ struct Errand {
 
 impl Porters {
     pub fn start() -> Arc<Self> {
-        let state = State {
-            writing: 0,
-            orders: Orders::ALL_HANDS,
-            clock: Clock::new(Instant::now()),
-            errands: VecDeque::new(),
-        };
+        let state = State { turns: Turns::new(Instant::now()), errands: VecDeque::new() };
         let this = Arc::new(Self { state: state.into(), call: Condvar::new() });
-        for porter in std::iter::repeat_n(this.clone(), Orders::ALL_HANDS.most) {
+        for porter in std::iter::repeat_n(this.clone(), Quota::ALL_HANDS.most) {
             crate::spawn("porter", move || porter.run_errands());
         }
         this
     }
 
-    pub fn follow(&self, orders: Orders) {
-        self.state.lock().orders = orders;
+    pub fn follow(&self, quota: Quota) {
+        self.state.lock().turns.quota = quota;
     }
 
     /// How long the first frame in line has waited.
@@ -64,7 +55,7 @@ impl Porters {
     /// hearing of a broken one, are left to its own thread.
     pub(super) fn carry(&self, socket: &Arc<Socket>, mut parcel: Parcel) -> Parcel {
         let mut state = self.state.lock();
-        if state.errands.is_empty() && state.has_room() {
+        if state.errands.is_empty() && state.turns.has_room(Instant::now()) {
             self.write(&mut state, socket, &mut parcel);
             self.call_if_needed(&state);
             return parcel;
@@ -89,12 +80,10 @@ impl Porters {
     }
 
     fn write(&self, state: &mut MutexGuard<State>, socket: &Socket, parcel: &mut Parcel) {
-        let floor = state.orders.floor;
-        state.clock.charge(parcel.body.len(), floor, Instant::now());
-        state.writing += 1;
+        state.turns.begin(parcel.body.len(), Instant::now());
         self.call_if_needed(state);
         MutexGuard::unlocked(state, || _ = parcel.write(socket, Wait::Never));
-        state.writing -= 1;
+        state.turns.end();
     }
 
     fn call_if_needed(&self, state: &State) {
@@ -105,12 +94,7 @@ impl Porters {
 }
 
 impl State {
-    fn has_room(&self) -> bool {
-        self.writing == 0
-            || (self.writing < self.orders.most && self.clock.next() <= Instant::now())
-    }
-
     fn needs_porter(&self) -> bool {
-        self.has_room() && !self.errands.is_empty()
+        !self.errands.is_empty() && self.turns.has_room(Instant::now())
     }
 }

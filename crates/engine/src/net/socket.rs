@@ -57,14 +57,13 @@ fn create(address: SocketAddr) -> io::Result<OwnedFd> {
 impl Socket {
     pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<Self> {
         let this = Self::new(create(address)?.into())?;
-        match rustix::net::connect(&this.stream, &address) {
-            Err(Errno::INPROGRESS) => {
-                let wait = Wait::Until(Instant::now() + patience);
-                while !this.sleep(PollFlags::OUT, wait)? {}
+        this.retry(PollFlags::OUT, Wait::Until(Instant::now() + patience), || {
+            match rustix::net::connect(&this.stream, &address) {
+                Err(Errno::INPROGRESS | Errno::ALREADY) => Err(ErrorKind::WouldBlock.into()),
+                outcome => Ok(outcome?),
             }
-            outcome => outcome?,
-        }
-        this.stream.take_error()?.map_or(Ok(this), Err)
+        })?;
+        Ok(this)
     }
 
     pub fn new(stream: TcpStream) -> io::Result<Self> {
@@ -86,17 +85,20 @@ impl Socket {
     /// to come are here, instead of waking for each packet of them.
     pub fn read(&self, into: &mut [u8], expected: usize, wait: Wait) -> io::Result<usize> {
         let read = self.retry(PollFlags::IN, wait, || {
-            let read = (&self.stream).read(into);
-            if read.is_err() && self.low_water.swap(expected, Ordering::Relaxed) != expected {
-                setsockopt(&self.stream, LowWater, &expected)?;
-            }
-            read
+            (&self.stream).read(into).or_else(|dry| self.set_low_water(expected).and(Err(dry)))
         })?;
         if read > 0 {
             Ok(read)
         } else {
             Err(io::Error::new(ErrorKind::UnexpectedEof, "it was closed"))
         }
+    }
+
+    fn set_low_water(&self, bytes: usize) -> io::Result<()> {
+        if self.low_water.swap(bytes, Ordering::Relaxed) != bytes {
+            setsockopt(&self.stream, LowWater, &bytes)?;
+        }
+        Ok(())
     }
 
     /// Writes at least a byte.
@@ -110,38 +112,75 @@ impl Socket {
         wait: Wait,
         mut attempt: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut began = None;
+        let (mut began, mut is_last_try) = (None, false);
         loop {
+            if matches!(wait, Wait::Until(deadline) if Instant::now() >= deadline) {
+                return Err(ErrorKind::TimedOut.into());
+            }
             match attempt() {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 outcome => return outcome,
             }
-            if matches!(wait, Wait::Eagerly)
-                && began.get_or_insert_with(Instant::now).elapsed() < *haste::VIGIL
-            {
-                std::thread::yield_now();
-            } else {
-                self.sleep(ready, wait)?;
-            }
+            let patience = match wait {
+                Wait::Never => return Err(ErrorKind::WouldBlock.into()),
+                _ if is_last_try => return Err(ErrorKind::TimedOut.into()),
+                Wait::Until(deadline) => Some(deadline.saturating_duration_since(Instant::now())),
+                Wait::Each(patience) => patience,
+                Wait::Eagerly
+                    if began.get_or_insert_with(Instant::now).elapsed() < *haste::VIGIL =>
+                {
+                    std::thread::yield_now();
+                    continue;
+                }
+                Wait::Eagerly => None,
+            };
+            // Bytes that are too few to wake the reader are progress all the same.
+            is_last_try = self.sleep(ready, patience)?;
         }
     }
 
-    /// Says whether the socket is ready. If not, a signal came.
-    fn sleep(&self, ready: PollFlags, wait: Wait) -> io::Result<bool> {
-        let patience = match wait {
-            Wait::Never => return Err(ErrorKind::WouldBlock.into()),
-            Wait::Until(deadline) => {
-                Some(deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?)
-            }
-            Wait::Each(patience) => patience,
-            Wait::Eagerly => None,
-        };
+    /// Sleeps until the socket may be `ready`, and says whether `patience` ran out first.
+    fn sleep(&self, ready: PollFlags, patience: Option<Duration>) -> io::Result<bool> {
         let timeout = patience.and_then(|patience| Timespec::try_from(patience).ok());
         match rustix::event::poll(&mut [PollFd::new(&self.stream, ready)], timeout.as_ref()) {
-            Ok(0) => Err(ErrorKind::TimedOut.into()),
-            Ok(_) => Ok(true),
+            Ok(events) => Ok(events == 0),
             Err(Errno::INTR) => Ok(false),
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pair() -> (Socket, TcpStream) {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let socket = Socket::connect(listener.local_addr().unwrap(), Duration::from_secs(60));
+        (socket.unwrap(), listener.accept().unwrap().0)
+    }
+
+    #[test]
+    fn a_trickle_is_not_silence() {
+        let (socket, mut peer) = pair();
+        let wait = Wait::Each(Some(Duration::from_secs(2)));
+        std::thread::scope(|scope| {
+            let read = scope.spawn(|| socket.read(&mut [0; 1000], 1000, wait));
+            while socket.low_water.load(Ordering::Relaxed) == 1 {
+                std::thread::yield_now();
+            }
+            std::thread::sleep(Duration::from_millis(20));
+            peer.write_all(b"a").unwrap();
+            assert_eq!(read.join().unwrap().unwrap(), 1);
+        });
+    }
+
+    #[test]
+    fn a_deadline_holds_for_a_peer_that_never_stops_talking() {
+        let (socket, mut peer) = pair();
+        peer.write_all(b"ab").unwrap();
+        socket.read(&mut [0], 1, Wait::Each(None)).unwrap();
+        let late = socket.read(&mut [0], 1, Wait::Until(Instant::now()));
+        assert_eq!(late.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

@@ -15,6 +15,7 @@ mod precopy;
 mod reader;
 mod session;
 mod streams;
+mod urgent;
 mod watchdog;
 
 use std::sync::Arc;

@@ -12,26 +12,23 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use decant_protocol::frame::{Header, Kind, Malformed};
+use decant_protocol::frame::Malformed;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
-use decant_protocol::message::{Fetch, ToDestination, ToSource};
-use decant_protocol::pages::Builder;
-use decant_protocol::{Page, PageSet, Round, Span, StreamId, compression};
+use decant_protocol::message::{ToDestination, ToSource};
+use decant_protocol::{PageSet, Round, StreamId, compression};
 
 use super::driver::{Inbox, Input};
 use super::outbox::Outbox;
 use super::streams::Streams;
+use super::urgent::Urgent;
 use crate::link::{Flow, Ping};
 use crate::net::{self, Connection, Receiver, Sender};
-use crate::silence::{self, Ear, TICK};
-use crate::{Error, Host, Move, haste};
+use crate::silence::{self, Ear};
+use crate::{Error, Host, Move};
 
 /// The wait between two tries to connect.
 pub const REDIAL: Duration = Duration::from_millis(100);
-
-/// More would keep the first of them waiting.
-const FETCHES_AN_ANSWER: usize = 8;
 
 struct Pong {
     heard: Instant,
@@ -126,7 +123,8 @@ impl Dialer {
             return Ok(());
         }
         self.report(Input::Accepted(control.clone()));
-        let urgent = self.dial(Lane::Urgent)?.0.with_patience(None).eager();
+        let (urgent, features) = self.dial(Lane::Urgent)?;
+        let urgent = Urgent::new(urgent, &features);
         let streams = Streams::new(self, outbox, control.clone());
         let connections = streams.dial_all()?;
         self.ear.hear();
@@ -134,7 +132,7 @@ impl Dialer {
 
         thread::scope(|scope| {
             let (pong, pongs) = crossbeam_channel::bounded(1);
-            let (urgent_sender, streams, control) = (urgent.sender.clone(), &streams, &control);
+            let (urgent_sender, streams, control) = (urgent.sender(), &streams, &control);
             crate::spawn_scoped(scope, "ping", move || {
                 // The first finds the round trip of a path that has none of this session's pages on it.
                 self.ping(control, &pongs);
@@ -151,7 +149,7 @@ impl Dialer {
                 crate::spawn_scoped(scope, "stream", move || streams.run(connection));
             }
             crate::spawn_scoped(scope, "urgent", move || {
-                if let Err(error) = self.serve_fetches(urgent, outbox, streams) {
+                if let Err(error) = urgent.serve(&self.this, outbox, streams) {
                     tracing::debug!(%error, "the urgent connection ended");
                     control.close();
                 }
@@ -177,7 +175,7 @@ impl Dialer {
         let Pong { heard, has_arrivals } = pongs.recv().ok()?;
         let round_trip = heard.saturating_duration_since(sent);
         self.flow.pinged(Ping { round_trip, backlog: self.host.porters.backlog(), has_arrivals });
-        self.host.porters.follow(self.host.link.orders());
+        self.host.porters.follow(self.host.link.quota());
         Some(round_trip)
     }
 
@@ -231,47 +229,8 @@ impl Dialer {
         }
     }
 
-    fn serve_fetches(
-        &self,
-        mut urgent: Connection,
-        outbox: &Outbox,
-        streams: &Streams,
-    ) -> Result<(), net::Error> {
-        haste::take_precedence();
-        let mut body = Builder::default();
-        let mut pages = next_fetches(&mut urgent.receiver, outbox.all())?;
-        // Only a paused guest's pages are final. If it is ever resumed, no commit will follow.
-        while !outbox.await_pause(TICK) {
-            if streams.is_over() {
-                return Ok(());
-            }
-        }
-        let header =
-            Header { round: Round::FINAL, ..Header::plain(Kind::Pages, self.this.label()) };
-        while let Some(batch) = outbox.fetch(&pages) {
-            outbox.reader.read(&batch, &mut body);
-            let sent = urgent.sender.frame(header, body.finish())?;
-            self.this.figures(|figures| figures.sent_bytes += sent as u64);
-            pages = next_fetches(&mut urgent.receiver, outbox.all())?;
-        }
-        Ok(())
-    }
-
     pub fn report(&self, input: Input) {
         // The driver may have finished.
         _ = self.inbox.send(input);
     }
-}
-
-/// The pages asked for next. One answer to all that are waiting costs little more than one to each.
-fn next_fetches(urgent: &mut Receiver, all: Span) -> Result<Vec<Page>, net::Error> {
-    let mut pages = Vec::new();
-    while pages.is_empty() || (urgent.has_more() && pages.len() < FETCHES_AN_ANSWER) {
-        let Fetch(page) = urgent.message()?;
-        if page >= all.end {
-            return Err(Malformed::Invalid("it asks for a page outside the guest").into());
-        }
-        pages.push(page);
-    }
-    Ok(pages)
 }

@@ -1,0 +1,53 @@
+//! A VM as the engine sees it: a process, and a file.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use decant_memory::{GuestView, Ram};
+use decant_vmm::Vmm;
+
+use crate::{Error, Move, silence};
+
+/// One copy of a VM.
+#[derive(Clone)]
+pub struct Guest {
+    /// Its process.
+    pub vmm: Arc<dyn Vmm>,
+    /// Its RAM file.
+    pub ram: PathBuf,
+}
+
+impl Guest {
+    pub(crate) fn memory(&self) -> Result<(Ram, GuestView), Error> {
+        let (ram, vmm) = (Ram::open(&self.ram)?, self.vmm.attachment());
+        let view = GuestView::new(vmm.process, vmm.userfaultfd, vmm.address, &ram)?;
+        Ok((ram, view))
+    }
+
+    /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
+    pub(crate) fn resume(&self, this: &Move) -> Result<(), Error> {
+        loop {
+            match self.vmm.resume() {
+                Err(error @ decant_vmm::Error::Failed { .. }) => {
+                    this.set_hindrance(Some(error.to_string()))
+                }
+                outcome => {
+                    this.set_hindrance(None);
+                    return Ok(outcome?);
+                }
+            }
+            std::thread::sleep(10 * silence::TICK);
+        }
+    }
+
+    /// Lets it see all its RAM, untracked and through huge mappings, as if it had never moved.
+    pub(crate) fn restore(&self) {
+        let restored = self.memory().and_then(|(ram, view)| {
+            view.release()?;
+            Ok(view.collapse(&ram)?)
+        });
+        if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
+            tracing::warn!(%error, "the guest may run slower than before");
+        }
+    }
+}
