@@ -1,63 +1,64 @@
-//! How many threads may write bulk frames to the link at once. Time is an argument.
+//! How many threads may write bulk frames to the link at once: the fewest that fill it. Time is an argument.
 //!
-//! One is best, if it can fill the link. That frames wait for it does not show that it cannot, since
-//! a full link slows its writer down too. So now and then there is a *sprint*, in which several may
-//! write, and in between they do so only while they fall short of what the link has been seen to take.
+//! That frames wait for the writers does not show that they are too few, since a full link slows its
+//! writers down too. So the crew tries another size now and then, and keeps it if the rate says so.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::turns::Quota;
 
-/// With fewer, one slow thread could starve the link.
-const FEWEST: usize = 2;
+/// One writer would cost less, but whenever it was late the link would idle.
+const SIZES: [usize; 4] = [2, 3, 5, Quota::ALL_HANDS.most];
 
 /// The time over which a rate is measured. Acknowledgements come in bursts, so it cannot be short.
-const SHIFT: Duration = Duration::from_millis(40);
+const SHIFT: Duration = Duration::from_millis(20);
 
-/// How many shifts are remembered.
-const MEMORY: usize = 32;
+/// How many shifts are remembered, which is also the most between two trials.
+const MEMORY: usize = 50;
 
-/// The most shifts between two sprints.
-const RESPITE: usize = 10;
-
-/// How long a crew that falls short is tried before it grows.
-const TRIAL: Duration = Duration::from_millis(20);
-
-/// How much of a measured rate the link is sure to take.
-const SURE: f64 = 0.99;
-
-/// Rates that differ by less than this factor may differ by chance.
-const CLEARLY: f64 = 1.03;
+/// What a larger crew must deliver to be kept, and a smaller one, against the present one.
+const GAIN: f64 = 1.05;
+const NO_LOSS: f64 = 0.98;
 
 #[derive(Debug)]
 pub struct Crew {
-    most: usize,
-    grows_at: Instant,
-    gait: Gait,
+    /// Places in [`SIZES`].
+    settled: usize,
+    on_trial: Option<usize>,
+    tries_larger: bool,
+    /// Shifts until the next trial, and how many there were to be.
+    rest: usize,
+    interval: usize,
     /// When this shift began, and the bytes delivered in it.
     shift: (Instant, usize),
-    /// Bytes a second in the last shifts, the latest first.
+    /// Bytes a second in the last shifts, the latest first. Failed trials are left out.
     rates: VecDeque<f64>,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Gait {
-    Sprint,
-    Steady { floor: f64, shifts_left: usize },
+    /// How many of them the settled size has worked.
+    tenure: usize,
 }
 
 impl Crew {
     pub fn new(now: Instant) -> Self {
-        let (most, rates) = (Quota::ALL_HANDS.most, VecDeque::new());
-        Self { most, grows_at: now, gait: Gait::Sprint, shift: (now, 0), rates }
+        Self {
+            settled: 0,
+            on_trial: None,
+            tries_larger: true,
+            rest: 1,
+            interval: 1,
+            shift: (now, 0),
+            rates: VecDeque::new(),
+            tenure: 0,
+        }
     }
 
-    pub fn quota(&self) -> Quota {
-        match self.gait {
-            Gait::Sprint => Quota { most: self.most, floor: f64::INFINITY },
-            Gait::Steady { floor, .. } => Quota { most: self.most, floor },
-        }
+    pub fn size(&self) -> usize {
+        SIZES[self.on_trial.unwrap_or(self.settled)]
+    }
+
+    /// Bytes a second that the link has lately carried when nothing held it up.
+    pub fn ceiling(&self) -> f64 {
+        self.ranked(MEMORY, self.rates.len() / 4)
     }
 
     pub fn delivered(&mut self, bytes: usize, now: Instant) {
@@ -65,48 +66,56 @@ impl Crew {
         self.shift = (since, sum);
         if now - since >= SHIFT {
             self.shift = (now, 0);
-            self.end_shift(sum as f64 / (now - since).as_secs_f64());
+            let rate = sum as f64 / (now - since).as_secs_f64();
+            match self.on_trial.take() {
+                Some(tried) => self.judge(tried, rate),
+                None => self.carry_on(rate),
+            }
         }
     }
 
-    fn end_shift(&mut self, rate: f64) {
-        let found_more = rate > CLEARLY * self.ceiling();
+    fn judge(&mut self, tried: usize, rate: f64) {
+        let is_larger = tried > self.settled;
+        if rate >= self.usual() * if is_larger { GAIN } else { NO_LOSS } {
+            (self.settled, self.tenure, self.interval, self.rest) = (tried, 0, 1, 0);
+            self.carry_on(rate);
+        } else {
+            self.interval = (3 * self.interval).min(MEMORY);
+            (self.tries_larger, self.rest) = (!is_larger, self.interval);
+        }
+    }
+
+    fn carry_on(&mut self, rate: f64) {
+        let was_keeping_up = self.is_keeping_up();
         self.rates.truncate(MEMORY - 1);
         self.rates.push_front(rate);
-        let shifts_left = match self.gait {
-            _ if found_more => 0,
-            // The less that is known, the sooner the next.
-            Gait::Sprint => RESPITE.min(self.rates.len() - 1),
-            Gait::Steady { shifts_left, .. } => shifts_left - 1,
-        };
-        let steady = Gait::Steady { floor: SURE * self.ceiling(), shifts_left };
-        self.gait = if shifts_left == 0 { Gait::Sprint } else { steady };
-    }
-
-    /// What the link has lately been seen to take. The very best rate may have been a burst.
-    fn ceiling(&self) -> f64 {
-        let mut rates = Vec::from(self.rates.clone());
-        rates.sort_by(|a, b| b.total_cmp(a));
-        rates.get(1).copied().unwrap_or_default()
-    }
-
-    /// The network has a queue, so more writers would only get in each other's way.
-    pub fn overfilled(&mut self, now: Instant) {
-        self.resize(self.most - 1, now);
-    }
-
-    /// Frames wait for the writers, and the network has no queue.
-    pub fn fell_behind(&mut self, now: Instant) {
-        let latest = self.rates.front().copied().unwrap_or_default();
-        if CLEARLY * latest >= self.quota().floor {
-            self.resize(self.most, now);
-        } else if now >= self.grows_at {
-            self.resize(self.most + 1, now);
+        self.tenure += 1;
+        if was_keeping_up && !self.is_keeping_up() {
+            (self.tries_larger, self.rest) = (true, 0);
         }
+        if self.rest > 0 {
+            self.rest -= 1;
+            return;
+        }
+        let (smaller, larger) =
+            (self.settled.checked_sub(1), Some(self.settled + 1).filter(|&it| it < SIZES.len()));
+        self.on_trial = if self.tries_larger { larger.or(smaller) } else { smaller.or(larger) };
     }
 
-    fn resize(&mut self, most: usize, now: Instant) {
-        (self.most, self.grows_at) = (most.clamp(FEWEST, Quota::ALL_HANDS.most), now + TRIAL);
+    fn is_keeping_up(&self) -> bool {
+        GAIN * self.usual() >= self.ceiling()
+    }
+
+    /// What the settled size delivers, one bad shift apart.
+    fn usual(&self) -> f64 {
+        self.ranked(self.tenure.min(3), usize::from(self.tenure >= 3))
+    }
+
+    /// Of the `latest` rates, the best but `rank`.
+    fn ranked(&self, latest: usize, rank: usize) -> f64 {
+        let mut rates: Vec<_> = self.rates.iter().copied().take(latest).collect();
+        rates.sort_by(|a, b| b.total_cmp(a));
+        rates.get(rank).copied().unwrap_or_default()
     }
 }
 
@@ -114,37 +123,38 @@ impl Crew {
 mod tests {
     use super::*;
 
-    /// Writers that each manage `each` GB/s, on a link that takes `link`. Gives the mean rate, and the
-    /// share of the time for which more than one wrote.
+    /// Runs writers that each manage `each` GB/s on a link that takes `link`, and gives the mean rate
+    /// and the mean size.
     fn run(crew: &mut Crew, now: &mut Instant, each: f64, link: f64, ms: u32) -> (f64, f64) {
-        let (mut sum, mut crowded) = (0.0, 0);
+        let (mut rates, mut sizes) = (0.0, 0.0);
         for _ in 0..ms {
             *now += Duration::from_millis(1);
-            let Quota { most, floor } = crew.quota();
-            let offered = (floor / 1e9).clamp(each, most as f64 * each);
-            (sum, crowded) = (sum + offered.min(link), crowded + u32::from(offered > each));
-            crew.delivered((offered.min(link) * 1e6) as usize, *now);
-            if offered > link + each { crew.overfilled(*now) } else { crew.fell_behind(*now) }
+            let size = crew.size() as f64;
+            let rate = link.min(size * each);
+            crew.delivered((rate * 1e6) as usize, *now);
+            (rates, sizes) = (rates + rate, sizes + size);
         }
-        (sum / f64::from(ms), f64::from(crowded) / f64::from(ms))
+        (rates / f64::from(ms), sizes / f64::from(ms))
     }
 
     #[test]
-    fn one_writes_alone_if_that_fills_the_link() {
-        let mut now = Instant::now();
-        let (rate, crowded) = run(&mut Crew::new(now), &mut now, 3.2, 3.1, 10_000);
-        assert!(rate > 3.09 && crowded < 0.12, "{rate} GB/s, crowded for {crowded}");
-    }
-
-    #[test]
-    fn as_many_write_as_the_link_needs_and_a_bad_start_is_soon_forgotten() {
-        for (each, link) in [(1.6, 3.1), (1.0, 3.1), (3.0, 12.4)] {
+    fn settles_on_the_fewest_that_fill_the_link() {
+        for (each, link, wanted) in [(3.0, 3.1, 2.0), (1.2, 3.1, 3.0), (1.6, 12.4, 8.0)] {
             let mut now = Instant::now();
             let mut crew = Crew::new(now);
-            run(&mut crew, &mut now, each, link / 3.0, 200);
-            run(&mut crew, &mut now, each, link, 400);
-            let (rate, _) = run(&mut crew, &mut now, each, link, 2000);
-            assert!(rate > 0.98 * link, "{rate} of {link} GB/s at {each} each");
+            run(&mut crew, &mut now, each, link, 200);
+            let (rate, size) = run(&mut crew, &mut now, each, link, 3000);
+            assert!(rate > 0.98 * link && (size - wanted).abs() < 0.2, "{rate} GB/s from {size}");
         }
+    }
+
+    #[test]
+    fn grows_at_once_when_its_writers_slow_down_and_shrinks_when_they_recover() {
+        let mut now = Instant::now();
+        let mut crew = Crew::new(now);
+        run(&mut crew, &mut now, 3.0, 3.1, 2500);
+        assert!(run(&mut crew, &mut now, 1.2, 3.1, 400).0 > 2.9);
+        run(&mut crew, &mut now, 3.0, 3.1, 2500);
+        assert!(run(&mut crew, &mut now, 3.0, 3.1, 2000).1 < 2.1);
     }
 }

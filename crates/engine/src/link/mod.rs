@@ -11,6 +11,7 @@ mod turns;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -33,6 +34,8 @@ pub struct Flow {
     link: Link,
     id: FlowId,
     turn: Arc<Condvar>,
+    /// Urgent bytes that the scheduler has yet to hear of. A fault must not wait for its lock.
+    unannounced: AtomicUsize,
 }
 
 /// Room for one frame, which is given back when this is dropped.
@@ -57,7 +60,7 @@ impl Link {
     /// `cap` is a limit for this flow alone, which holds until it is urgent.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
         let id = self.change(|scheduler, now| scheduler.open(to, cap, now));
-        Flow { link: self.clone(), id, turn: Arc::default() }
+        Flow { link: self.clone(), id, turn: Arc::default(), unannounced: 0.into() }
     }
 
     pub fn hurry(&self) -> Hurry {
@@ -93,6 +96,7 @@ impl Flow {
     pub fn admit(&self, bytes: usize, patience: Duration) -> Option<Permit> {
         let deadline = Instant::now() + patience;
         let mut state = self.link.0.lock();
+        state.scheduler.displaced(self.unannounced.swap(0, Ordering::Relaxed), Instant::now());
         loop {
             let now = Instant::now();
             let until = match state.scheduler.ask(self.id, now) {
@@ -116,6 +120,11 @@ impl Flow {
         let (to, since) =
             self.link.change(|scheduler, now| (scheduler.sent(self.id, bytes, now), now));
         Permit { link: self.link.clone(), to, bytes, since, delivered: false }
+    }
+
+    /// An answer to a fault has gone ahead of everything.
+    pub fn sent_urgently(&self, bytes: usize) {
+        self.unannounced.fetch_add(bytes, Ordering::Relaxed);
     }
 
     /// It has nothing to send for now.

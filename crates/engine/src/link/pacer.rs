@@ -5,7 +5,10 @@ use std::time::{Duration, Instant};
 /// A sender that woke late may catch up on this much.
 const CREDIT: Duration = Duration::from_micros(300);
 
-/// How far under the link's capacity the rate drops when a queue has formed.
+/// The share of the link to aim for. Any nearer to all of it, and frames that bunch make a queue.
+const AIM: f64 = 0.97;
+
+/// How far under its aim the rate drops when a queue has formed.
 const RETREAT: f64 = 0.05;
 
 /// How long it then takes to come back, if round trips are short.
@@ -54,39 +57,44 @@ impl Clock {
 /// queue last formed, lingers there, and then looks for more, ever faster.
 #[derive(Debug)]
 pub struct Pace {
-    capacity: f64,
+    aim: f64,
     since: Instant,
     period: Duration,
-    /// What the link delivered when it was full.
-    measured: f64,
+    /// The aim by what the link delivered when it was full.
+    first_aim: f64,
 }
 
 impl Pace {
     pub fn new(capacity: f64, round_trip: Duration, now: Instant) -> Self {
-        Self { capacity, since: now, period: RETURN.max(30 * round_trip), measured: capacity }
+        let aim = AIM * capacity;
+        Self { aim, since: now, period: RETURN.max(30 * round_trip), first_aim: aim }
     }
 
     /// Bytes a second.
     pub fn rate(&self, now: Instant) -> f64 {
-        let period =
-            if self.capacity < self.measured { self.period } else { CAUTION * self.period };
+        let has_room = self.aim < (1.0 - RETREAT) * self.first_aim;
+        let period = if has_room { self.period } else { CAUTION * self.period };
         let progress = (now - self.since).div_duration_f64(period) - 1.0;
         // Long without a queue, the capacity must be far off: another sender has left, say.
-        let leap = (4.0 * (progress - 1.0)).clamp(0.0, 30.0).exp2();
-        self.capacity * (1.0 + RETREAT * progress.min(1.0).powi(3)) * leap
+        let leap = (4.0 * (progress - 1.5)).clamp(0.0, 30.0).exp2();
+        self.aim * (1.0 + RETREAT * progress.min(1.0).powi(3)) * leap
     }
 
     /// Pings have been a little slow. That may be threads that woke late, which slowing down would
-    /// not cure, so it never takes the rate further under what was measured.
-    pub fn hesitate(&mut self, now: Instant) {
-        let floor = self.capacity.min(self.measured);
-        (self.capacity, self.since) = (self.rate(now).max(floor), now);
+    /// not cure, so it never takes the aim further under the first.
+    pub fn hesitate(&mut self, delivered: Option<f64>, now: Instant) {
+        let aim = self.rate(now).min(aim_for(delivered).max(self.first_aim));
+        (self.aim, self.since) = (aim.max(self.aim.min(self.first_aim)), now);
     }
 
-    /// A real queue has formed. The link lately `delivered` this many bytes a second, if that is known.
+    /// A real queue has formed. However it came about, it must not stop the migration.
     pub fn retreat(&mut self, delivered: Option<f64>, now: Instant) {
-        let rate = self.rate(now).min(delivered.unwrap_or(f64::INFINITY));
-        // However the delay comes about, it must not stop the migration.
-        (self.capacity, self.since) = (rate.max(self.measured / 4.0), now);
+        let aim = self.rate(now).min(aim_for(delivered));
+        (self.aim, self.since) = (aim.max(self.first_aim / 4.0), now);
     }
+}
+
+/// For a link that lately `delivered` this many bytes a second, if that is known.
+fn aim_for(delivered: Option<f64>) -> f64 {
+    AIM * delivered.unwrap_or(f64::INFINITY)
 }

@@ -74,6 +74,12 @@ impl Path {
         }
     }
 
+    /// The bytes in flight beyond those that keep it busy.
+    pub fn queued_bytes(&self) -> f64 {
+        let held = self.rate() * self.latency.unwrap_or_default().as_secs_f64();
+        (self.in_flight as f64 - held).max(0.0)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight == 0
     }
@@ -104,7 +110,7 @@ impl Path {
 
     /// Whether frames come faster than they can leave.
     pub fn is_saturated(&self) -> bool {
-        self.latest_wait() >= SATURATED
+        self.backlog + self.trips[0].saturating_sub(self.idle_trip()) >= SATURATED
     }
 
     /// Whether the last two pings met a queue on the network.
@@ -128,11 +134,6 @@ impl Path {
     /// The standing queue. A thread that wakes late delays one ping, and a queue delays them all.
     pub fn queue(&self) -> Duration {
         self.trips.into_iter().min().unwrap_or_default().saturating_sub(self.idle_trip())
-    }
-
-    /// How long a frame would wait, by the latest ping: to get into the kernel, and on the network.
-    pub fn latest_wait(&self) -> Duration {
-        self.backlog + self.trips[0].saturating_sub(self.idle_trip())
     }
 
     /// It is `unloaded` if none of this host's traffic can have delayed the ping.

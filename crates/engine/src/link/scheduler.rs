@@ -188,6 +188,11 @@ impl Scheduler {
         to
     }
 
+    /// Answers to faults have taken this much of the link, without asking.
+    pub fn displaced(&mut self, bytes: usize, now: Instant) {
+        self.clock.charge(bytes, self.pace(now), now);
+    }
+
     /// Bytes that were charged will not be sent.
     pub fn refund(&mut self, to: IpAddr, bytes: usize) {
         self.clock.refund(bytes);
@@ -216,22 +221,12 @@ impl Scheduler {
         self.path(to).narrow = self.is_hurried(&self.flows[&id]) && !steers;
         let unloaded = self.is_idle() || self.pace.is_some();
         self.path(to).pinged(ping, unloaded);
-        self.steer_crew(ping, now);
         if steers {
             // A link that is shared with a byway may never have been full for long enough to measure.
             if self.pace.is_none() && self.paths[&to].has_queue() {
                 self.throughput.best().into_iter().for_each(|rate| self.capacity.suggest(rate));
             }
             self.steer_pace(to, now);
-        }
-    }
-
-    fn steer_crew(&mut self, ping: Ping, now: Instant) {
-        // A queue on the way to one destination of several is not this link's.
-        if !self.is_idle() && self.paths.values().all(|path| path.is_idle() || path.has_queue()) {
-            self.crew.overfilled(now);
-        } else if !ping.backlog.is_zero() {
-            self.crew.fell_behind(now);
         }
     }
 
@@ -242,7 +237,7 @@ impl Scheduler {
             if queue > OVERLOADED.max(jitter) {
                 pace.retreat(self.throughput.best(), now);
             } else {
-                pace.hesitate(now);
+                pace.hesitate(self.throughput.best(), now);
             }
             self.clock.drain(queue, now);
             path.forget_queue();
@@ -260,18 +255,18 @@ impl Scheduler {
         };
         // A link that has never had a queue needs no pacing.
         if let Some(capacity) = self.capacity.median().filter(|_| self.pace.is_none()) {
-            let path = &self.paths[&to];
-            self.pace = Some(Pace::new(capacity, path.idle_trip(), now));
-            if !self.is_idle() {
-                self.clock.drain(path.latest_wait().min(path.interval()), now);
-            }
+            // The last few samples may have caught a hiccup. If they are far off, the link has changed.
+            let capacity = self.crew.ceiling().clamp(capacity, 1.5 * capacity);
+            self.pace = Some(Pace::new(capacity, self.paths[&to].idle_trip(), now));
+            let queued: f64 = self.paths.values().map(Path::queued_bytes).sum();
+            self.clock.drain(Duration::from_secs_f64(queued / capacity.max(SLOWEST_PACE)), now);
             self.paths.values_mut().for_each(Path::forget_queue);
         }
     }
 
+    /// While frames are paced, one writer will mostly do, and gives faults the shortest queue.
     pub fn quota(&self, now: Instant) -> Quota {
-        let quota = self.crew.quota();
-        Quota { floor: quota.floor.min(self.pace(now)), ..quota }
+        Quota { most: self.crew.size(), floor: self.pace(now) }
     }
 
     /// When the queue that was there as pacing began will have gone.

@@ -1,9 +1,9 @@
-//! Hands a host's bulk frames to the kernel, one at a time if that will fill the link.
+//! Hands a host's bulk frames to the kernel, through as few threads as will fill the link.
 //!
 //! Writers that overlap fight for the lock of the link's queue, and their packets overtake each
-//! other, which TCP takes for loss. So a stream that finds another writing leaves its frame to a
+//! other, which TCP takes for loss. So a stream that finds no turn free leaves its frame to a
 //! porter, who goes from frame to frame without the gap that waking each stream in turn would leave.
-//! More join in only as the link's [`Quota`] allow.
+//! The link's [`Quota`] says how many may write at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

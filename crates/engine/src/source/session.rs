@@ -149,7 +149,7 @@ impl Dialer {
                 crate::spawn_scoped(scope, "stream", move || streams.run(connection));
             }
             crate::spawn_scoped(scope, "urgent", move || {
-                if let Err(error) = urgent.serve(&self.this, outbox, streams) {
+                if let Err(error) = urgent.serve(self, outbox, streams) {
                     tracing::debug!(%error, "the urgent connection ended");
                     control.close();
                 }

@@ -8,10 +8,11 @@ use decant_protocol::pages::Builder;
 use decant_protocol::{Page, Round, Span};
 
 use super::outbox::Outbox;
+use super::session::Dialer;
 use super::streams::Streams;
+use crate::haste;
 use crate::net::{Connection, Error, Sender};
 use crate::silence::TICK;
-use crate::{Move, haste};
 
 /// More would keep the first of them waiting.
 const FETCHES_AN_ANSWER: usize = 8;
@@ -32,7 +33,13 @@ impl Urgent {
         self.connection.sender.clone()
     }
 
-    pub fn serve(mut self, this: &Move, outbox: &Outbox, streams: &Streams) -> Result<(), Error> {
+    pub fn serve(
+        mut self,
+        dialer: &Dialer,
+        outbox: &Outbox,
+        streams: &Streams,
+    ) -> Result<(), Error> {
+        let Dialer { this, flow, .. } = dialer;
         haste::take_precedence();
         let mut pages = self.next_fetches(outbox.all())?;
         // Only a paused guest's pages are final. If it is ever resumed, no commit will follow.
@@ -46,6 +53,7 @@ impl Urgent {
         while let Some(batch) = outbox.fetch(&pages) {
             outbox.reader.read(&batch, &mut body);
             let sent = self.connection.sender.frame(header, body.finish())?;
+            flow.sent_urgently(sent);
             this.figures(|figures| figures.sent_bytes += sent as u64);
             pages = self.next_fetches(outbox.all())?;
         }

@@ -4,6 +4,9 @@ use super::*;
 const NEAR: Duration = Duration::from_micros(100);
 const SHORT: Duration = Duration::from_micros(400);
 
+/// The least share of the link that pacing may use. It leaves some free on purpose.
+const PACED: f64 = 0.93;
+
 /// Rates in Gbit/s, and round trips.
 fn paths() -> impl Iterator<Item = (u8, Duration)> {
     let trips = [NEAR, Duration::from_millis(4), Duration::from_millis(20)];
@@ -34,7 +37,7 @@ fn empties_the_queue_but_not_the_link_while_a_guest_waits() {
         network.scheduler.set_urgent(flow, true);
         network.run(50);
         let share = &network.run(2000)[&flow];
-        assert!(share.gbit > 0.97 * f64::from(gbit), "{gbit} Gbit/s, {trip:?}: {share:?}");
+        assert!(share.gbit > PACED * f64::from(gbit), "{gbit} Gbit/s, {trip:?}: {share:?}");
         assert!(share.queue < SHORT, "{gbit} Gbit/s, {trip:?}: {share:?}");
     }
 }
@@ -60,7 +63,7 @@ fn the_pace_follows_a_link_that_slows_down_and_recovers() {
         network.set_rate(gbit);
         network.run(500);
         let share = &network.run(500)[&flow];
-        assert!(share.gbit > 0.95 * gbit && share.queue < SHORT, "{gbit} Gbit/s: {share:?}");
+        assert!(share.gbit > PACED * gbit && share.queue < SHORT, "{gbit} Gbit/s: {share:?}");
     }
 }
 
@@ -70,7 +73,7 @@ fn the_link_goes_to_an_urgent_flow_and_otherwise_to_the_oldest() {
     let [first, second, third] = [40, 100, 40].map(|gbit| network.open(gbit));
     let holder = |network: &mut Network| {
         network.run(50);
-        network.run(200).into_iter().find(|(_, share)| share.gbit > 24.0).map(|(id, _)| id)
+        network.run(200).into_iter().find(|(_, share)| share.gbit > PACED * 25.0).map(|(id, _)| id)
     };
     assert_eq!(holder(&mut network), Some(first));
     network.scheduler.set_urgent(third, true);
