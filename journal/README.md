@@ -15,7 +15,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [The last scan](last-scan.md), in the pause or after it.
 - [One scheduler for the link](link-scheduler.md), with four wrong guesses.
-- [One writer at a time](one-writer.md), and [the urgent path](urgent-path.md).
+- [Few writers](one-writer.md), and [the urgent path](urgent-path.md).
 - [Where the processor time goes](cpu.md).
 
 ## The fleet

@@ -1,37 +1,50 @@
 # Where the processor time goes
 
-The bar is 1.6 CPU-seconds a GiB with TLS, both agents together. **We miss it widely**; [docs/results.md](../docs/results.md) has the figure.
+The bar is 1.6 CPU-seconds a GiB with TLS and 1.2 without, both agents together. **We miss it**; [docs/results.md](../docs/results.md) has the figures.
 
-## A profile of `quiet`
+## What the machines allow
 
-Shares of both agents' time, on two 32-core virtual machines:
+Each part that no design of this shape can avoid was measured alone, with nothing else running, in CPU-seconds a GiB:
 
-| what | EPYC without VAES, idle (4.8 s a GiB) | Xeon, busy (3.4 s a GiB) |
-| --- | --- | --- |
-| Copies in user space | 29% | 16% |
-| AES-GCM | 16% | 7% |
-| Waking threads, and waiting for the kernel's locks | 22% | 33% |
-| Copies to and from the kernel | 5% | 5% |
-| CRC-32C | 3.5% | 2% |
-| Scans, surveys, dispatching and pings | 2.5% | 5% |
+| part | how | Xeon | EPYC without VAES |
+| --- | --- | --- | --- |
+| TCP over the lab's link, both ends | [A bare sender and receiver](one-writer.md), with two writers | 0.85 | 1.21 |
+| The kernel zeroing the destination's memory | `MADV_POPULATE_WRITE` on huge pages | 0.12 | 0.08 |
+| Copying out of the guest, and into it | `memcpy` to and from a cached buffer | 0.21 | 0.14 |
+| **Together** | | **1.18** | **1.43** |
+| AES-128-GCM, both ends | Xeon: our own profile. EPYC: `openssl speed`, 3.75 GB/s | 0.25 | 0.57 |
+| **With TLS** | | **1.43** | **2.00** |
+| decant on `quiet`, plain and with TLS | | 1.89, 2.22 | 1.99, 3.14 |
 
-A page is copied twice on the source (out of the guest, then into a TLS record) and four times on the destination. Three of those four, and one
-of the two, are the price of rustls's buffered interface. Waking a thread on an idle virtual core is dear: one run on the Xeon cost 1.8
-when other work kept every core awake, against 2.8 and more otherwise.
+So on the EPYC the floor is above both bars. On the Xeon it leaves 0.02 and 0.17 for checksums, scans, threads and cache misses, and the checksums
+alone take 0.07. With one writer TCP costs 0.48 there, and our best single run was 1.62, but [that costs drain time](one-writer.md).
+QEMU's figure leaves out the zeroing, since its destination is allocated before the clock starts.
+
+What we spend above the floor is mostly memory that is not in the cache of the core that wants it (a frame crosses three cores, where the bare program
+reuses one buffer) and five thread wake-ups a frame, which are dear on virtual cores. `host` adds the threads that stay awake in postcopy, the scans of
+hot guests, and tidying up after eleven VMs while the twelfth still moves; we have not profiled those apart.
 
 ## Tried
 
 | change | effect |
 | --- | --- |
+| **Our own TLS records**, with cubic chosen before connecting | 2.7 to 2.4 (Xeon; means of two runs). See below. |
+| **[Few writers](one-writer.md)**, with frames encrypted in place | 2.4 to about 2.1 (Xeon). |
 | `SO_RCVLOWAT`, so that a receiver wakes for a frame and not for each packet | 3.9 to 3.6 (Xeon; one run against two). Kept. |
+| Fewer surveys of a guest that writes little | Their share fell from 3% to 1.5%. Kept. |
 | Frames of 512 KiB instead of 256, written in one call | None that we could tell from noise. Kept for fewer acknowledgements. |
-| Pacing, so that the queueing discipline's lock is not fought over | None. |
-| Plain TCP | 4.6 to 2.9 (EPYC). |
+| Stores that go past the cache, into the guest | Half the cost of that copy alone, but 2.88 against 2.85 in all (EPYC, medians of three). Not worth more `unsafe`. |
 
-## Not tried
+## Our own TLS records
 
-Our own TLS record layer on keys taken from rustls would encrypt in place and save four of the six copies. By the profile that is at most a
-fifth, which does not reach the bar, and it is not code that we want to own. Kernel TLS would do better, but the kernels at hand lack it.
+At first we would not own such code. But rustls copies each page four more times, a sixth to a third of the profile went on copies, and its one object for both
+directions made a connection's reader and writer share a lock. It hands over its keys for kernel TLS, which these kernels lack, so `net/records.rs` does
+what the kernel would: about a hundred lines, on aws-lc's AES-GCM. The handshake is still rustls's, the bytes are still TLS 1.3, and a test talks to rustls in both directions.
+
+We left out key updates. A connection ends after 2^24 records, which is 256 GiB of pages, and is replaced like any that breaks.
+
+The profile also showed TCP's pacing timers, which we had never asked for. The sockets were born with BBR, this kernel's default, and kept its pacing
+when we changed them to cubic.
 
 ## Compression
 

@@ -46,8 +46,8 @@ round trip of 5 us TCP's loss detection allows for none of that.
 | 64 KiB receive buffers (the same guest) | 4.39, 4.37 | 1.34, 1.89 |
 
 Pacing gives back in idle link about what it saves in duplicates, and would make all of precopy depend on the pings. We kept the window.
-We also left the lab's links alone: changing the rig until the number is right would prove nothing. Headers and duplicates together put the
-floor of `wire_ratio` on this rig at about 1.035 before a single page is sent twice.
+We also left the lab's links alone: changing the rig until the number is right would prove nothing. We took 1.035 to be this rig's floor, and were
+wrong: [the reordering came from our sixteen writers](one-writer.md).
 
 ## What a simulated link showed
 
@@ -61,4 +61,4 @@ only after three new pings. On `more/two-hot.toml` that made no difference that 
 **One pace for the whole link.** A guest in postcopy on a slow destination, beside a fast flow, still meets that destination's queue: 9 ms
 in the simulation. We tried pacing at the slow path's rate whenever its queue was 1.5 ms longer than a faster path's (`517618a`). That cured the
 simulation and did nothing in the lab: on `more/slow-postcopy.toml` fault p99 was 11.8 ms with it and 11.0 without (medians of three
-alternating runs). It was taken out again. The cure is probably a pace for each path under the link's, which is not built.
+alternating runs). It was taken out again. [The cure](urgent-path.md#a-slow-destination-beside-a-fast-one) lay elsewhere.

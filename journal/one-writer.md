@@ -1,4 +1,4 @@
-# One writer at a time
+# Few writers
 
 ## The problem
 
@@ -26,30 +26,34 @@ Streams still read, check and encrypt side by side, but take turns to write. A s
 it leaves its frame to a *porter*, a thread that goes from frame to frame without a pause (`net/porters.rs`). A plain lock would leave a gap at
 each handover, and waking a thread can take as long as a frame lasts.
 
-One writer is not always enough, and that was the hard part. `wire_ratio` of `quiet`, by run:
+How many may write at once was the hard part. `wire_ratio` of `quiet`, by run; the Xeon shared its cores with builds for the first five rows:
 
-| writers | Xeon, half its cores busy with builds | EPYC |
-| --- | --- | --- |
-| Sixteen, as before | 1.06, 1.06, 1.07 | 1.07, 1.07, 1.09 |
-| Always one | 1.03, 1.04, 1.05, 1.06, 1.12, 1.24 | 1.52, 1.89, 1.93 |
-| Always two | 1.035, 1.040, 1.041 | 1.06, 1.15, 1.16 |
-| Grow and shrink by the rate written (`4284dbd`) | 1.06, 1.07 | |
-| One, and more while under the rate at which a ping last met a queue | 1.06 | 1.18, 1.51, 1.71 |
-| **One, and more while under the best rate seen lately** | 1.045, 1.050 | 1.05, 1.07, 1.07 |
+| writers | Xeon | its CPU-s a GiB | EPYC |
+| --- | --- | --- | --- |
+| Sixteen, as before | 1.06, 1.06, 1.07 | 2.4 to 2.6 | 1.07, 1.07, 1.09 |
+| Always one | 1.03, 1.04, 1.05, 1.06, 1.12, 1.24 | 1.6 to 2.1 | 1.52, 1.89, 1.93 |
+| Always two | 1.035, 1.040, 1.041 | 2.2 to 2.3 | 1.06, 1.15, 1.16 |
+| From one, growing and shrinking by the rate written (`c1ecafd`) | 1.06, 1.07 | 2.3 to 2.4 | |
+| One, and more while under the rate at which a ping last met a queue | 1.06 | 1.9 | 1.18, 1.51, 1.71 |
+| One, and more while under the best rate seen lately (`01462ef`) | 1.041, 1.050, 1.064 | 1.7 to 2.0 | 1.05, 1.07, 1.07 |
+| Always two, alternating with the row above | 1.031, 1.031, 1.037 | 1.9 to 2.0 | |
+| **Two, and another size if a trial shows that it pays** (`51d4a0a`) | 1.033 to 1.038 | 2.1 to 2.3 | 1.055 to 1.078 |
 
-Always two is as quick on the Xeon, but costs 2.3 CPU-seconds a GiB where one costs 1.6, and is too few elsewhere.
+This is a real trade-off. Using one writer whenever it keeps up saves about 0.2 CPU-seconds a GiB, and costs 1 to 3% of the link, because time
+that a late writer loses is never made up. Drain time is the number that counts, and neither design reaches the bar for CPU, so we took two. While a
+guest waits and frames are paced, the second still joins in only when the first is late. On a link of 400 Gbit/s, the crew is eight strong after about 0.1 s.
 
 ## Wrong guesses
 
 1. *"Frames that wait show that the writer is too slow."* On a full link the shaper's timers fire on the writer's core, and it is busy all the time
-   without any queue forming. Only trying more writers tells the two cases apart: hence the *sprints* in `link/crew.rs`.
+   without any queue forming. Only trying more writers tells the two cases apart: hence the trials in `link/crew.rs`.
 2. *"The rate written is the rate sent."* With three writers or more, frames pile up in the sockets, and samples ran from 600 to 5,300 MB/s on a
    link of 3,100. The crew now counts what was acknowledged.
 3. *"A slow ping means that the link is full."* [Again.](link-scheduler.md) A late thread on a cold start was taken for the link's limit, and the
-   migration kept to it. A ping may now hold back a third writer, but can never lower the rate that we aim for. Mistakes should cost CPU, not time.
+   migration kept to it. Pings now have no say in the crew's size. Mistakes should cost CPU, not time.
 
 We also tried `vmsplice`, which spares the writer its copy. The trial reused its buffers too soon, so its figures mean little, but that is the
 design's own flaw: the kernel never says when it has finished with them. We dropped it.
 
-A second reader found two flaws before this landed, both in a rule that sat untested beside its threads: a floor of zero aborted the agent, and a lone
+A second reader found two flaws before `01462ef` landed, both in a rule that sat untested beside its threads: a floor of zero aborted the agent, and a lone
 writer that outran a low floor ran up minutes of debt, in which no other could join it. The rule is now `link/turns.rs`, with no I/O and its own tests.

@@ -18,6 +18,12 @@ With the link less than full, the median was still 220 us, against 57 us at the 
 30,000 faults a second, and each stage took tens of microseconds for one. The source now answers all the fetches that are waiting in one frame, and
 nobody is woken to publish a chunk that has nothing hidden. The median fell from about 205 to 170 us, and on the EPYC from 391 to 231.
 
+## The pace left no room
+
+Answers to faults were 3% of the link, and the pacer did not count them. It also aimed at the whole of the measured rate. With the pace fixed by hand, p99 was 495 and 895 us
+with the link 99% full, answers included, and 479 and 383 at 96%. Answers now count, and the pace aims at 97%. The scheduler's tests ask a paced link for 93% where they asked
+for 95 to 97%; the bar is 90%.
+
 ## A slow destination beside a fast one
 
 Pacing steers the whole link by one rate, so a guest arriving on a 1 Gbit host met that host's queue: p99 was 11 ms on `more/slow-postcopy.toml`. We
