@@ -24,6 +24,11 @@ Answers to faults were 3% of the link, and the pacer did not count them. It also
 with the link 99% full, answers included, and 479 and 383 at 96%. Answers now count, and the pace aims at 97%. The scheduler's tests ask a paced link for 93% where they asked
 for 95 to 97%; the bar is 90%.
 
+## Waiting by reading got in the way
+
+With that, the median p99 of five runs was 511 us. A profile showed the thread that asks for pages *asleep* on the socket's lock, held by the thread that waited for answers
+by trying to read. It now waits with `poll`, which takes no lock. In four alternating pairs p99 went from 527, 623, 447 and 391 us to 503, 415, 383 and 367.
+
 ## A slow destination beside a fast one
 
 Pacing steers the whole link by one rate, so a guest arriving on a 1 Gbit host met that host's queue: p99 was 11 ms on `more/slow-postcopy.toml`. We

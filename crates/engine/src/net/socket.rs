@@ -112,7 +112,7 @@ impl Socket {
         wait: Wait,
         mut attempt: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        let (mut began, mut is_last_try) = (None, false);
+        let mut is_last_try = false;
         loop {
             if matches!(wait, Wait::Until(deadline) if Instant::now() >= deadline) {
                 return Err(ErrorKind::TimedOut.into());
@@ -126,17 +126,25 @@ impl Socket {
                 _ if is_last_try => return Err(ErrorKind::TimedOut.into()),
                 Wait::Until(deadline) => Some(deadline.saturating_duration_since(Instant::now())),
                 Wait::Each(patience) => patience,
-                Wait::Eagerly
-                    if began.get_or_insert_with(Instant::now).elapsed() < *haste::VIGIL =>
-                {
-                    std::thread::yield_now();
-                    continue;
-                }
+                Wait::Eagerly if self.watch(ready)? => continue,
                 Wait::Eagerly => None,
             };
             // Bytes that are too few to wake the reader are progress all the same.
             is_last_try = self.sleep(ready, patience)?;
         }
+    }
+
+    /// Stays awake for a while, and says whether the socket became `ready`. Trying to read instead
+    /// would take the socket's lock, and put to sleep whoever wanted to write.
+    fn watch(&self, ready: PollFlags) -> io::Result<bool> {
+        let began = Instant::now();
+        while began.elapsed() < *haste::VIGIL {
+            if !self.sleep(ready, Some(Duration::ZERO))? {
+                return Ok(true);
+            }
+            std::thread::yield_now();
+        }
+        Ok(false)
     }
 
     /// Sleeps until the socket may be `ready`, and says whether `patience` ran out first.
