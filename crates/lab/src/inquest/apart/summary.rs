@@ -81,21 +81,31 @@ impl Summary {
 }
 
 /// How many attempts were in each phase, by the controller's last word, when one of their hosts fell silent.
+///
+/// An attempt counts once, and only if there is later word of it: a new leader may never hear of one that an old one began.
 fn struck(dossier: &Dossier) -> BTreeMap<String, usize> {
-    let (mut under_way, mut counts) = (BTreeMap::new(), BTreeMap::new());
+    let (mut under_way, mut first_blows) = (BTreeMap::new(), BTreeMap::new());
+    let mut counted = BTreeMap::new();
     for (_, fact) in &dossier.facts {
         match fact {
-            Fact::Attempt { id, phase, .. } if phase.is_over() => drop(under_way.remove(id)),
-            Fact::Attempt { id, phase, hosts, .. } => drop(under_way.insert(id, (phase, hosts))),
+            Fact::Attempt { id, phase, hosts, .. } => {
+                counted.extend(first_blows.get(id).cloned().map(|blow| (id, blow)));
+                under_way.insert(id, (phase, hosts));
+                under_way.retain(|_, (phase, _)| !phase.is_over());
+            }
             Fact::Fault(fault) => {
                 let (kind, host) = fault.split_once(' ').unwrap_or_default();
-                for (phase, _) in under_way.values().filter(|it| it.1.iter().any(|it| it == host)) {
-                    *counts.entry(format!("{kind} in {phase:?}")).or_default() += 1;
+                for (&id, (phase, hosts)) in &under_way {
+                    if hosts.iter().any(|it| it == host) {
+                        first_blows.entry(id).or_insert_with(|| format!("{kind} in {phase:?}"));
+                    }
                 }
             }
             _ => {}
         }
     }
+    let mut counts = BTreeMap::new();
+    counted.into_values().for_each(|blow: String| *counts.entry(blow).or_default() += 1);
     counts
 }
 
