@@ -30,4 +30,5 @@ One file for each key decision: the problem, the options with their numbers, the
 - The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [An independent check of the promises](independent-check.md), which found the most.
+- [Separate machines](separate-machines.md): a checker with no common clock, and what wrong clocks broke.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.
