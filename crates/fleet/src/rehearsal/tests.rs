@@ -119,6 +119,15 @@ fn a_host_that_never_returns_stays_cordoned_and_pauses_the_rollout() {
 }
 
 #[test]
+fn an_abort_fails_no_host_whatever_the_time_of_day() {
+    let mut rehearsal = one_at_a_time();
+    let host = rehearsal.handovers(9).remove(0);
+    rehearsal.fleet.abort_rollout(u64::MAX).unwrap();
+    rehearsal.handovers(1);
+    assert_eq!(rehearsal.stage(&host), Stage::Patching);
+}
+
+#[test]
 fn a_pause_hands_nothing_over_and_an_abort_puts_the_host_back() {
     let mut rehearsal = one_at_a_time();
     rehearsal.handovers(1);

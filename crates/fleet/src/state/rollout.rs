@@ -62,7 +62,9 @@ impl Fleet {
     /// Ends the rollout. Hosts that were not yet handed over go back into service.
     pub fn abort_rollout(&mut self, now_ms: u64) -> Result<(), Error> {
         self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Aborted, Some(now_ms)))?;
-        self.advance_rollout(now_ms);
+        for name in self.hosts_where(|host| host.intent.turn == Some(Turn::Draining)) {
+            self.set_turn(&name, None);
+        }
         Ok(())
     }
 
