@@ -5,6 +5,10 @@ use std::time::{Duration, Instant};
 /// A sender that woke late may catch up on this much.
 const CREDIT: Duration = Duration::from_micros(300);
 
+/// The furthest that bytes which did not wait their turn may put off the next frame. They can outrun the pace
+/// for as long as a guest faults, and the link has long carried them by the time that it stops.
+const MOST_DEBT: Duration = Duration::from_millis(20);
+
 /// The share of the link to aim for. Any nearer to all of it, and frames that bunch make a queue.
 const AIM: f64 = 0.97;
 
@@ -37,6 +41,13 @@ impl Clock {
     pub fn charge(&mut self, bytes: usize, rate: f64, now: Instant) {
         self.rate = rate;
         self.next = self.next.max(now.checked_sub(CREDIT).unwrap_or(now)) + self.time_for(bytes);
+    }
+
+    /// Charges for bytes that went without waiting.
+    pub fn charge_after(&mut self, bytes: usize, rate: f64, now: Instant) {
+        let latest = self.next.max(now + MOST_DEBT);
+        self.charge(bytes, rate, now);
+        self.next = self.next.min(latest);
     }
 
     pub fn refund(&mut self, bytes: usize) {

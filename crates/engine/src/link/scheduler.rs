@@ -190,7 +190,7 @@ impl Scheduler {
 
     /// Answers to faults have taken this much of the link, without asking.
     pub fn displaced(&mut self, bytes: usize, now: Instant) {
-        self.clock.charge(bytes, self.pace(now), now);
+        self.clock.charge_after(bytes, self.pace(now), now);
     }
 
     /// Bytes that were charged will not be sent.

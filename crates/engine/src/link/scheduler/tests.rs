@@ -129,6 +129,19 @@ fn an_absurd_measurement_does_not_close_the_link() {
 }
 
 #[test]
+fn faults_that_outrun_the_pace_leave_no_debt_for_later_moves() {
+    let (mut now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
+    let mut scheduler = Scheduler::new(None, now);
+    for _ in 0..1000 {
+        now += Duration::from_millis(10);
+        scheduler.pace = Some(Pace::new(SLOWEST_PACE, Duration::ZERO, now));
+        scheduler.displaced(256 << 10, now);
+    }
+    let later = scheduler.open(to, None, now);
+    assert_eq!(scheduler.ask(later, now + Duration::from_millis(100)), Turn::Now);
+}
+
+#[test]
 fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {
     let (now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
     let mut scheduler = Scheduler::new(None, now);
