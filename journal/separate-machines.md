@@ -26,7 +26,7 @@ It takes the recorder's own view: a new power token, a new disk, a silence.
 
 ## What broke
 
-No run broke a promise. These cost time or capacity:
+No run showed a wrong page, a second copy, a false status or a loss without excuse. These cost time or capacity, and the last failed its run:
 
 1. **A new leader failed hosts that were patching.** The time of the handover was in the store, by the old leader's clock. With the new one's half an hour
    ahead, two hosts were failed and left cordoned, one 0.1 s and one 3 s into its term. With a clock behind, a dead host would have kept its turn that much longer.
@@ -39,12 +39,18 @@ No run broke a promise. These cost time or capacity:
    See [the scheduler](link-scheduler.md) and [the urgent path](urgent-path.md) for what changed. We never drew that path again, so the later figures are from a capped one.
 4. **The recorder counted a freeze up to a hundred times or so,** once for each question that had queued at the frozen host: 1,109 faults in the first run, for 34 dealt to hosts.
    Its count of moves that a fault met also took in attempts that a new leader never heard of. Neither bears on a verdict.
+5. **The fix for the first was incomplete.** An abort still judged the timeout by the time of day, and run 4 failed a host 3 s into its patching. An abort now judges nothing.
+6. **Two agents in nine stopped sending bulk frames, for five minutes and more** (run 5), so their moves stayed in precopy and the fleet never came to rest. Answers to faults had
+   just been made to count against the pace. Where a cut had left the pace low, they outran it, and the debt stopped the bulk streams; so every page came by a fault, which added to the debt,
+   which outlived the move. That debt is now at most 20 ms. Our first guess was a long ping taken for a queue, and the test was rerun on that for three minutes before the code refuted it. The clue was
+   that moves forced into postcopy still finished, in 10 s. We never saw the debt itself: the cause is from the logs and the code, and a test of the scheduler holds the bound.
 
 ## Wrong guesses
 
 - We expected the cut-off leader to be the trouble, since it had never been tried. Cut off from everything, it gave up the lead in 4 to 5 s. Cut off from the
   hosts alone, it took 13. Nothing that it said was false.
 - We expected a follower's absence to cost nothing. But the leader lost its lease three times, about 5 s after a cut-off member of etcd came back, and nobody led for 5 to 7 s.
+  With etcd's `--pre-vote`, run 4 cut off a member eight times and that never happened.
 - We expected 400 machines to be slower than 40. The night took 187 s against 182, since the same share of hosts is out at once.
 - The first fault run had operators cancel about a fifth of all moves. Each cancel bars its VM from a rollout for a minute, so six rollouts took 14 minutes.
   Without them, 18 took seven and a half.
