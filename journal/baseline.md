@@ -2,7 +2,7 @@
 
 Commit ec512c2 is the first that drained `workloads/host.toml` correctly. Gains in speed are quoted against it.
 
-These are three runs of each workload, with TLS and with that commit's own lab, on a machine like that of
+These are three runs of each workload, with TLS and with that commit's own lab, on the EPYC of
 [the results](../docs/results.md). All were `ok`, with no wrong page. Each cell is the median, with the worst run in brackets; for
 host, it is of the worst of its twelve VMs.
 
@@ -14,17 +14,8 @@ host, it is of the worst of its twelve VMs.
 | fault-storm | 4.01 (4.94) | 1.461 (1.795) | 11.39 (11.40) | 11.5 (18.8) | 0.860 (1.336) | 1.24 (1.83) | 37.9 (208.9) | 6.42 (6.67) | 30 (30) |
 | host | 10.86 (11.23) | 1.332 (1.378) | 31.98 (32.17) | 16.2 (17.8) | 0.095 (0.136) | 0.37 (0.46) | 9.7 (12.0) | 6.58 (6.62) | 52 (52) |
 
-## From there to 14dca12
+## From there on
 
-The later figures are medians of five runs, on another machine of the same kind.
-
-| workload | drain s | wire GB | pause ms | postcopy s | lost work s | fault p99 ms | CPU-s a GiB |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| quiet | 3.03 to 2.96 | 8.89 to 8.83 | 4.9 to 2.9 | 0.001 to 0.014 | 0.00 to 0.00 | 1.9 to 1.2 | 4.54 to 3.24 |
-| hot | 4.64 to 3.13 | 12.72 to 9.20 | 6.8 to 3.3 | 0.08 to 0.34 | 0.19 to 0.37 | 9.2 to 0.9 | 6.28 to 3.77 |
-| overrun | 9.84 to 7.23 | 11.93 to 8.85 | 13.9 to 2.8 | 0.94 to 1.27 | 1.05 to 1.28 | 11.3 to 0.8 | 5.99 to 4.46 |
-| fault-storm | 4.01 to 3.36 | 11.39 to 9.78 | 11.5 to 3.6 | 0.86 to 1.45 | 1.24 to 1.56 | 37.9 to 1.2 | 6.42 to 4.75 |
-| host | 10.86 to 9.07 | 31.98 to 26.95 | 16.2 to 8.3 | 0.10 to 0.41 | 0.37 to 0.45 | 9.7 to 3.7 | 6.58 to 4.34 |
-
+[The results](../docs/results.md#on-a-slower-machine-and-against-the-baseline) set it against the latest version, in alternating runs.
 The drains are shorter because less is sent twice ([cold-first](cold-first.md)), and the faults because queues are kept short
 ([link-scheduler](link-scheduler.md)). Not all of it is gain: busy guests spend longer in postcopy and lose more work there.
