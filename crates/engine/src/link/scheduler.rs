@@ -259,7 +259,9 @@ impl Scheduler {
             let capacity = self.crew.ceiling().clamp(capacity, 1.5 * capacity);
             self.pace = Some(Pace::new(capacity, self.paths[&to].idle_trip(), now));
             let queued: f64 = self.paths.values().map(Path::queued_bytes).sum();
-            self.clock.drain(Duration::from_secs_f64(queued / capacity.max(SLOWEST_PACE)), now);
+            let queue = Duration::from_secs_f64(queued / capacity.max(SLOWEST_PACE));
+            // After a cut, much is in flight that is in no queue.
+            self.clock.drain(queue.min(4 * self.paths[&to].interval()), now);
             self.paths.values_mut().for_each(Path::forget_queue);
         }
     }

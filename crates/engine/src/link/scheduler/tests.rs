@@ -142,6 +142,18 @@ fn faults_that_outrun_the_pace_leave_no_debt_for_later_moves() {
 }
 
 #[test]
+fn frames_that_are_stuck_behind_a_cut_do_not_close_the_link_to_others() {
+    let now = Instant::now();
+    let mut scheduler = Scheduler::new(None, now);
+    let [cut_off, urgent] = [1, 2].map(|host| scheduler.open([192, 0, 2, host].into(), None, now));
+    scheduler.sent(cut_off, 32 << 20, now);
+    scheduler.capacity.suggest(SLOWEST_PACE);
+    scheduler.set_urgent(urgent, true);
+    scheduler.review(now);
+    assert_eq!(scheduler.ask(urgent, now + Duration::from_millis(100)), Turn::Now);
+}
+
+#[test]
 fn a_flows_own_cap_holds_up_no_other_and_ends_when_its_guest_waits() {
     let (now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
     let mut scheduler = Scheduler::new(None, now);
