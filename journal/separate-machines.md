@@ -44,6 +44,7 @@ No run showed a wrong page, a second copy, a false status or a loss without excu
    just been made to count against the pace. Where a cut had left the pace low, they outran it, and the debt stopped the bulk streams; so every page came by a fault, which added to the debt,
    which outlived the move. That debt is now at most 20 ms. Our first guess was a long ping taken for a queue, and the test was rerun on that for three minutes before the code refuted it. The clue was
    that moves forced into postcopy still finished, in 10 s. We never saw the debt itself: the cause is from the logs and the code, and a test of the scheduler holds the bound.
+   Run 7, with the same seeds and faults, was clean; but seeds do not fix timing, so that is one run of evidence.
 
 ## Wrong guesses
 
