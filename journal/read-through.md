@@ -51,6 +51,19 @@ Each has a test of its own now. After the fixes, 48 such runs of 48 were clean.
 
 A search for unused public items, features and dependencies found two constants that were public for nobody, and no more.
 
+## The engine
+
+`engine` and `protocol` were read apart, following one page from the source's memory to the guest's first read.
+
+| it was | now |
+| --- | --- |
+| `net/transport.rs` waited for sockets, drove TLS and buffered both directions. | `socket`, `tls`, `records`, `reader`, `parcel` |
+| `source/session.rs` dialled, pinged, listened, and also answered fetches. | `source/urgent.rs` answers. |
+| Three buffers each had their own way of never shrinking. | `protocol/buffer.rs` |
+| `lib.rs` held the engine and the guest. | `guest.rs` |
+
+`source/outbox.rs` is still over 400 lines. It is one state under one lock, seen by three callers, and splitting it would hide that.
+
 ## Left as it is
 
 - The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.

@@ -24,6 +24,9 @@ Answers to faults were 3% of the link, and the pacer did not count them. It also
 with the link 99% full, answers included, and 479 and 383 at 96%. Answers now count, and the pace aims at 97%. The scheduler's tests ask a paced link for 93% where they asked
 for 95 to 97%; the bar is 90%.
 
+Counting them had a flaw that only [separate machines](separate-machines.md) showed. After a cut the pace was at its lowest, faults outran it, and the debt closed the link to bulk
+traffic for minutes. That was the third debt without a bound in this scheduler. They now have bounds and tests, and so has a fourth that we then went looking for.
+
 ## Waiting by reading got in the way
 
 With that, the median p99 of five runs was 511 us. A profile showed the thread that asks for pages *asleep* on the socket's lock, held by the thread that waited for answers
