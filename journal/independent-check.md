@@ -119,9 +119,44 @@ can have a higher one, and it comes back when a host's records are put back or a
 word that the guest never ran. Now the dead copy must have the very epoch, and be on the move's destination if that is known. The price: a held copy
 whose VM moved on and died further away, with no word from its destination, waits for `vm stop`.
 
+## The last repeat
+
+After the new record layer, the writers, the pacing and the controller's roll, a reader who wrote none of them repeated the check on release builds, with fresh seeds.
+**No run found a breach,** and none was repeated or left out.
+
+| commit | runs | faults | requests | handovers | drains | reads checked |
+| --- | --- | --- | --- | --- | --- | --- |
+| `852e81d`, with nothing else on the machine | 18 inquests, six at a time | 2,080 | 40,878 | 15,561 | 627 | 47.9 million |
+| `9462d87`, the last change to the engine, at a load of up to 208 | 6 inquests | 673 | 10,171 | 3,244 | 159 | 16.6 million |
+| The same, at the same time | 500 chaos runs | 1,223 | | 1,891 moves | | |
+
+The first seeds were 388782, 657784, 678946, 993459, 888807, 435534, 609913, 513254, 318053, 14115, 499713, 955753, 547079, 123393, 591834, 764845, 561463 and 833816.
+The last were 801574, 581601, 36846, 506783, 516281 and 936252, and 984796 for chaos, whose faults cost 273 VMs, each as the promises allow.
+
+The judge still holds promises 1 and 2 (`life.rs`), 3 and 4 (`losses.rs`), 6 (`fork`, `rival`) and 7 (`claims.rs`). It leaves these to others:
+
+| promise | held by |
+| --- | --- |
+| 5 | `a_peer_with_another_zero_page_format_is_refused_before_any_page`, `a_mismatched_peer_is_asked_and_gets_no_page`, and the chaos runs that draw such a host |
+| 4: the guest is killed within the grace | The verdict's `lingering` |
+| 4: a lost VM stays listed. To the judge, one that vanishes is no breach. | The verdict's `untruths`, and `a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped` |
+| An old store is found out | `lab/tests/lab/stores`. The inquest puts one back, but only checks that no promise breaks. |
+
+**The inquest missed a bug.** `852e81d` had [the pacer's debt](separate-machines.md), which stalled two hosts on separate machines, and yet it passed 18 times.
+The inquest has no measure of progress, and sees a stall only if a move is still stuck at the end. What vouches for that fix is a test of the scheduler, and the failed run repeated.
+
+These changes were read, not run. None loosened a rule of the judge or the verdict after a failure.
+
+| change | as strict? |
+| --- | --- |
+| A paced link must carry 93%, not 97, 96 or 95% | No, but justified. These test speed on a simulated link, with no fault, and the pace now [aims at 97%](urgent-path.md) on purpose. Scaled to that aim they would be 94, 93 and 92%. The limits on the queue, and the 97% of an unpaced link, are unchanged. |
+| Leftover processes are known by their pulse | Looser, since a judge cannot read another machine's `/proc`. It misses only a process that is both unlisted and stopped by a signal. Only the lab sends one, and a paused guest keeps its pulse. |
+| `apart` aborts the rollout that is under way at `--seconds` | Looser in one way: a later rollout that sticks in the last three minutes is aborted before it counts as stuck. The first is never aborted, and the fleet must still come to rest. |
+| `apart` counts a move that a fault met only once | Yes. That count has no part in the verdict. |
+| The pacer's debt is bounded | No test was changed. One wait still has no bound of its own: the link rests for as long as the shorter of two slow pings took. That can cost only time. |
+
 ## What is left
 
-- A VM that went down with its host is listed as `failed` only until the controller restarts.
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
 - The inquest's seed fixes its draws, not its timing, so a failure is read from `_record.txt` and not replayed.
 - It leaves QEMU, etcd, rollouts, corrupt packets, mismatched peers and a full tmpfs to the other tests.
