@@ -5,10 +5,6 @@ use std::time::{Duration, Instant};
 /// A sender that woke late may catch up on this much.
 const CREDIT: Duration = Duration::from_micros(300);
 
-/// The furthest that bytes which did not wait their turn may put off the next frame. They can outrun the pace
-/// for as long as a guest faults, and the link has long carried them by the time that it stops.
-const MOST_DEBT: Duration = Duration::from_millis(20);
-
 /// The share of the link to aim for. Any nearer to all of it, and frames that bunch make a queue.
 const AIM: f64 = 0.97;
 
@@ -43,9 +39,9 @@ impl Clock {
         self.next = self.next.max(now.checked_sub(CREDIT).unwrap_or(now)) + self.time_for(bytes);
     }
 
-    /// Charges for bytes that went without waiting.
-    pub fn charge_after(&mut self, bytes: usize, rate: f64, now: Instant) {
-        let latest = self.next.max(now + MOST_DEBT);
+    /// Charges for bytes that went without waiting. They put the next frame off by `most_debt` at most.
+    pub fn charge_after(&mut self, bytes: usize, rate: f64, most_debt: Duration, now: Instant) {
+        let latest = self.next.max(now + most_debt);
         self.charge(bytes, rate, now);
         self.next = self.next.min(latest);
     }

@@ -29,6 +29,10 @@ const OVERLOADED: Duration = Duration::from_micros(1500);
 const FRAME_TIME: Duration = Duration::from_micros(400);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
+/// The furthest that answers to faults may put off the next frame. They can outrun the pace for as long as
+/// a guest faults, and the link has long carried them by the time that it stops.
+const MOST_DEBT: Duration = Duration::from_millis(20);
+
 /// Pacing never goes below this, 10 Mbit/s. A starved agent can measure a few bytes a second, and one frame
 /// charged at that would close the link for minutes.
 const SLOWEST_PACE: f64 = 1.25e6;
@@ -190,7 +194,7 @@ impl Scheduler {
 
     /// Answers to faults have taken this much of the link, without asking.
     pub fn displaced(&mut self, bytes: usize, now: Instant) {
-        self.clock.charge_after(bytes, self.pace(now), now);
+        self.clock.charge_after(bytes, self.pace(now), MOST_DEBT, now);
     }
 
     /// Bytes that were charged will not be sent.

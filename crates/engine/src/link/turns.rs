@@ -2,8 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-/// Writers that were late may catch up on this much.
-const CREDIT: Duration = Duration::from_micros(300);
+use super::pacer::Clock;
 
 /// One writer may always write, and so outrun the floor. That must not shut the others out for long.
 const LEAD: Duration = Duration::from_millis(1);
@@ -21,7 +20,7 @@ pub struct Turns {
     pub quota: Quota,
     writing: usize,
     /// When the next frame must begin, to keep up with the floor.
-    due: Instant,
+    due: Clock,
 }
 
 impl Quota {
@@ -31,17 +30,17 @@ impl Quota {
 
 impl Turns {
     pub fn new(now: Instant) -> Self {
-        Self { quota: Quota::ALL_HANDS, writing: 0, due: now }
+        Self { quota: Quota::ALL_HANDS, writing: 0, due: Clock::new(now) }
     }
 
     pub fn has_room(&self, now: Instant) -> bool {
-        self.writing == 0 || (self.writing < self.quota.most && self.due <= now)
+        self.writing == 0 || (self.writing < self.quota.most && self.due.next() <= now)
     }
 
     pub fn begin(&mut self, bytes: usize, now: Instant) {
-        let time = (bytes as f64 / self.quota.floor.max(1.0)).min(LEAD.as_secs_f64());
-        let start = self.due.max(now.checked_sub(CREDIT).unwrap_or(now));
-        self.due = (start + Duration::from_secs_f64(time)).min(now + LEAD);
+        // However low the floor, one frame counts for no more than the lead.
+        let rate = self.quota.floor.max(bytes.max(1) as f64 / LEAD.as_secs_f64());
+        self.due.charge_after(bytes, rate, LEAD, now);
         self.writing += 1;
     }
 

@@ -165,17 +165,16 @@ impl Sender {
 
     /// Sends a [`Hello`] or a [`Reply`].
     pub fn greet(&self, greeting: &impl Serialize) -> Result<(), Error> {
-        self.frame(
-            Header::plain(Kind::Handshake, self.label),
-            &mut handshake::encode(greeting).into(),
-        )
-        .map(drop)
+        self.send(Kind::Handshake, handshake::encode(greeting))
     }
 
     /// Sends a message. A failure closes the connection, which is how its reader hears of it.
     pub fn tell(&self, message: &impl Serialize) {
-        _ = self
-            .frame(Header::plain(Kind::Message, self.label), &mut message::encode(message).into());
+        _ = self.send(Kind::Message, message::encode(message));
+    }
+
+    fn send(&self, kind: Kind, body: Vec<u8>) -> Result<(), Error> {
+        self.frame(Header::plain(kind, self.label), &mut body.into()).map(drop)
     }
 
     /// Ends the connection, and wakes the threads that wait on it.

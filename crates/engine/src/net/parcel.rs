@@ -29,15 +29,14 @@ impl Parcel {
 
     /// Writes what is left of it, in one call if the socket has room.
     pub fn write(&mut self, socket: &Socket, wait: Wait) -> io::Result<()> {
-        loop {
+        let total = HEADER_BYTES + self.body.len() + size_of_val(&self.wrappings[..]);
+        while self.written < total {
             let mut slices = self.slices();
             let mut rest = &mut slices[..];
             IoSlice::advance_slices(&mut rest, self.written);
-            if rest.is_empty() {
-                return Ok(());
-            }
             self.written += socket.write(rest, wait)?;
         }
+        Ok(())
     }
 
     fn slices(&self) -> Vec<IoSlice<'_>> {

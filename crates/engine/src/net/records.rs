@@ -50,6 +50,7 @@ pub struct Key {
 }
 
 /// What goes before and after a record's encrypted contents.
+#[repr(C)]
 pub struct Wrapping {
     pub header: [u8; HEADER_BYTES],
     pub tail: [u8; TAIL_BYTES],
