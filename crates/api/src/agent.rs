@@ -105,6 +105,7 @@ impl Attempt {
             timeline: Vec::new(),
             figures,
             streams: Vec::new(),
+            channels: Default::default(),
         }
     }
 }

@@ -105,6 +105,20 @@ pub struct Migration {
     /// The source's end of every bulk stream that it opened, in order of connection.
     #[schema(value_type = Vec<String>)]
     pub streams: Vec<SocketAddr>,
+    /// The source's end of its latest control and urgent connections.
+    #[serde(default)]
+    pub channels: Channels,
+}
+
+/// The source's end of the connections that are not bulk streams. `null`: none was opened yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Channels {
+    /// The one that carries control messages.
+    #[schema(value_type = Option<String>)]
+    pub control: Option<SocketAddr>,
+    /// The one that carries demand fetches.
+    #[schema(value_type = Option<String>)]
+    pub urgent: Option<SocketAddr>,
 }
 
 /// How far a migration has come.
@@ -227,8 +241,10 @@ pub struct Figures {
     pub dirty_rate: u64,
     /// Each round of precopy.
     pub rounds: Vec<Round>,
-    /// Fences between rounds.
-    pub fences: u64,
+    /// Always 0. It is sent only because the first release cannot read figures without it.
+    #[serde(default, rename = "fences")]
+    #[schema(deprecated)]
+    pub retired_fences: u64,
     /// Bulk streams that were lost or stalled, and replaced.
     pub streams_replaced: u64,
     /// Why precopy ended.

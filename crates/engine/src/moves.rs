@@ -9,6 +9,7 @@ use decant_api::{
     Failure, FailureKind, Fate, Figures, Mark, Migration, MigrationId, Milestone, Phase,
 };
 use decant_protocol::frame::Label;
+use decant_protocol::handshake::Lane;
 use decant_protocol::message::Reason;
 use parking_lot::Mutex;
 
@@ -174,11 +175,15 @@ impl Move {
         update(&mut self.0.state.lock().record.migration.figures)
     }
 
-    pub(crate) fn add_stream(&self, local: SocketAddr) {
+    /// Lists the source's end of a new connection in the migration's status.
+    pub(crate) fn add_connection(&self, lane: Lane, local: SocketAddr) {
         const MOST_LISTED: usize = 1024;
-        let streams = &mut self.0.state.lock().record.migration.streams;
-        if streams.len() < MOST_LISTED {
-            streams.push(local);
+        let Migration { streams, channels, .. } = &mut self.0.state.lock().record.migration;
+        match lane {
+            Lane::Control => channels.control = Some(local),
+            Lane::Urgent => channels.urgent = Some(local),
+            Lane::Bulk(_) if streams.len() < MOST_LISTED => streams.push(local),
+            Lane::Bulk(_) => {}
         }
     }
 

@@ -123,7 +123,6 @@ impl Precopy<'_> {
                 let mut chunks: Vec<_> = chunks.filter(|&chunk| stale.count(chunk) > 0).collect();
                 chunks.sort_by_cached_key(|&chunk| heat(&written, chunk));
                 self.end_round();
-                self.this.figures(|figures| figures.fences += 1);
                 self.outbox.plan(round.next(), chunks);
             }
             Decision::Continue => {}

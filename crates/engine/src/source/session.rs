@@ -85,7 +85,6 @@ impl Dialer {
         let stream = StreamId(self.streams.fetch_add(1, Ordering::Relaxed));
         let (connection, features) = self.dial(Lane::Bulk(stream))?;
         let sender = connection.with_patience(None).sender.through(self.host.porters.clone());
-        self.this.add_stream(sender.local_address().map_err(net::Error::from)?);
         Ok((stream, sender, features.contains(compression::FEATURE)))
     }
 
@@ -113,7 +112,10 @@ impl Dialer {
             self.this.label(),
             &hello,
         )?;
-        Ok((connection, format.agree(&reply?)?))
+        let features = format.agree(&reply?)?;
+        let local = connection.sender.local_address().map_err(net::Error::from)?;
+        self.this.add_connection(lane, local);
+        Ok((connection, features))
     }
 
     /// Fails if the session could not begin. The end of one that did is reported at once instead.

@@ -57,7 +57,7 @@ fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
         }
         Fate::Pass
     });
-    let (out, _) = pair.moved(&moves);
+    pair.moved(&moves);
     until("round 5's copy is released", || copies.lock().iter().any(|copy| copy.0 == 5));
 
     let copies = copies.lock();
@@ -67,7 +67,6 @@ fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
     assert!(new < old && copies[new].2 != copies[old].2, "not forced: {copies:?}");
     assert_eq!(pair.new.read(PAGE), 6);
     pair.assert_differs_in(&[]);
-    assert!((5..=out.figures.rounds.len() as u64 + 1).contains(&out.figures.fences));
 }
 
 #[test]

@@ -93,7 +93,6 @@ pub struct VmReport {
     pub postcopy_s: Option<f64>,
     pub remote_faults: Option<u64>,
     pub rounds: Option<usize>,
-    pub fences: Option<u64>,
     pub streams_replaced: Option<u64>,
     pub error: Option<String>,
 }
@@ -184,7 +183,6 @@ impl VmReport {
                 .map(|us| round(us as f64 / 1e6)),
             remote_faults: received.map(|it| it.remote_faults).reduce(|a, b| a + b),
             rounds: sent.map(|it| it.rounds.len()),
-            fences: sent.map(|it| it.fences),
             streams_replaced: sent.map(|it| it.streams_replaced),
             error: error(&spec.name, vm, &evidence.ending),
         }

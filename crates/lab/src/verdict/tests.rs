@@ -108,6 +108,7 @@ fn migration(phase: Phase) -> Migration {
         timeline: Vec::new(),
         figures: Default::default(),
         streams: Vec::new(),
+        channels: Default::default(),
     }
 }
 

@@ -91,7 +91,6 @@ fn run(file: &Path) -> Report {
 fn check(file: &Path, report: &Report) {
     assert!(report.ok, "{report}");
     for vm in report.vms.iter().filter(|vm| vm.outcome == Outcome::Moved) {
-        assert!(vm.fences.unwrap() <= vm.rounds.unwrap() as u64 + 1, "{vm:?}");
         assert!(vm.pause_ms.is_some(), "{vm:?}");
     }
     let vm = &report.vms[0];
