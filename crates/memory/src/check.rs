@@ -1,20 +1,30 @@
 //! Whether this host can move VMs at all.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use decant_protocol::Span;
+use rustix::fs::{MemfdFlags, memfd_create};
+
 use crate::userfault::Userfault;
-use crate::{Error, create_userfaultfd};
+use crate::{Error, cachestat, create_userfaultfd};
 
 /// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
 pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
-    check_userfaultfd()?;
+    check_kernel()?;
     check_memory_dir(memory_dir)
 }
 
-/// Checks that the kernel can track and hold back a guest's pages, and lets this process ask it to.
-pub fn check_userfaultfd() -> Result<(), Error> {
+/// Checks that the kernel has what decant needs, and lets this process use it.
+pub fn check_kernel() -> Result<(), Error> {
+    check_userfaultfd()?;
+    let file = memfd_create("probe", MemfdFlags::CLOEXEC).map_err(Error::trying("make a file"))?;
+    cachestat::allocated_pages(file.as_fd(), Span::page(0)).map(drop).map_err(Error::NoCachestat)
+}
+
+fn check_userfaultfd() -> Result<(), Error> {
     let userfault =
         create_userfaultfd().and_then(Userfault::new).map_err(|error| match error.kind() {
             io::ErrorKind::PermissionDenied => Error::Privilege,

@@ -5,6 +5,7 @@
 //! from outside, through the [`GuestView`].
 #![allow(unsafe_code)]
 
+mod cachestat;
 mod check;
 mod final_bits;
 mod mapping;
@@ -16,7 +17,7 @@ mod view;
 use std::io;
 use std::path::PathBuf;
 
-pub use check::{check_host, check_memory_dir, check_userfaultfd};
+pub use check::{check_host, check_kernel, check_memory_dir};
 pub use final_bits::FinalBits;
 pub use mapping::Mapping;
 pub use ram::Ram;
@@ -39,6 +40,12 @@ pub enum Error {
     /// The kernel is too old, or built without something.
     #[error("this kernel lacks {0}: decant needs Linux 6.7 or later, with CONFIG_USERFAULTFD")]
     Kernel(&'static str),
+    /// Holes cannot be told from data.
+    #[error(
+        "cachestat(2) failed: {0}; decant needs CONFIG_CACHESTAT_SYSCALL, \
+         and any system call filter must allow it"
+    )]
+    NoCachestat(io::Error),
     /// The directory for RAM is on the wrong kind of file system.
     #[error("{0} is not on a huge-page tmpfs: run `mount -t tmpfs -o huge=always tmpfs {0}`")]
     NotHugeTmpfs(PathBuf),

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use decant_protocol::{PAGE_BYTES, Page, Span};
-use rustix::fs::{FallocateFlags, SeekFrom};
+use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::{Error, Mapping};
+use crate::{Error, Mapping, cachestat};
 
 /// A RAM file and a mapping of it.
 #[derive(Debug)]
@@ -64,34 +65,20 @@ impl Ram {
         })
     }
 
-    /// Whether all of `span` is a hole.
+    /// Whether all of `span` is a hole. A page that is in swap, or being migrated, is not.
     pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
-        Ok(self.seek(SeekFrom::Data, span.start)? >= span.end)
+        let allocated = cachestat::allocated_pages(self.file.as_fd(), span);
+        Ok(allocated.map_err(Error::NoCachestat)? == 0)
     }
 
     /// The stretches that are not holes, in order.
     pub fn data(&self) -> Result<Vec<Span>, Error> {
-        let mut extents = Vec::new();
-        let mut start = self.seek(SeekFrom::Data, 0)?;
-        while start < self.all.end {
-            let end = self.seek(SeekFrom::Hole, start)?;
-            extents.push(Span::new(start, end));
-            start = self.seek(SeekFrom::Data, end)?;
-        }
-        Ok(extents)
+        cachestat::extents(self.file.as_fd(), self.all).map_err(Error::NoCachestat)
     }
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         rustix::fs::fallocate(&self.file, punch, 0, self.mapping.size() as u64)
             .map_err(Error::trying("empty the guest's memory"))
-    }
-
-    fn seek(&self, to: fn(u64) -> SeekFrom, from: Page) -> Result<Page, Error> {
-        match rustix::fs::seek(&self.file, to(Span::page(from).bytes().start as u64)) {
-            Ok(offset) => Ok(((offset / PAGE_BYTES as u64) as Page).min(self.all.end)),
-            Err(Errno::NXIO) => Ok(self.all.end),
-            Err(error) => Err(Error::trying("look for holes in the guest's memory")(error)),
-        }
     }
 }

@@ -65,7 +65,7 @@ fn privileges() -> Outcome {
 }
 
 fn kernel() -> Outcome {
-    if let Err(error) = decant_memory::check_userfaultfd() {
+    if let Err(error) = decant_memory::check_kernel() {
         return failed(error);
     }
     if fs::read_to_string(SHMEM_HUGE_PAGES).is_ok_and(|modes| modes.contains("[deny]")) {
@@ -73,7 +73,7 @@ fn kernel() -> Outcome {
             "no tmpfs may have huge pages; write `never` to {SHMEM_HUGE_PAGES}"
         ));
     }
-    ok("userfaultfd, with asynchronous write protection")
+    ok("userfaultfd, with asynchronous write protection; cachestat")
 }
 
 fn memory_dir(dir: &Path, capacity_mib: u64) -> Outcome {

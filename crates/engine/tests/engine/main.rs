@@ -3,6 +3,7 @@
 
 mod guest;
 mod handover;
+mod holes;
 mod impostors;
 mod nonsense;
 mod ordering;

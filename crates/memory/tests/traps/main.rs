@@ -2,5 +2,7 @@
 
 mod arriving;
 mod guest;
+mod holes;
 mod leaving;
+mod refusal;
 mod room;
