@@ -178,12 +178,13 @@ impl Move {
     /// Lists the source's end of a new connection in the migration's status.
     pub(crate) fn add_connection(&self, lane: Lane, local: SocketAddr) {
         const MOST_LISTED: usize = 1024;
-        let Migration { streams, channels, .. } = &mut self.0.state.lock().record.migration;
         match lane {
-            Lane::Control => channels.control = Some(local),
-            Lane::Urgent => channels.urgent = Some(local),
-            Lane::Bulk(_) if streams.len() < MOST_LISTED => streams.push(local),
-            Lane::Bulk(_) => {}
+            Lane::Control => self.change(|it| it.record.migration.channels.control = Some(local)),
+            Lane::Urgent => self.change(|it| it.record.migration.channels.urgent = Some(local)),
+            Lane::Bulk(_) => {
+                let streams = &mut self.0.state.lock().record.migration.streams;
+                streams.extend((streams.len() < MOST_LISTED).then_some(local));
+            }
         }
     }
 

@@ -122,7 +122,7 @@ impl Dice {
             vm.guest.groups.push(Group { write: 1.0, ..Group::at_rate(20_000.0) });
         }
         let kind = self.kind(when);
-        let of_link = matches!(kind, Cut | Reset | Slow(_) | Corrupt);
+        let of_link = kind.suits_a_connection();
         let target = match when {
             Trigger::Drain => Target::Host(hosts[self.0.random_range(0..hosts.len())].clone()),
             _ if of_link && when != Trigger::Setup && self.chance(0.4) => {

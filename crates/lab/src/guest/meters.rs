@@ -1,6 +1,7 @@
 //! What a guest counts. The counts are in a file of the lab's, so they outlive each copy.
 //!
-//! In words: a line for the whole guest, a line for each thread, then a histogram of faults.
+//! In words: a line for the whole guest, a line for each thread of a group, one for the heartbeat,
+//! then a histogram of faults.
 
 use std::io;
 use std::ops::Range;
@@ -26,6 +27,8 @@ pub(super) enum Counter {
     Done,
     Written,
     Lost,
+    /// Rises before an operation's first load and again after it, so it is odd during a wait.
+    LoadEdges,
 }
 
 /// A group's counts of operations since boot.
@@ -55,7 +58,7 @@ impl Meters {
             threads - group.threads..threads
         });
         let groups = groups.collect();
-        let words = (1 + threads) * LINE_WORDS + BUCKETS;
+        let words = (2 + threads) * LINE_WORDS + BUCKETS;
         Ok(Self { words: map_words(&directory.join("meters"), words as u64)?, groups })
     }
 
@@ -90,6 +93,17 @@ impl Meters {
             lost: sum(threads, Counter::Lost),
         };
         self.groups.iter().map(work).collect()
+    }
+
+    /// The number by which the heartbeat thread counts, after those of the groups' threads.
+    pub(super) fn heartbeat(&self) -> usize {
+        self.groups.last().map_or(0, |threads| threads.end)
+    }
+
+    /// For each thread that is in an operation's first load, a number that is that load's alone.
+    pub fn loads(&self) -> impl Iterator<Item = Option<u64>> {
+        let edges = |thread| self.counter(thread, Counter::LoadEdges).load(Relaxed);
+        (0..=self.heartbeat()).map(edges).map(|edges| (edges % 2 == 1).then_some(edges))
     }
 
     /// How many checks of a page have failed.

@@ -101,8 +101,12 @@ impl Worker {
         let progress = Progress { cursor, origin: None, operations: 0, last_access: 0.0 };
         let progress = Arc::new(Mutex::new(progress));
         let (shared, own_progress) = (shared.clone(), progress.clone());
+        let meter = match &job {
+            Job::Heartbeat { .. } => shared.memory.meters.heartbeat(),
+            Job::Group(member) => member.meter,
+        };
         let handle = thread::spawn(move || {
-            let mut core = Core { shared: &shared, page: Page::zeroed(), sleeps: 0 };
+            let mut core = Core { shared: &shared, meter, page: Page::zeroed(), sleeps: 0 };
             loop {
                 let wake = core.work(&job, &mut own_progress.lock());
                 thread::park_timeout(clock::until(wake));
@@ -124,6 +128,8 @@ impl Worker {
 /// What a thread needs that stays behind when the guest moves.
 struct Core<'a> {
     shared: &'a Shared,
+    /// The thread's number among the meters.
+    meter: usize,
     page: Page,
     /// How often the kernel had put this thread to sleep, when it last asked.
     sleeps: i64,
@@ -213,11 +219,13 @@ impl Core<'_> {
 
     fn operate(&mut self, page: u64, operation: Operation, progress: &mut Progress) -> Seconds {
         let Shared { memory, uplink, first_access_due, .. } = self.shared;
+        memory.meters.count(self.meter, Counter::LoadEdges, 1);
         if self.was_written_in_migration(page) {
             self.time_load(page);
         } else {
             memory.touch(page);
         }
+        memory.meters.count(self.meter, Counter::LoadEdges, 1);
         if first_access_due.load(SeqCst) && first_access_due.swap(false, SeqCst) {
             uplink.tell(Event::Accessed);
         }

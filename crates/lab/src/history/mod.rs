@@ -5,6 +5,7 @@
 mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
@@ -53,6 +54,8 @@ pub struct VmHistory {
     pub copies: Vec<Copy>,
     /// Every attempt to move it, oldest first.
     pub attempts: Vec<Attempt>,
+    /// The times, of a second or more, for which one of its threads waited for a page.
+    pub waits: Vec<Range<Seconds>>,
 }
 
 /// One guest process.
@@ -105,6 +108,12 @@ pub enum Harm {
     Frozen,
     /// Its link passes nothing.
     Cut,
+    /// All its connections were reset. This is over at once.
+    Reset,
+    /// No new connection to or from it can be made.
+    NoConnect,
+    /// Large packets do not reach it.
+    DropLarge,
     /// Its link is slower than it should be.
     Slowed,
     /// Its tmpfs is full.
@@ -155,7 +164,15 @@ impl History {
 
     /// Whether others can reach a host's agent.
     pub fn is_reachable(&self, host: &str) -> bool {
-        self.is_awake(host) && !self.harms(host).any(|harm| *harm == Harm::Cut)
+        let outages = || self.outages.iter().filter(|outage| outage.host == host);
+        let is_shut_out = |block: &Outage| {
+            block.harm == Harm::NoConnect
+                && block.until.is_infinite()
+                && outages().any(|it| it.closes_connections() && it.until > block.from)
+        };
+        self.is_awake(host)
+            && !self.harms(host).any(|harm| *harm == Harm::Cut)
+            && !outages().any(is_shut_out)
     }
 
     /// Whether a fault is about to fire, or to heal.
@@ -178,6 +195,19 @@ impl History {
     /// The copy of a VM that runs now.
     pub fn running(&self, vm: &str) -> Option<&Copy> {
         self.vms.get(vm)?.running()
+    }
+}
+
+impl Outage {
+    /// Whether the host may be left with no connection, so that it needs new ones afterwards.
+    pub fn closes_connections(&self) -> bool {
+        /// An agent gives up a connection that is silent for 3 s, and TCP's backoff adds to a gap.
+        const SURVIVABLE: Seconds = 2.0;
+        match self.harm {
+            Harm::Crashed | Harm::SwitchedOff | Harm::AgentDown | Harm::Reset => true,
+            Harm::Frozen | Harm::Cut | Harm::DropLarge => self.until - self.from > SURVIVABLE,
+            Harm::NoConnect | Harm::Slowed | Harm::Full | Harm::GuestKilled(_) => false,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Fires a workload's faults. Each has a thread that waits for its event, strikes, and heals.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use crate::clock::{self, Seconds};
 use crate::guest::wire::Event;
 use crate::history::{Attempt, FaultState, Harm, History, VmHistory};
 use crate::testbed::{Blow, Heal, Host, Link, Records, Testbed};
-use crate::workload::{Fault, Kind, Target, Trigger};
+use crate::workload::{Channel, Fault, Kind, Target, Trigger};
 
 /// How long the agents may take to report a migration that a guest has already felt.
 const NEWS: Seconds = 1.0;
@@ -85,6 +86,9 @@ impl<'a> Striker<'a> {
         }
         let fired = clock::now();
         self.update(|state| state.fired = Some(fired));
+        // An operator cancels the migration that there is, which may be later than the event's.
+        let is_late_cancel = self.fault.kind == Kind::Cancel && self.fault.after_s > 0.0;
+        let migration = if is_late_cancel { self.migration(fired) } else { migration };
         let blow = match self.aim(migration.as_ref()) {
             Some((host, stream)) => {
                 let records = records.into_iter().find(|(of, _)| of.name == host.name);
@@ -144,20 +148,28 @@ impl<'a> Striker<'a> {
         latest(&self.testbed.log.read()).map(|attempt| attempt.view().clone())
     }
 
-    /// The host to strike and, for a stream, its port there.
+    /// The host to strike and, for a single connection, its port there.
     fn aim(&self, migration: Option<&Migration>) -> Option<(&'a Host, Option<u16>)> {
-        let (host, stream) = match &self.fault.target {
+        let port = |pick: &dyn Fn(&Migration) -> Option<SocketAddr>| {
+            let (id, history) = (migration?.id, self.testbed.log.read());
+            let attempt = self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
+            Some(pick(attempt.source.as_ref()?)?.port())
+        };
+        let (host, port) = match &self.fault.target {
             Target::Host(name) => (name, None),
             Target::Source => (&migration?.source, None),
             Target::Destination => (&migration?.destination, None),
             Target::Stream(index) => {
-                let (id, history) = (migration?.id, self.testbed.log.read());
-                let attempt =
-                    self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
-                (&migration?.source, Some(attempt.source.as_ref()?.streams.get(*index)?.port()))
+                (&migration?.source, Some(port(&|it| it.streams.get(*index).copied())?))
+            }
+            Target::Channel(Channel::Urgent) => {
+                (&migration?.source, Some(port(&|it| it.channels.urgent)?))
+            }
+            Target::Channel(Channel::Control) => {
+                (&migration?.source, Some(port(&|it| it.channels.control)?))
             }
         };
-        Some((self.testbed.host(host), stream))
+        Some((self.testbed.host(host), port))
     }
 
     fn strike(
@@ -173,12 +185,19 @@ impl<'a> Striker<'a> {
             Kind::Freeze => host.freeze(),
             Kind::FullTmpfs => Ok(Blow { acted: true, heal: host.fill_tmpfs()? }),
             Kind::GuestExit => Ok(instant(self.kill_guest(host)?)),
-            Kind::Reset => Ok(instant(host.with_link(|link| link.reset(stream))?)),
+            Kind::Reset => Ok(instant(reset(host, stream)?)),
             Kind::Corrupt => Ok(instant(self.corrupt(host, stream)?)),
             Kind::Cut => on_link(host, stream, Harm::Cut, |link| link.cut(stream)),
             Kind::Slow(gbit) => on_link(host, stream, Harm::Slowed, |link| link.slow(stream, gbit)),
-            Kind::Cancel | Kind::Hurry => {
-                Ok(instant(migration.is_some_and(|it| self.steer(it.id))))
+            Kind::NoConnect => on_link(host, None, Harm::NoConnect, Link::block_new_connections),
+            Kind::DropLarge => on_link(host, None, Harm::DropLarge, Link::drop_large),
+            Kind::Hurry => Ok(instant(migration.is_some_and(|it| self.steer(it.id)))),
+            Kind::Cancel => {
+                let (testbed, source) = (self.testbed, migration.map(|it| it.source.clone()));
+                Ok(Blow {
+                    acted: migration.is_some_and(|it| self.steer(it.id)),
+                    heal: Box::new(move || source.map_or(Ok(()), |it| repeat_drain(testbed, &it))),
+                })
             }
             Kind::ControllerCrash => {
                 let control = &self.testbed.control;
@@ -246,7 +265,27 @@ fn instant(acted: bool) -> Blow<'static> {
     Blow { acted, heal: Box::new(|| Ok(())) }
 }
 
-/// Harm to a single stream is no outage of its host, and so excuses nothing.
+/// Returns whether there was a connection to reset.
+fn reset(host: &Host, stream: Option<u16>) -> Result<bool> {
+    let end_outage = stream.is_none().then(|| host.suffer(Harm::Reset));
+    let acted = host.with_link(|link| link.reset(stream))?;
+    end_outage.map_or(Ok(()), |end| end()).map(|()| acted)
+}
+
+/// A rollout has no such command, and tries again by itself.
+fn repeat_drain(testbed: &Testbed, host: &str) -> Result<()> {
+    let is_draining = {
+        let history = testbed.log.read();
+        !history.disarmed && !history.drained.contains_key(host)
+    };
+    if is_draining && testbed.fleet.drains(host) && !testbed.fleet.is_rollout() {
+        progress(format_args!("repeating the drain of {host}"));
+        testbed.insist(async |api| api.drain(host).await)?;
+    }
+    Ok(())
+}
+
+/// Harm to a single connection is no outage of its host, and so excuses nothing.
 fn on_link<'a>(
     host: &'a Host,
     stream: Option<u16>,

@@ -50,7 +50,7 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     let reserve = if manner.cold { None } else { Reserve::warm(&fleet)? };
     let testbed = Testbed::start(fleet, options)?;
     let (fleet, booted) = (&testbed.fleet, testbed.boot()?);
-    let (sampler, faults) = (Sampler::start(fleet)?, Faults::arm(&testbed));
+    let (sampler, faults) = (Sampler::start(fleet, testbed.log.clone())?, Faults::arm(&testbed));
     clock::sleep_until(booted + fleet.warmup_s);
 
     let stamped_pages = stamped_pages(fleet)?;
@@ -67,6 +67,9 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     faults.disarm();
     if let Err(error) = wind_up(&testbed, manner, &ending, &mut violations) {
         testbed.log.write(|history| history.mishaps.push(format!("{error:#}")));
+        let mut overdue = verdict::overdue(fleet, &testbed.log.read(), clock::now());
+        overdue.retain(|violation| !violations.contains(violation));
+        violations.extend(overdue);
     }
     let readings = sampler.finish();
     check_pages(&testbed)?;
@@ -114,6 +117,8 @@ fn wind_up(
 ) -> Result<()> {
     let deadline = clock::now() + testbed.fleet.grace_ms as f64 / 1e3 + WINDING_UP;
     if *ending == Ending::Unfinished {
+        // Calling the drain off would end its migrations for it.
+        violations.extend(verdict::overdue(&testbed.fleet, &testbed.log.read(), clock::now()));
         operator::call_off(testbed)?;
     }
     violations.extend(settle(testbed, deadline)?);

@@ -107,15 +107,18 @@ impl Link {
     /// Drops every packet, both ways.
     pub fn cut(&self, stream: Option<u16>) -> Result<Heal<'_>> {
         let port = |side| stream.map(|port| format!("tcp {side} {port}")).unwrap_or_default();
-        let (address, from, to) = (self.address, port("sport"), port("dport"));
-        drop_packets(&format!(
-            "chain entering {{
-                 type filter hook prerouting priority 0; ip saddr {address} {from} drop
-             }}
-             chain leaving {{
-                 type filter hook postrouting priority 0; ip daddr {address} {to} drop
-             }}"
-        ))
+        self.drop_both_ways(&port("sport"), &port("dport"))
+    }
+
+    /// Drops the first packet of every new connection, both ways.
+    pub fn block_new_connections(&self) -> Result<Heal<'_>> {
+        let syn = "tcp flags & (syn | ack) == syn";
+        self.drop_both_ways(syn, syn)
+    }
+
+    /// Drops the packets to the host that have over 4,000 bytes, and tells nobody.
+    pub fn drop_large(&self) -> Result<Heal<'_>> {
+        drop_packets(&self.drop_to_host("meta length > 4000"))
     }
 
     /// Limits the rate of the whole link, or of what one connection sends.
@@ -136,6 +139,26 @@ impl Link {
     pub fn corrupt(&self, stream: Option<u16>) -> Result<(Arc<Flip>, Heal<'_>)> {
         let flip = self.detour(0.0)?.flip(stream);
         Ok((flip, self.divert(stream)?))
+    }
+
+    /// Drops what matches these expressions of `nft`.
+    fn drop_both_ways(&self, from_host: &str, to_host: &str) -> Result<Heal<'_>> {
+        let (address, leaving) = (self.address, self.drop_to_host(to_host));
+        drop_packets(&format!(
+            "chain entering {{
+                 type filter hook prerouting priority 0; ip saddr {address} {from_host} drop
+             }}
+             {leaving}"
+        ))
+    }
+
+    fn drop_to_host(&self, packets: &str) -> String {
+        let address = self.address;
+        format!(
+            "chain leaving {{
+                 type filter hook postrouting priority 0; ip daddr {address} {packets} drop
+             }}"
+        )
     }
 
     /// The connection's packets queue on a device of their own, then rejoin the link's queue.

@@ -9,23 +9,21 @@ use std::ops::Range;
 use decant_api::{FailureKind, Fate};
 
 use super::Violation;
+use super::silence::{SILENCE_SLACK, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
 use crate::workload::Fleet;
 
-/// How much shorter than the grace a silence may be and still seem as long to a host: it had last
-/// heard from its peer a little before, and takes a little while to reach it again.
-const SILENCE_SLACK: Seconds = 1.0;
-
 /// How long after the grace a guest may take to be killed and found gone.
-const KILLING: Seconds = 5.0;
+pub(super) const KILLING: Seconds = 5.0;
 
 /// How long a guest that has had a fatal signal may take to be found gone.
 const DYING: Seconds = 0.5;
 
 /// A time in which a VM needs two hosts.
 struct Handover<'a> {
+    /// The source, then the destination.
     hosts: [&'a str; 2],
     span: Range<Seconds>,
 }
@@ -162,19 +160,7 @@ fn departure<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
 
 /// The longest time, reaching into the handover, for which its hosts could not hear each other.
 fn longest_silence(history: &History, handover: &Handover) -> Seconds {
-    let silences = history.outages.iter().filter(|outage| {
-        handover.hosts.contains(&&*outage.host)
-            && matches!(outage.harm, Harm::AgentDown | Harm::Frozen | Harm::Cut)
-    });
-    let mut stretches: Vec<Range<Seconds>> = Vec::new();
-    for silence in silences {
-        match stretches.last_mut() {
-            Some(last) if silence.from < last.end + SILENCE_SLACK => {
-                last.end = last.end.max(silence.until)
-            }
-            _ => stretches.push(silence.from..silence.until),
-        }
-    }
+    let stretches = silences(history, handover.hosts);
     let reaching =
         stretches.iter().filter(|it| it.start < handover.span.end && it.end > handover.span.start);
     reaching.map(|stretch| stretch.end - stretch.start).fold(0.0, f64::max)

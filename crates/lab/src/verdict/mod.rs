@@ -2,25 +2,29 @@
 
 mod figures;
 mod loss;
+mod progress;
 mod promises;
 mod report;
+mod silence;
 mod table;
 
+use decant_api::Phase;
 use decant_api::controller::{Drain, Obstacle};
 use serde::{Deserialize, Serialize};
 
 pub use figures::Readings;
 pub use loss::loss;
+pub use progress::overdue;
 pub use promises::{untruths, violations};
 pub use report::{Accounts, Evidence, Report, VmReport};
 
 use crate::history::{Harm, History};
-use crate::workload::Fleet;
+use crate::workload::{Fleet, Kind};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
-    /// Its number, from 1 to 7.
+    /// Its number, from 1 to 8.
     pub promise: u8,
     /// The VM that it was broken to.
     pub vm: String,
@@ -71,12 +75,25 @@ pub fn blocked(fleet: &Fleet, history: &History) -> Ending {
         if let Drain::Blocked { obstacles } = drain {
             explained &= history.harms(host).next().is_some()
                 || obstacles.iter().all(|it| {
-                    it.vm.as_ref().is_some_and(|vm| is_stranded(fleet, history, host, vm))
+                    it.vm.as_ref().is_some_and(|vm| {
+                        is_stranded(fleet, history, host, vm)
+                            || is_cancelled_for_good(fleet, history, vm)
+                    })
                 });
             all.extend(obstacles.iter().cloned());
         }
     }
     Ending::Blocked { obstacles: all, explained }
+}
+
+/// Whether a fault cancelled the VM's last migration, and is not to repeat the drain.
+fn is_cancelled_for_good(fleet: &Fleet, history: &History, vm: &str) -> bool {
+    let last = history.vms.get(vm).and_then(|vm| vm.attempts.last());
+    last.is_some_and(|attempt| attempt.view().phase == Phase::Cancelled)
+        && fleet.faults.iter().zip(&history.faults).any(|(fault, state)| {
+            let is_of_vm = fault.vm.as_deref() == Some(vm);
+            fault.kind == Kind::Cancel && fault.for_s.is_none() && is_of_vm && state.acted
+        })
 }
 
 /// Whether faults took the VM, or they or a mismatch took every host that has room for it.

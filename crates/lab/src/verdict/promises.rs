@@ -6,6 +6,7 @@ use decant_api::{Fate, Milestone, Phase, Vm, VmState};
 
 use super::Violation;
 use super::loss::{lingering, loss};
+use super::progress::left_waiting;
 use crate::guest::wire::Event;
 use crate::history::{Attempt, History, VmHistory};
 use crate::workload::Fleet;
@@ -24,6 +25,7 @@ pub fn violations(fleet: &Fleet, history: &History) -> Vec<Violation> {
         }
         violations.extend(loss(fleet, history, name));
         violations.extend(lingering(fleet, history, name));
+        violations.extend(left_waiting(fleet, history, name));
     }
     violations
 }

@@ -52,7 +52,8 @@ impl Story {
             completed: (end >= 30.0).then_some(30.0),
         };
         let copies = vec![copy("a", 0.0, source), copy("b", 9.0, destination)];
-        let vms = [("vm".into(), VmHistory { copies, attempts: vec![attempt] })].into();
+        let vms =
+            [("vm".into(), VmHistory { copies, attempts: vec![attempt], waits: vec![] })].into();
         Self {
             fleet: Fleet::parse(file, Path::new(".")).unwrap(),
             history: History { vms, ..History::default() },
@@ -160,6 +161,63 @@ fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
             .is_empty()
     );
     assert!(lost().harmed("a", Harm::Crashed, 25.0, FOREVER).broken().is_empty());
+}
+
+#[test]
+fn the_loss_of_large_packets_is_silence_only_on_the_way_to_the_destination() {
+    let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
+    assert!(lost().harmed("b", Harm::DropLarge, 25.0, FOREVER).broken().is_empty());
+    assert_eq!(lost().harmed("b", Harm::DropLarge, 25.0, 45.0).broken(), [4]);
+    assert_eq!(lost().harmed("a", Harm::DropLarge, 25.0, FOREVER).broken(), [4]);
+}
+
+#[test]
+fn a_block_on_new_connections_is_silence_only_once_the_old_ones_are_closed() {
+    let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
+    let blocked = || lost().harmed("b", Harm::NoConnect, 24.0, 60.0);
+    assert_eq!(blocked().broken(), [4]);
+    assert_eq!(blocked().harmed("a", Harm::Cut, 25.0, 26.0).broken(), [4]);
+    assert_eq!(blocked().harmed("a", Harm::Reset, 40.0, 40.1).broken(), [4]);
+    assert!(blocked().harmed("a", Harm::Reset, 25.0, 25.1).broken().is_empty());
+    assert!(blocked().harmed("a", Harm::AgentDown, 25.0, 25.1).broken().is_empty());
+    assert!(blocked().harmed("a", Harm::Cut, 25.0, 30.0).broken().is_empty());
+    let mended = lost().harmed("a", Harm::Reset, 22.0, 22.1);
+    assert_eq!(mended.harmed("b", Harm::NoConnect, 24.0, 60.0).broken(), [4]);
+}
+
+#[test]
+fn a_guest_may_not_be_left_waiting_while_pages_could_reach_it() {
+    let waits = |until| {
+        let mut story = Story::until(25.0);
+        story.vm().waits.push(25.0..until);
+        story
+    };
+    assert!(waits(34.0).broken().is_empty());
+    assert_eq!(waits(50.0).broken(), [8]);
+    assert_eq!(waits(50.0).harmed("b", Harm::NoConnect, 24.0, FOREVER).broken(), [8]);
+    assert!(waits(50.0).harmed("a", Harm::Cut, 26.0, 45.0).broken().is_empty());
+    assert_eq!(waits(50.0).harmed("a", Harm::Cut, 26.0, 30.0).broken(), [8]);
+    assert_eq!(waits(50.0).harmed("a", Harm::Cut, 40.0, 49.0).broken(), [8]);
+    let killed = waits(99.0).harmed("b", Harm::GuestKilled("vm".into()), 26.0, 26.1);
+    assert!(killed.dies(DESTINATION, 26.1).broken().is_empty());
+}
+
+#[test]
+fn a_move_must_end_even_in_silence() {
+    let overdue_at = |mut story: Story, now| -> Vec<u8> {
+        let migrations = Vec::from_iter(story.vm().attempts[0].destination.clone());
+        let report = decant_api::agent::Report { migrations, ..Default::default() };
+        story.history.reports.insert("b".into(), report);
+        overdue(&story.fleet, &story.history, now).iter().map(|it| it.promise).collect()
+    };
+    let copying = || Story::until(11.0);
+    assert!(overdue_at(copying(), 40.0).is_empty());
+    assert_eq!(overdue_at(copying(), 60.0), [8]);
+    assert_eq!(overdue_at(copying().harmed("b", Harm::DropLarge, 12.0, FOREVER), 60.0), [8]);
+    assert_eq!(overdue_at(copying().harmed("a", Harm::Frozen, 12.0, FOREVER), 60.0), [8]);
+    assert!(overdue_at(copying().harmed("b", Harm::Frozen, 12.0, 50.0), 60.0).is_empty());
+    assert!(overdue_at(copying().harmed("a", Harm::Slowed, 12.0, FOREVER), 60.0).is_empty());
+    assert!(overdue_at(Story::until(30.0), 60.0).is_empty());
 }
 
 #[test]

@@ -44,13 +44,17 @@ pub enum Kind {
     Cut,
     /// Closes connections.
     Reset,
+    /// Lets no new connection to or from a host be made.
+    NoConnect,
+    /// Drops the large packets that go to a host, as a mismatch of MTUs does.
+    DropLarge,
     /// Limits the rate, to that many Gbit/s.
     Slow(f64),
     /// Flips one bit.
     Corrupt,
     /// Leaves no free space on a host's tmpfs.
     FullTmpfs,
-    /// Cancels the migration, as an operator would.
+    /// Cancels the migration, as an operator would. Its end is the operator's repeating the drain.
     Cancel,
     /// Ends its precopy at once, as an operator would.
     Hurry,
@@ -67,6 +71,18 @@ pub enum Target {
     Destination,
     /// One of its bulk streams, in order of connection.
     Stream(usize),
+    /// The connection that carries one of its channels when the fault fires.
+    Channel(Channel),
+}
+
+/// What a migration's connections carry, apart from bulk pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Channel {
+    /// Demand fetches.
+    Urgent,
+    /// Control messages.
+    Control,
 }
 
 /// The events that can set a fault off.
@@ -84,6 +100,13 @@ pub enum Trigger {
     Postcopy,
     /// An agent says that its migration has completed.
     Completed,
+}
+
+impl Kind {
+    /// Whether it can be aimed at a single connection.
+    pub fn suits_a_connection(self) -> bool {
+        matches!(self, Self::Cut | Self::Reset | Self::Slow(_) | Self::Corrupt)
+    }
 }
 
 impl Fault {
@@ -107,6 +130,8 @@ impl fmt::Display for Fault {
             Kind::Freeze => f.write_str("freeze of"),
             Kind::Cut => f.write_str("cut of"),
             Kind::Reset => f.write_str("reset of"),
+            Kind::NoConnect => f.write_str("block on new connections of"),
+            Kind::DropLarge => f.write_str("loss of large packets to"),
             Kind::Slow(gbit) => write!(f, "limit of {gbit} Gbit/s on"),
             Kind::Corrupt => f.write_str("flipped bit from"),
             Kind::FullTmpfs => f.write_str("full tmpfs on"),
@@ -119,6 +144,8 @@ impl fmt::Display for Fault {
             Target::Source => f.write_str(" the source"),
             Target::Destination => f.write_str(" the destination"),
             Target::Stream(index) => write!(f, " stream {index}"),
+            Target::Channel(Channel::Urgent) => f.write_str(" the urgent connection"),
+            Target::Channel(Channel::Control) => f.write_str(" the control connection"),
         }?;
         if let Some(for_s) = self.for_s {
             write!(f, " for {for_s} s")?;
@@ -144,6 +171,7 @@ pub(super) struct Entry {
     vm: Option<String>,
     host: Option<String>,
     stream: Option<usize>,
+    channel: Option<Channel>,
     #[serde(default)]
     for_s: f64,
     gbit: Option<f64>,
@@ -157,8 +185,11 @@ enum EntryKind {
     Freeze,
     Cut,
     Reset,
+    NoConnect,
+    DropLarge,
     Slow,
     Corrupt,
+    Cancel,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -181,9 +212,13 @@ impl Entry {
                 require(self.when == When::Drain, "`vm` is required unless `when` is \"drain\"")
             }
         }?;
-        let (kind, target) = (self.kind()?, self.target(fleet)?);
-        let needs_host = matches!(kind, Kind::Crash | Kind::AgentCrash | Kind::Freeze);
-        require(!needs_host || self.stream.is_none(), "this kind needs a `host`, not a `stream`")?;
+        let kind = self.kind()?;
+        let target = if kind == Kind::Cancel { self.no_target() } else { self.target(fleet) }?;
+        let is_connection = matches!(target, Target::Stream(_) | Target::Channel(_));
+        require(
+            kind.suits_a_connection() || !is_connection,
+            "this kind needs a `host`, not a `stream` or a `channel`",
+        )?;
         let for_s = (self.for_s > 0.0).then_some(self.for_s);
         match kind {
             Kind::AgentCrash => above_zero("for_s", self.for_s),
@@ -209,23 +244,35 @@ impl Entry {
             (EntryKind::Freeze, None) => Ok(Kind::Freeze),
             (EntryKind::Cut, None) => Ok(Kind::Cut),
             (EntryKind::Reset, None) => Ok(Kind::Reset),
+            (EntryKind::NoConnect, None) => Ok(Kind::NoConnect),
+            (EntryKind::DropLarge, None) => Ok(Kind::DropLarge),
             (EntryKind::Corrupt, None) => Ok(Kind::Corrupt),
+            (EntryKind::Cancel, None) => Ok(Kind::Cancel),
         }
     }
 
+    /// A cancel goes to the source of whichever migration the VM has then.
+    fn no_target(&self) -> Result<Target, Invalid> {
+        require(self.vm.is_some(), "\"cancel\" needs `vm`")?;
+        let is_aimed = self.host.is_some() || self.stream.is_some() || self.channel.is_some();
+        require(!is_aimed, "\"cancel\" takes no `host`, `stream` or `channel`")?;
+        Ok(Target::Source)
+    }
+
     fn target(&self, fleet: &Fleet) -> Result<Target, Invalid> {
-        let target = match (self.host.as_deref(), self.stream) {
-            (Some("source"), None) => Target::Source,
-            (Some("destination"), None) => Target::Destination,
-            (Some(name), None) => {
+        let target = match (self.host.as_deref(), self.stream, self.channel) {
+            (Some("source"), None, None) => Target::Source,
+            (Some("destination"), None, None) => Target::Destination,
+            (Some(name), None, None) => {
                 return fleet.known_host(name).map(|()| Target::Host(name.into()));
             }
-            (None, Some(index)) => {
+            (None, Some(index), None) => {
                 let streams = usize::from(fleet.streams);
                 require(index < streams, format_args!("`stream` must be below {streams}"))?;
                 Target::Stream(index)
             }
-            _ => return Err(Invalid::new("give exactly one of `host` and `stream`")),
+            (None, None, Some(channel)) => Target::Channel(channel),
+            _ => return Err(Invalid::new("give exactly one of `host`, `stream` and `channel`")),
         };
         require(self.when != When::Drain, "no migration raises \"drain\", so name a host")?;
         Ok(target)

@@ -117,3 +117,38 @@ fn a_slow_stream_crawls_and_a_reset_one_closes() {
         transfer(&other_a, &other_b, 1);
     });
 }
+
+#[test]
+fn a_block_on_new_connections_spares_those_that_are_open() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let (a, b, _) = connect(&testbed);
+        let connects = |from: &str, to: &str| {
+            let (to, timeout) = (testbed.host(to).address, Duration::from_millis(500));
+            testbed.host(from).enter(|| Ok(TcpStream::connect_timeout(&to, timeout)?)).is_ok()
+        };
+        let heal = testbed.host("a").with_link(|link| link.block_new_connections()).unwrap();
+        assert!(!connects("a", "b") && !connects("b", "a"));
+        transfer(&a, &b, 1 << 20);
+        transfer(&b, &a, 1 << 20);
+        heal().unwrap();
+        connect(&testbed);
+    });
+}
+
+#[test]
+fn only_large_packets_to_the_host_are_dropped() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let (mut a, mut b, _) = connect(&testbed);
+        let heal = testbed.host("b").with_link(|link| link.drop_large()).unwrap();
+        transfer(&a, &b, 3900);
+        transfer(&b, &a, 1 << 20);
+        a.write_all(&[0; 4001]).unwrap();
+        b.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        assert_eq!(b.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+        b.set_read_timeout(None).unwrap();
+        heal().unwrap();
+        b.read_exact(&mut [0; 4001]).unwrap();
+    });
+}

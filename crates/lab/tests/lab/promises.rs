@@ -1,12 +1,12 @@
-//! Promises 3, 4 and 5, with real kills and cuts. At a step of the handover the guest waits for
+//! Promises 3, 4, 5 and 8, with real kills and cuts. At a step of the handover the guest waits for
 //! the fault, so each test strikes exactly where it says.
 
 use decant_lab::guest::Step;
 use decant_lab::run::{Manner, run};
 use decant_lab::verdict::Report;
-use decant_lab::workload::Kind::{AgentCrash, Crash, Cut, Freeze, FullTmpfs};
+use decant_lab::workload::Kind::{AgentCrash, Cancel, Crash, Cut, Freeze, FullTmpfs, Reset};
 use decant_lab::workload::Target::{Destination, Source};
-use decant_lab::workload::{Fault, Fleet, Kind, Outcome, Target, Trigger};
+use decant_lab::workload::{Channel, Fault, Fleet, Kind, Outcome, Target, Trigger};
 
 use crate::support::{BUSY, fleet, options, sandboxed, two_hosts};
 
@@ -91,6 +91,26 @@ fn moves_when_the_sources_agent_dies_after_the_commit() {
 #[test]
 fn moves_when_the_link_is_cut_for_a_while_in_postcopy() {
     strike((Cut, Source, Trigger::Postcopy), Some(1.0), MOVED);
+}
+
+#[test]
+fn moves_when_the_control_connection_is_reset_in_postcopy() {
+    strike((Reset, Target::Channel(Channel::Control), Trigger::Postcopy), None, MOVED);
+}
+
+#[test]
+fn moves_when_the_urgent_connection_is_reset_in_postcopy() {
+    strike((Reset, Target::Channel(Channel::Urgent), Trigger::Postcopy), None, MOVED);
+}
+
+#[test]
+fn stays_when_it_is_cancelled() {
+    strike((Cancel, Source, Trigger::Copy), None, STAYED);
+}
+
+#[test]
+fn moves_later_when_the_drain_is_repeated_after_a_cancel() {
+    strike((Cancel, Source, Trigger::Copy), Some(0.5), MOVED);
 }
 
 #[test]
