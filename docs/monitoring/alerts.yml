@@ -1,4 +1,4 @@
-# `page` means that a VM is down or about to be. `ticket` means that the night is not going to plan.
+# `page` means that a VM is down, may be, or is about to be. `ticket` means that the night is not going to plan.
 groups:
   - name: decant
     rules:

@@ -1,7 +1,7 @@
 //! The API's commands. They block, but hold the host's lock only between their slow steps.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, Outgoing, Release, Report};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
@@ -12,7 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::config::Config;
-use crate::files::Home;
+use crate::epochs::{is_impossible, now_ms};
+use crate::files::{Home, is_full};
 use crate::host::Host;
 use crate::inventory::{Denial, Entry, Inventory, Settlement, Stage};
 use crate::metrics::Totals;
@@ -64,7 +65,7 @@ impl Agent {
             stamp,
             capacity_mib: self.config.capacity_mib,
             stream_port: self.engine.port(),
-            highest_epoch: host.inventory.epochs.highest(),
+            highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),
             vmms: self.config.vmm.keys().cloned().collect(),
             vms: host.vms(&self.config.name),
@@ -87,9 +88,8 @@ impl Agent {
     pub fn start(&self, spec: &VmSpec) -> Result<Vm, Problem> {
         let _turn = self.turns.take(&spec.name);
         let launcher = self.launcher(spec)?;
-        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         let (host, admitted) = self.admit(|inventory, space_mib| {
-            inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms as u64)
+            inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms())
         })?;
         let Some(entry) = admitted else {
             return Ok(host.inventory.entries[&spec.name].show(&self.config.name));
@@ -137,6 +137,9 @@ impl Agent {
         self.check_addressee(&attempt.destination)?;
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
+        }
+        if is_impossible(attempt.epoch, now_ms()) {
+            return Err(Denial::ImpossibleEpoch { vm: name.clone(), epoch: attempt.epoch }.into());
         }
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
@@ -188,6 +191,19 @@ impl Agent {
         let moving = self.find(id).ok_or_else(unknown)?;
         order(&moving).map_err(from_engine)?;
         Ok(moving.migration())
+    }
+
+    /// Adds to an internal error which of the agent's directories are full. The error itself may come
+    /// from the engine or a VMM, and seldom says.
+    pub fn diagnose(&self, mut problem: Problem) -> Problem {
+        let Config { state_dir, memory_dir, .. } = &self.config;
+        for (setting, path) in [("state_dir", state_dir), ("memory_dir", memory_dir)] {
+            if problem.kind == ProblemKind::Internal && is_full(path) {
+                let path = path.display();
+                problem.message += &format!("; `{setting}` ({path}) is full, so free some space");
+            }
+        }
+        problem
     }
 
     /// Decides on a new copy, and returns with the lock held so that the decision still stands.

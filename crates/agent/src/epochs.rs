@@ -1,13 +1,24 @@
 //! The newest attempts that this host has seen for each VM, remembered after the VM has left.
 
 use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
 
 use decant_api::MigrationId;
-use decant_api::agent::Attempt;
+use decant_api::agent::{Attempt, MAX_CLOCK_SKEW_MS, counter_limit};
 use serde::{Deserialize, Serialize};
 
 /// Far more VMs than pass through a host while a request can be delayed.
 const MAX_VMS: usize = 1024;
+
+/// The time of day, from which a VM's first epoch is taken.
+pub fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Whether an epoch is above the limit of any controller, however wrong its clock or ours.
+pub fn is_impossible(epoch: u64, now_ms: u64) -> bool {
+    epoch > counter_limit(now_ms) + MAX_CLOCK_SKEW_MS
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Epochs {
@@ -29,9 +40,15 @@ impl Epochs {
         self.vms.get(vm).map_or(0, |newest| newest.epoch)
     }
 
-    /// The highest seen for any VM.
-    pub fn highest(&self) -> u64 {
-        self.vms.values().map(|newest| newest.epoch).max().unwrap_or(0)
+    /// The highest seen for any VM, but for those that a controller would not believe.
+    pub fn highest(&self, now_ms: u64) -> u64 {
+        let epochs = self.vms.values().map(|newest| newest.epoch);
+        epochs.filter(|&epoch| epoch <= counter_limit(now_ms)).max().unwrap_or(0)
+    }
+
+    /// Forgets epochs that only a false report can have given, since they bar their VMs' names.
+    pub fn forget_implausible(&mut self, now_ms: u64) {
+        self.vms.retain(|_, newest| newest.epoch <= counter_limit(now_ms));
     }
 
     /// Whether `attempt` was seen before, or a later one was.

@@ -136,6 +136,15 @@ impl Home {
     }
 }
 
+/// Whether a file system lacks room for a VM's few records. A failed command has given back what it
+/// wrote, so a little may be free.
+pub fn is_full(directory: &Path) -> bool {
+    const FEW: u64 = 16;
+    let lacks = |free, total| total > 0 && free < FEW;
+    rustix::fs::statvfs(directory)
+        .is_ok_and(|it| lacks(it.f_bavail, it.f_blocks) || lacks(it.f_favail, it.f_files))
+}
+
 pub fn unusable(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Directory { path: path.into(), cause }
 }

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::config::Config;
+use crate::epochs::now_ms;
 use crate::files::{Files, Home, unusable};
 use crate::host::{Host, exited};
 use crate::inventory::{Entry, Inventory, Stage};
@@ -25,7 +26,8 @@ pub fn recover(
     changes: watch::Sender<()>,
 ) -> Result<Host, Error> {
     let homes = files.homes().map_err(unusable(&config.state_dir))?;
-    let epochs = files.epochs().map_err(unusable(&config.state_dir))?;
+    let mut epochs = files.epochs().map_err(unusable(&config.state_dir))?;
+    epochs.forget_implausible(now_ms());
     let inventory =
         Inventory { capacity_mib: config.capacity_mib, entries: BTreeMap::new(), epochs };
     let mut host = Host::new(inventory, engine, files, changes);

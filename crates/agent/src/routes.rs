@@ -74,8 +74,8 @@ impl Commander {
         self,
         command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
     ) -> Reply<T> {
-        let outcome = tokio::task::spawn_blocking(move || command(&self.0)).await;
-        let outcome = outcome.expect("no command panics");
+        let run = move || command(&self.0).map_err(|problem| self.0.diagnose(problem));
+        let outcome = tokio::task::spawn_blocking(run).await.expect("no command panics");
         Ok(Json(outcome.inspect_err(|problem| tracing::warn!(%problem, "a command was refused"))?))
     }
 }

@@ -208,3 +208,48 @@ async fn killing_an_agent_at_any_instant_of_a_move_leaves_one_copy() {
         hosts[1 - here].until_bare().await;
     }
 }
+
+#[tokio::test]
+async fn an_impossible_epoch_is_forgotten_at_a_restart_and_refused_from_then_on() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    let newest = format!(r#"{{"epoch":{},"attempts":[],"seen_as":1}}"#, u64::MAX);
+    let poisoned = format!(r#"{{"vms":{{"vm":{newest}}},"attempts_seen":1}}"#);
+    fs::write(a.path("state/epochs"), poisoned).unwrap();
+    assert_eq!(a.restart().await.highest_epoch, 0);
+
+    let vm = b.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let honest = plan(2, &vm, &b, &a).attempt;
+    let impossible = Attempt { id: MigrationId(1), epoch: u64::MAX, ..honest.clone() };
+    assert_eq!(refusal(a.api.incoming(&impossible).await), ProblemKind::Conflict);
+    a.api.incoming(&honest).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cancel_at_the_destination_is_not_blamed_on_an_operator() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    let attempt = plan(1, &a.api.start_vm(&spec("vm", 2)).await.unwrap(), &a, &b).attempt;
+    b.api.incoming(&attempt).await.unwrap();
+    b.api.cancel(attempt.id).await.unwrap();
+    let report = b.report_when(|report| report.migrations[0].phase.is_over()).await;
+    let message = &report.migrations[0].failure.as_ref().unwrap().message;
+    assert!(message.starts_with("cancelled by the controller"), "{message}");
+}
+
+#[tokio::test]
+async fn a_refusal_for_lack_of_space_names_the_directory() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    let state = host.path("state");
+    let run = |program, flags: &[&str]| {
+        assert!(
+            std::process::Command::new(program).args(flags).arg(&state).status().unwrap().success()
+        )
+    };
+    host.kill_agent();
+    run("mount", &["-t", "tmpfs", "-o", "size=64K", "tmpfs"]);
+    host.restart().await;
+    fs::write(state.join("filler"), [1; 1 << 16]).unwrap_err();
+    let answer = host.api.start_vm(&spec("vm", 2)).await;
+    run("umount", &["--lazy"]);
+    let message = answer.unwrap_err().to_string();
+    assert!(message.contains(&format!("`state_dir` ({}) is full", state.display())), "{message}");
+}

@@ -11,6 +11,17 @@ use utoipa::ToSchema;
 pub use crate::delta::Delta;
 use crate::{Figures, Goals, Migration, MigrationId, Phase, Vm, VmSpec};
 
+/// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
+pub const MAX_CLOCK_SKEW_MS: u64 = 1 << 44;
+
+/// The highest epoch or term that one host's word may push others to, at the time of day `now_ms`.
+///
+/// It rises by one each millisecond, faster than moves raise epochs. So a host that was pushed right
+/// up to it is still believed after the next move, which a fixed limit would not allow.
+pub fn counter_limit(now_ms: u64) -> u64 {
+    now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+}
+
 /// The whole truth about one host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {

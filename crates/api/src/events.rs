@@ -31,7 +31,7 @@ pub enum News {
     Command(Command),
     /// A host's condition changed.
     Host(HostSummary),
-    /// A VM became `held` or `failed`, or recovered.
+    /// A VM became `held`, `failed` or `unknown`, or recovered.
     Vm(VmSummary),
     /// A migration reached a phase. Its end is told once, however short it was.
     Migration(MigrationSummary),

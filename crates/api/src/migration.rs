@@ -139,7 +139,7 @@ pub enum Phase {
     Completed,
     /// It ended badly.
     Failed,
-    /// An operator ended it.
+    /// An operator or the controller ended it. The failure says which.
     Cancelled,
 }
 
@@ -169,7 +169,7 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailureKind {
-    /// An operator asked.
+    /// An operator asked, or the controller cleared away a destination that waited in vain.
     Cancelled,
     /// The two hosts cannot understand each other. Another destination may do.
     Incompatible,
@@ -189,7 +189,7 @@ pub enum FailureKind {
 pub enum Fate {
     /// It never ran on the destination and never will. The source's copy is the VM.
     Stayed,
-    /// This host cannot tell whether it ran on the destination.
+    /// This host cannot tell whether it ran on the destination. The only fate that is not final.
     InDoubt,
     /// It is dead.
     Lost,

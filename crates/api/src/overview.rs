@@ -87,7 +87,7 @@ pub struct VmSummary {
     pub host: String,
     /// What that copy is doing.
     pub state: VmState,
-    /// Why it is `held` or `failed`.
+    /// Why it is `held`, `failed` or `unknown`.
     pub reason: Option<String>,
 }
 

@@ -46,7 +46,7 @@ pub struct Vm {
     pub epoch: u64,
     /// What this copy is doing.
     pub state: VmState,
-    /// Why it is `held` or `failed`.
+    /// Why it is `held`, `failed` or `unknown`.
     pub reason: Option<String>,
 }
 
@@ -66,15 +66,19 @@ pub enum VmState {
     Arriving,
     /// It was handed over and the move then failed. It stays paused until it is released.
     Held,
-    /// It died here. The entry stays until the VM is stopped.
+    /// This copy died. From the controller, it means that the VM is dead. The entry stays until
+    /// the VM is stopped.
     Failed,
+    /// Only from the controller: it cannot tell whether the VM lives. `reason` names every host that
+    /// may have it, and `host` is the first of those.
+    Unknown,
 }
 
 impl VmState {
     /// Every state.
-    pub const ALL: [Self; 7] = {
+    pub const ALL: [Self; 8] = {
         use VmState::*;
-        [Starting, Running, Leaving, Incoming, Arriving, Held, Failed]
+        [Starting, Running, Leaving, Incoming, Arriving, Held, Failed, Unknown]
     };
 }
 

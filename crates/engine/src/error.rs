@@ -43,6 +43,9 @@ pub enum Error {
     /// An operator cancelled.
     #[error("cancelled by an operator")]
     Cancelled,
+    /// The controller cancelled. Operators cancel at the source, and only it at the destination.
+    #[error("cancelled by the controller, because the source had not started or had given up")]
+    Abandoned,
     /// The handshake failed.
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -85,9 +88,9 @@ impl Error {
 
     pub(crate) fn kind(&self) -> FailureKind {
         match self {
-            Self::Cancelled | Self::PeerGaveUp(Reason { cancelled: true, .. }) => {
-                FailureKind::Cancelled
-            }
+            Self::Cancelled
+            | Self::Abandoned
+            | Self::PeerGaveUp(Reason { cancelled: true, .. }) => FailureKind::Cancelled,
             Self::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
                 FailureKind::Incompatible
             }

@@ -60,7 +60,7 @@ function showHost() {
 function showTrouble(hosts, vms) {
   const why = ({ vm, reason }) => make("div", {}, vm ? `${vm} cannot leave: ${reason}` : reason);
   const rows = [
-    ...vms.map((it) => row({}, `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? "")),
+    ...vms.map((it) => row({}, it.state === "unknown" ? `VM ${it.vm}` : `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? "")),
     ...hosts
       .filter((it) => it.obstacles.length)
       .map((it) => row({}, `host ${it.host}`, word(it.condition), make("div", {}, ...it.obstacles.map(why)))),

@@ -158,7 +158,12 @@ impl Client {
             Principal::Controller(_) => format!("the controller at {}", self.address),
             other => format!("{other} at {}", self.address),
         };
-        Error::Unanswered { server, cause: cause.to_string(), sent }
+        let mut cause = cause.to_string();
+        // rustls explains this with a link to its manual, and HTTP/2 passes on only the text.
+        if cause.contains("close_notify") {
+            cause = "the connection was closed without warning; it may have been killed".into();
+        }
+        Error::Unanswered { server, cause, sent }
     }
 }
 

@@ -96,6 +96,11 @@ impl ControllerClient {
         self.0.call(Method::DELETE, &["vms", name], &()).await
     }
 
+    /// Clears away a VM if it is `failed`, and is refused otherwise.
+    pub async fn stop_vm_if_failed(&self, name: &str) -> Result<(), Error> {
+        self.0.call(Method::POST, &["vms", name, "stop-if-failed"], &()).await
+    }
+
     /// A VM's serial console, from the offset `from` on, wherever the VM is.
     pub async fn console(&self, name: &str, from: u64) -> Result<Console, Error> {
         self.0.get(&["vms", name, "console", &from.to_string()]).await

@@ -97,3 +97,22 @@ async fn only_a_host_is_crowded_out_after_it_has_asked() {
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
     assert!(!is_answered(&mut host).await && is_answered(&mut operator).await);
 }
+
+#[tokio::test]
+async fn a_server_that_vanishes_is_explained_without_a_link_to_a_library() {
+    let ca = tempdir().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let operator = identity(&ca, Principal::Operator("ann".into()));
+    let client = ControllerClient::new(listener.local_addr().unwrap(), Some(&operator));
+    let vanish = async {
+        let config = identity(&ca, Principal::controller()).server_config();
+        let tls = tokio_rustls::TlsAcceptor::from(config);
+        let (mut socket, _) =
+            tls.accept(listener.accept().await.unwrap().0).await.unwrap().into_inner();
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        socket.shutdown().await.unwrap();
+        socket
+    };
+    let message = tokio::join!(client.stop_vm("vm"), vanish).0.unwrap_err().to_string();
+    assert!(!message.contains("docs.rs"), "{message}");
+}

@@ -71,6 +71,11 @@ pub enum Denial {
         "the request for `{vm}` at epoch {asked} is stale or replayed: this host knows {known}"
     )]
     Stale { vm: String, asked: u64, known: u64 },
+    #[error(
+        "`{vm}` has the epoch {epoch}, which only a false report can give; it can move again once \
+         it has been stopped and started"
+    )]
+    ImpossibleEpoch { vm: String, epoch: u64 },
     #[error("`{0}` is busy with another migration on this host; try again when that has ended")]
     Busy(String),
     #[error("`{0}` is not running on this host; `decant vm list` shows why")]

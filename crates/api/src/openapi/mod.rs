@@ -36,6 +36,7 @@ pub fn controller() -> Value {
     api.get("/v1/vms", "List the copy that counts of each VM").lists::<Vm>();
     api.post("/v1/vms", "Boot a VM").takes::<StartVm>().gives::<Vm>();
     api.delete("/v1/vms/{name}", "Kill every copy of a VM").gives_nothing();
+    api.post("/v1/vms/{name}/stop-if-failed", "Clear away a VM only if it is dead").gives_nothing();
     api.get("/v1/vms/{name}/console/{from}", "Read a console from an offset").gives::<Console>();
     api.post("/v1/vms/{name}/migrate", "Move a VM once").takes::<MigrateVm>().gives::<Migration>();
     api.post("/v1/vms/{name}/migrate/dry-run", "Show where it would go")

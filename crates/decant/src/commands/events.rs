@@ -73,6 +73,9 @@ fn line(event: &Event) -> String {
             format!("host {} is {}", it.host, word(it.condition)),
             Some(obstacles(&it.obstacles, "; ")).filter(|why| !why.is_empty()),
         ),
+        News::Vm(it) if it.state == decant_api::VmState::Unknown => {
+            (format!("VM {} is unknown", it.vm), it.reason.clone())
+        }
         News::Vm(it) => {
             (format!("VM {} is {} on {}", it.vm, word(it.state), it.host), it.reason.clone())
         }

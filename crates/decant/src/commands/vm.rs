@@ -51,10 +51,13 @@ pub enum Command {
         wait: Wait,
     },
     /// Kill a VM at once, with no shutdown of its guest; or clear away a failed one
-    #[command(after_help = "Example:\n  decant vm stop web")]
+    #[command(after_help = "Examples:\n  decant vm stop web\n  decant vm stop web --if-failed")]
     Stop {
         /// The VM
         name: String,
+        /// Act only if it is dead, as a script should; exit code 3 if it lives, 4 if that is unknown
+        #[arg(long)]
+        if_failed: bool,
     },
     /// Settle a held copy, which may or may not have run on its last destination
     #[command(group = clap::ArgGroup::new("verdict").required(true))]
@@ -155,8 +158,11 @@ impl Command {
                     controller.migrate_vm(&name, &MigrateVm { destination: to, goals }).await?;
                 see_through(session, migration, wait).await?;
             }
-            Self::Stop { name } => {
-                controller.stop_vm(&name).await?;
+            Self::Stop { name, if_failed } => {
+                match if_failed {
+                    true => controller.stop_vm_if_failed(&name).await?,
+                    false => controller.stop_vm(&name).await?,
+                }
                 output.done(format!("{name} stopped"));
             }
             Self::Release { name, resume, discard: _ } => {

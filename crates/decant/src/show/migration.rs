@@ -71,7 +71,11 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
     let marks = (migration.timeline.iter())
         .map(|mark| [word(mark.milestone), micros(mark.at_us.saturating_sub(start_us))]);
     let rounds = (1..).zip(&figures.rounds).map(|(number, round): (u32, _)| {
-        [number.to_string(), bytes(round.pages * PAGE_BYTES), micros(round.duration_us)]
+        [
+            number.to_string(),
+            bytes(round.pages.saturating_mul(PAGE_BYTES)),
+            micros(round.duration_us),
+        ]
     });
     format!(
         "{}\n{facts}\n\n{}\n\n{}",
@@ -84,7 +88,10 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
 fn whereabouts(vm: Option<&Vm>) -> String {
     let Some(Vm { state, host, reason, .. }) = vm else { return "stopped".into() };
     let reason = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
-    format!("{} on {host}{reason}", word(state))
+    match state {
+        VmState::Unknown => format!("unknown{reason}"),
+        _ => format!("{} on {host}{reason}", word(state)),
+    }
 }
 
 /// After a failure. This goes by the VM's state, since the controller or an operator may have acted already.
@@ -93,7 +100,8 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);
     let again = format!("`decant vm migrate {name}`");
     Some(match (vm.state, kind) {
-        (VmState::Failed, _) => format!("`decant vm stop {name}`, and boot it afresh"),
+        (VmState::Failed, _) => format!("`decant vm stop {name} --if-failed`, and boot it afresh"),
+        (VmState::Unknown, _) => "do not stop it; bring back the hosts that may have it".into(),
         (VmState::Held, _) => format!(
             "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm release \
              {name}`, with --resume only if it surely never ran there, and otherwise --discard"

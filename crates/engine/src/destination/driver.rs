@@ -194,7 +194,7 @@ impl Driver {
             self.suffer(Event::Failed, Error::Silent(silence, None));
         }
         if self.this.is_cancelled() {
-            self.suffer(Event::Cancel, Error::Cancelled);
+            self.suffer(Event::Cancel, Error::Abandoned);
         }
         if !self.is_guest_alive() {
             self.suffer(Event::Failed, decant_vmm::Error::Exited.into());

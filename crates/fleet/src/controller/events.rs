@@ -74,7 +74,9 @@ impl Leader {
         let events = &self.setup.events;
         events.publish(News::Leading { term: self.tenure.term() });
         let look = |fleet: &_| Some(self.chronicle.lock().look(fleet)).filter(|it| !it.is_empty());
-        while let Ok(news) = self.until(PACE, look).await {
+        while let Ok(news) = self.until(PACE, look).await
+            && let Ok(news) = self.once_durable(news).await
+        {
             news.into_iter().for_each(|news| events.publish(news));
             tokio::time::sleep(PACE).await;
         }

@@ -1,6 +1,6 @@
 //! One term of leadership: the loops that plan and save, round a shared [`Fleet`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -39,8 +39,8 @@ const LONELINESS: Duration = Duration::from_secs(10);
 pub(super) enum End {
     /// The store failed, or has another leader.
     Store(store::Error),
-    /// An agent knows more of this term than the store does.
-    Outranked(u64),
+    /// The agent of `host` knows more of `term` than the store does.
+    Outranked { term: u64, host: String },
     /// No agent answers, and there are other controllers.
     Lonely,
 }
@@ -58,14 +58,22 @@ pub(super) struct Leader {
     wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
     news: watch::Sender<()>,
-    /// A term of which an agent knows more than the store does.
-    pub outranked: SetOnce<u64>,
+    /// A term of which an agent knows more than the store does, and that agent's host.
+    pub outranked: SetOnce<(u64, String)>,
+    /// Hosts whose word ended the terms just before this one. Such a host has told all it knows, and
+    /// if it could end this term too, it could keep every controller from leading.
+    pub outranked_by: BTreeSet<String>,
     /// Ends all that was started in this term.
     pub over: CancellationToken,
 }
 
 impl Leader {
-    pub fn start(tenure: Tenure, intent: Intent, setup: Setup) -> Arc<Self> {
+    pub fn start(
+        tenure: Tenure,
+        intent: Intent,
+        setup: Setup,
+        outranked_by: BTreeSet<String>,
+    ) -> Arc<Self> {
         let hosts = intent.hosts.clone();
         let mut fleet = Fleet::new(intent, rand::make_rng());
         if !setup.patch_hook.is_empty() {
@@ -82,6 +90,7 @@ impl Leader {
             wake_saver: Notify::new(),
             news: watch::Sender::new(()),
             outranked: SetOnce::new(),
+            outranked_by,
             over: CancellationToken::new(),
         });
         for (name, host) in hosts {
@@ -97,18 +106,18 @@ impl Leader {
             never = self.keep_planning() => never,
             error = self.keep_saving() => End::Store(error),
             () = self.tenure.lost() => End::Store(store::Error::Deposed),
-            term = self.give_way() => End::Outranked(term),
+            (term, host) = self.give_way() => End::Outranked { term, host },
             () = self.grow_lonely(), if self.tenure.is_contested() => End::Lonely,
         }
     }
 
     /// Either this controller was deposed, and can save nothing, or the store was restored from an
     /// old copy.
-    async fn give_way(&self) -> u64 {
-        let term = *self.outranked.wait().await;
+    async fn give_way(&self) -> (u64, String) {
+        let claim = self.outranked.wait().await.clone();
         self.update(Fleet::handle_old_store);
         let _ = self.saved().await;
-        term
+        claim
     }
 
     async fn grow_lonely(&self) {
@@ -144,8 +153,9 @@ impl Leader {
             self.wake_saver.notified().await;
             let (changes, count) = self.fleet.lock().take_changes();
             if !changes.is_empty() {
-                // Agents' reports would put the roll right again, but nothing else.
-                let irreplaceable = changes.iter().any(|it| !matches!(it, Change::Vm(..)));
+                // Losing the roll or an outcome could not send a VM into a reboot.
+                let irreplaceable =
+                    changes.iter().any(|it| !matches!(it, Change::Vm(..) | Change::Outcome(..)));
                 if let Err(error) = self.tenure.save(changes).await {
                     return error;
                 }
@@ -217,8 +227,18 @@ impl Leader {
 
     /// Waits until every change so far is safe in the store.
     pub async fn saved(&self) -> Result<(), Refusal> {
-        let made = self.read(Fleet::changes_made);
-        self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= made).then_some(())).await
+        self.saved_up_to(Fleet::changes_made).await
+    }
+
+    /// Waits until as many changes are safe as `count` gives now.
+    pub async fn saved_up_to(&self, count: impl FnOnce(&Fleet) -> u64) -> Result<(), Refusal> {
+        let count = self.read(count);
+        self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= count).then_some(())).await
+    }
+
+    /// Holds back a view that has just been read until every final outcome in it is safe in the store.
+    pub async fn once_durable<T>(&self, view: T) -> Result<T, Refusal> {
+        self.saved_up_to(Fleet::last_outcome_change).await.map(|()| view)
     }
 
     /// Starts to follow a host's agent, unless that is being done at this address.

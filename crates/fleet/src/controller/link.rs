@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Delta, Fence};
+use decant_api::agent::{Delta, Fence, counter_limit};
 use decant_http::AgentClient;
 use decant_trust::Identity;
 use parking_lot::Mutex;
@@ -46,6 +46,10 @@ enum Silence {
     Impostor(String),
     #[error("it obeys a later controller")]
     Outranked,
+    #[error("it claims term {0}, which no controller can have had; restart its agent")]
+    FalseTerm(u64),
+    #[error("{0}")]
+    Rejected(String),
 }
 
 impl Link {
@@ -115,11 +119,21 @@ impl Link {
     async fn check_store(&self, leader: &Leader) -> Result<(), Silence> {
         let stamp = timeout(SILENCE, self.client.stamp()).await??;
         if leader.tenure.is_behind(&stamp) {
-            let _ = leader.outranked.set(stamp.term);
+            self.outrank(leader, stamp.term)?;
             // While a host is neither heard nor silent, a new leader plans nothing and answers
             // nobody.
             std::future::pending().await
         }
+        Ok(())
+    }
+
+    /// Ends the leader's term on the agent's word, unless that cannot be true.
+    fn outrank(&self, leader: &Leader, term: u64) -> Result<(), Silence> {
+        let limit = counter_limit(leader.steady_ms()).max(leader.tenure.term());
+        if term > limit || leader.outranked_by.contains(&self.host) {
+            return Err(Silence::FalseTerm(term));
+        }
+        let _ = leader.outranked.set((term, self.host.clone()));
         Ok(())
     }
 
@@ -152,7 +166,7 @@ impl Link {
         }
         let stamp = report.stamp;
         if stamp.term > leader.tenure.term() {
-            let _ = leader.outranked.set(stamp.term);
+            self.outrank(leader, stamp.term)?;
             return Err(Silence::Outranked);
         }
         *self.clock.lock() = Some((report.boot.clone(), stamp.clock_us, Instant::now()));
@@ -163,9 +177,13 @@ impl Link {
                 } else {
                     fleet.handle_delta(delta)
                 }
+                if let Some(cause) = fleet.silence(&self.host) {
+                    return Err(Silence::Rejected(cause.into()));
+                }
                 self.known_us.send_replace(stamp.clock_us);
             }
-        });
+            Ok(())
+        })?;
         let _ = self.tried.set(());
         Ok(())
     }

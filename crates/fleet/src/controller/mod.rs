@@ -8,6 +8,7 @@ mod link;
 mod orders;
 mod routes;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -87,25 +88,30 @@ impl Controller {
 
 /// Takes the lead whenever it can be had. Each term starts afresh from the store and the agents.
 async fn lead(store: &Store, setup: &Setup, seat: &Seat) -> Result<Infallible, Error> {
-    let mut floor = 0;
+    let (mut floor, mut outranked_by) = (0, BTreeSet::new());
     loop {
         let end = match store.lead(floor).await {
             Ok((tenure, intent)) => {
                 tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
-                let leader = Leader::start(tenure, intent, setup.clone());
+                let leader = Leader::start(tenure, intent, setup.clone(), outranked_by.clone());
                 seat.send_replace(Some(leader.clone()));
                 leader.run().await
             }
             Err(error) => End::Store(error),
         };
         seat.send_replace(None);
+        if !matches!(end, End::Outranked { .. }) {
+            outranked_by.clear();
+        }
         match end {
-            End::Outranked(term) => {
+            End::Outranked { term, host } => {
                 tracing::warn!(
                     term,
+                    host,
                     "an agent knows more than the store; if that was restored, empty hosts are now cordoned"
                 );
                 floor = term;
+                outranked_by.insert(host);
             }
             End::Lonely => {
                 tracing::warn!("no agent answers; leaving the lead to another controller");

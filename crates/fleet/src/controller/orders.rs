@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{Failure, FailureKind, Fate, Vm};
+use decant_api::{Failure, FailureKind, Fate, ProblemKind, Vm};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::state::{self, Boot, Order, Repair};
+use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
 use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
@@ -56,16 +56,19 @@ impl Leader {
     async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
         let attempt = &outgoing.attempt;
         // A drain that etcd never hears of must move nothing. A lone controller need not wait for
-        // its disk.
-        if self.tenure.is_contested() {
-            self.saved().await.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
-        }
-        let offer = async { self.agent(&attempt.destination)?.incoming(attempt).await };
+        // its disk, unless the VM has only just come to its host.
+        let needed = |fleet: &Fleet| match self.tenure.is_contested() {
+            true => fleet.changes_made(),
+            false => fleet.last_roll_change(&attempt.vm.name),
+        };
+        let saved = self.saved_up_to(needed).await;
+        saved.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
+        let offer = self.ask(&attempt.destination, async |agent| agent.incoming(attempt).await);
         offer.await.map_err(|error| (error, Fate::Stayed))?;
 
-        let start = async { self.agent(&attempt.source)?.outgoing(outgoing).await };
+        let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
         let Err(error) = start.await else { return Ok(()) };
-        let cancel = async { self.agent(&attempt.destination)?.cancel(attempt.id).await };
+        let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
         let certain =
             cancel.await.is_ok() || !matches!(error, Error::Unanswered { sent: true, .. });
         Err((error, if certain { Fate::Stayed } else { Fate::InDoubt }))
@@ -95,9 +98,31 @@ impl Leader {
         host: &str,
         command: impl AsyncFnOnce(AgentClient) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let outcome = command(self.agent(host)?).await;
+        let outcome = self.ask(host, command).await;
         self.refresh(host).await;
         outcome
+    }
+
+    /// Calls an agent. Its errors name its host, and are fit to be shown and stored.
+    async fn ask<T>(
+        &self,
+        host: &str,
+        call: impl AsyncFnOnce(AgentClient) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        call(self.agent(host)?).await.map_err(|mut error| {
+            match &mut error {
+                Error::Refused(problem) => {
+                    make_printable(&mut problem.message);
+                    problem.message.insert_str(0, &format!("host `{host}`: "));
+                    // Passed on, this would send the operator round the other controllers.
+                    if problem.kind == ProblemKind::NotLeader {
+                        problem.kind = ProblemKind::Internal;
+                    }
+                }
+                Error::Unanswered { cause, .. } => make_printable(cause),
+            }
+            error
+        })
     }
 
     fn agent(&self, host: &str) -> Result<AgentClient, Error> {

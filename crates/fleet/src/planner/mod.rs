@@ -212,9 +212,15 @@ impl<'a> Rooms<'a> {
             .map(|it| it.purpose)
             .collect();
         let soon = |setback: &Setback| setback.passing && setback.until_ms > self.snapshot.now_ms;
+        // A failed move leaves a copy on its destination for a moment, which hides the true obstacle.
+        let is_being_cleared = |vm: &Vm| {
+            let answering = self.snapshot.hosts.iter().filter(|host| host.reachable);
+            let mut copies = answering.flat_map(|host| &host.vms);
+            copies.any(|copy| copy.motion == Motion::Arriving && copy.spec.name == vm.spec.name)
+        };
         let lively = |vm: &Vm| match vm.motion {
             Motion::Leaving | Motion::Arriving => true,
-            Motion::Still => vm.setbacks.iter().any(soon),
+            Motion::Still => vm.setbacks.iter().any(soon) || is_being_cleared(vm),
             Motion::Held => false,
         };
         let stalled = |index: &&usize| {

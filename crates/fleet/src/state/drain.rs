@@ -59,6 +59,7 @@ impl Fleet {
         let needs_pages = |record: &Move| {
             let destination = &record.attempt.destination;
             record.attempt.source == name
+                && (record.ordered || record.source.is_some())
                 && self.answers(destination)
                 && matches!(
                     record.outcome(|_| true).0,

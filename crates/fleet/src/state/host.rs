@@ -91,7 +91,7 @@ impl Host {
                 VmState::Running if !self.departing.contains(&vm.spec.name) => Motion::Still,
                 VmState::Running | VmState::Leaving => Motion::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Arriving => Motion::Arriving,
-                VmState::Held | VmState::Failed => Motion::Held,
+                VmState::Held | VmState::Failed | VmState::Unknown => Motion::Held,
             };
             (&vm.spec, motion)
         });
@@ -122,11 +122,6 @@ impl Host {
     /// Whether a rollout has it out of service.
     pub fn is_out(&self) -> bool {
         self.is_patching() || self.intent.turn == Some(Turn::Draining)
-    }
-
-    /// Whether it may hold a copy of `vm` that it has not told this controller of.
-    pub fn may_hide(&self, vm: &str) -> bool {
-        self.is_unknown() || self.unconfirmed.iter().any(|name| name == vm)
     }
 
     /// Whether it may hold VMs that this controller has never heard of.

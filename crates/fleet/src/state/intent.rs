@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use decant_api::Vm;
 use decant_api::rollout::{Policy, State};
+use decant_api::{Failure, MigrationId, Vm};
 use serde::{Deserialize, Serialize};
 
 /// The whole content of the store.
@@ -16,6 +16,17 @@ pub struct Intent {
     pub vms: BTreeMap<String, Vm>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
+    /// How the migrations ended that an agent may still tell of.
+    pub outcomes: BTreeMap<MigrationId, Outcome>,
+}
+
+/// The final outcome of a migration. Its hosts forget their parts of it when they reboot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The source and the destination.
+    pub hosts: [String; 2],
+    /// None if it completed.
+    pub failure: Option<Failure>,
 }
 
 /// What is wanted of one host.
@@ -92,6 +103,8 @@ pub enum Change {
     Host(String, Option<HostIntent>),
     /// Replaces or removes a VM.
     Vm(String, Option<Box<Vm>>),
+    /// Records or forgets a final outcome.
+    Outcome(MigrationId, Option<Outcome>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
 }
@@ -104,13 +117,22 @@ pub(super) struct Changes {
     pub made: u64,
     /// How many of them the store has confirmed.
     pub saved: u64,
+    /// The number of the last that recorded an outcome.
+    pub last_outcome: u64,
+    /// The number of the last change to each VM on the roll, until it is saved.
+    pub unsaved_vms: BTreeMap<String, u64>,
 }
 
 impl Changes {
     /// Returns the change's number.
     pub fn record(&mut self, change: Change) -> u64 {
-        self.unwritten.push(change);
         self.made += 1;
+        match &change {
+            Change::Outcome(_, Some(_)) => self.last_outcome = self.made,
+            Change::Vm(name, _) => drop(self.unsaved_vms.insert(name.clone(), self.made)),
+            _ => {}
+        }
+        self.unwritten.push(change);
         self.made
     }
 }

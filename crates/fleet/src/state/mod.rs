@@ -8,6 +8,9 @@ mod chronicle;
 mod drain;
 mod host;
 mod intent;
+mod liveness;
+#[cfg(test)]
+mod lying_host_tests;
 mod moves;
 mod orders;
 mod overview;
@@ -19,7 +22,10 @@ mod rollout;
 mod script;
 mod setbacks;
 #[cfg(test)]
+mod status_tests;
+#[cfg(test)]
 mod tests;
+mod vetting;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,13 +38,14 @@ use crate::planner::{self, Plan, Snapshot};
 pub use chronicle::Chronicle;
 use host::Host;
 use intent::Changes;
-pub use intent::{Change, HostIntent, Intent, RolloutIntent, Turn};
+pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, Turn};
 use moves::{Move, Moves};
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 pub use repairs::Repair;
 pub use requests::Error;
 use setbacks::Setbacks;
+pub(crate) use vetting::make_printable;
 
 /// All that one controller knows.
 #[derive(Debug)]
@@ -56,6 +63,8 @@ pub struct Fleet {
     plan: Plan,
     changes: Changes,
     needs_step: bool,
+    /// The time of the last step.
+    now_ms: u64,
     random: StdRng,
 }
 
@@ -68,27 +77,35 @@ impl Fleet {
             hosts: intent.hosts.into_iter().map(|(name, host)| (name, Host::new(host))).collect(),
             roll: intent.vms,
             rollout: intent.rollout,
-            moves: Moves::default(),
+            moves: Moves::new(intent.outcomes),
             setbacks: Setbacks::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
             changes: Changes::default(),
             needs_step: true,
+            now_ms: 0,
             random,
         }
     }
 
     /// Takes in a host's whole report. Reports and deltas must come in the order in which the host
-    /// made them.
+    /// made them. One that no honest agent would make leaves the host [silent](Self::silence).
     pub fn handle_report(&mut self, report: Report) {
-        let Some(host) = self.hosts.get_mut(&report.host) else { return };
-        let listed = report.migrations.iter().map(|view| view.id).collect();
-        let migrations_gone = host.listed.difference(&listed).copied().collect();
-        (host.report, host.reachable, self.needs_step) = (None, true, true);
+        let mut delta = Delta { report, vms_gone: Vec::new(), migrations_gone: Vec::new() };
+        if !self.accept(&mut delta, true) {
+            return;
+        }
+        let name = delta.report.host.clone();
+        let host = self.host_mut(&name);
+        let listed = delta.report.migrations.iter().map(|view| view.id).collect();
+        delta.migrations_gone = host.listed.difference(&listed).copied().collect();
+        (host.report, host.reachable) = (None, true);
         host.unconfirmed.clear();
-        let name = report.host.clone();
+        self.needs_step = true;
         self.unheard.remove(&name);
-        self.handle_delta(Delta { report, vms_gone: Vec::new(), migrations_gone });
+        self.apply(delta);
+        let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
+        self.moves.retire_unexpected(is_unheard, &mut self.changes);
         let host = &self.hosts[&name];
         if host.intent.outdated {
             let may_reboot = host.live_copies().next().is_none() && !host.is_out();
@@ -97,16 +114,30 @@ impl Fleet {
     }
 
     /// Takes in what has changed on a host since its last report or delta.
-    pub fn handle_delta(&mut self, Delta { mut report, vms_gone, migrations_gone }: Delta) {
-        let name = report.host.clone();
-        if !self.hosts.contains_key(&name) {
-            return;
+    pub fn handle_delta(&mut self, mut delta: Delta) {
+        if self.accept(&mut delta, false) {
+            self.apply(delta);
         }
+    }
+
+    fn accept(&mut self, delta: &mut Delta, whole: bool) -> bool {
+        let Some(host) = self.hosts.get(&delta.report.host) else { return false };
+        if let Err(flaw) = vetting::vet(delta, host, whole) {
+            self.handle_silence(&delta.report.host, format!("its report was rejected: {flaw}"));
+            return false;
+        }
+        // Either party may be the one that is wrong, so this is not held against the reporter.
+        delta.report.migrations.retain(|view| !self.moves.contradicts(view));
+        true
+    }
+
+    fn apply(&mut self, Delta { mut report, vms_gone, mut migrations_gone }: Delta) {
+        let name = report.host.clone();
         report.vms.iter().for_each(|copy| self.enrol(copy));
         let host = self.hosts.get_mut(&name).expect("the host is known");
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
-        host.listed.retain(|id| !migrations_gone.contains(id));
+        migrations_gone.retain(|id| host.listed.remove(id));
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
             self.needs_step |= self.moves.observe(&name, view);
@@ -115,6 +146,7 @@ impl Fleet {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
             self.retire_if_unlisted(id);
         }
+        self.settle_outcomes();
     }
 
     /// Notes that a host's agent does not answer, and why. The next report must be one that was
@@ -123,8 +155,14 @@ impl Fleet {
         self.needs_step |= self.unheard.remove(name);
         if let Some(host) = self.hosts.get_mut(name) {
             self.needs_step |= std::mem::take(&mut host.reachable);
-            host.silence = Some(cause.to_string());
+            make_printable(host.silence.insert(cause.to_string()));
         }
+        self.settle_outcomes();
+    }
+
+    /// Why a host is unreachable, if it is.
+    pub fn silence(&self, name: &str) -> Option<&str> {
+        self.hosts.get(name).filter(|host| !host.reachable)?.silence.as_deref()
     }
 
     /// Notes that the store is older than what agents remember. Any host may have been called
@@ -162,6 +200,7 @@ impl Fleet {
 
     /// Plans, and says what to do. `now_ms` counts from 1970.
     pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
+        self.now_ms = now_ms;
         if !self.has_caught_up() {
             self.needs_step = false;
             return Vec::new();
@@ -190,6 +229,7 @@ impl Fleet {
     pub fn handle_saved(&mut self, count: u64) {
         self.needs_step |= count > self.changes.saved;
         self.changes.saved = count;
+        self.changes.unsaved_vms.retain(|_, number| *number > count);
     }
 
     /// How many changes of intent have been made.
@@ -202,6 +242,24 @@ impl Fleet {
         self.changes.saved
     }
 
+    /// How many must be safe before an outcome is told, so that the next controller tells the same.
+    pub fn last_outcome_change(&self) -> u64 {
+        self.changes.last_outcome
+    }
+
+    /// How many must be safe before a VM moves, so that the next controller knows where it left from.
+    pub fn last_roll_change(&self, vm: &str) -> u64 {
+        self.changes.unsaved_vms.get(vm).copied().unwrap_or(0)
+    }
+
+    /// Call this after whatever may end a move, so that no final outcome is seen before it is fixed.
+    fn settle_outcomes(&mut self) {
+        if self.has_caught_up() {
+            let answers = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
+            self.moves.settle(answers, &mut self.changes);
+        }
+    }
+
     /// Tells the planner and the rollout of moves that have ended, once each.
     fn learn_from_outcomes(&mut self, now_ms: u64) {
         let ended: Vec<_> = (self.moves.open())
@@ -209,10 +267,15 @@ impl Fleet {
             .map(|it| self.merged(it))
             .collect();
         for migration in ended {
+            let record = self.moves.get_mut(migration.id).expect("it is open");
+            record.outcome_pending = false;
+            // One host could invent failures, to bar a VM from moving or to pause a rollout.
+            if !record.is_confirmed() {
+                continue;
+            }
             let features = |name| self.hosts.get(name).map_or(&[][..], Host::features);
             let (from, to) = (features(&migration.source), features(&migration.destination));
             self.setbacks.learn(&migration, from, to, now_ms);
-            self.moves.get_mut(migration.id).expect("it is open").outcome_pending = false;
             if migration.failure.is_some_and(|failure| failure.fate != Fate::Stayed) {
                 self.count_failure();
             }
@@ -249,7 +312,7 @@ impl Fleet {
         let lists = |name| self.hosts.get(name).is_some_and(|host| host.listed.contains(&id));
         if !(record.ordering || lists(&record.attempt.source) || lists(&record.attempt.destination))
         {
-            self.moves.retire(id);
+            self.moves.retire(id, &mut self.changes);
         }
     }
 

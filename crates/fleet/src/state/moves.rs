@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use decant_api::{Failure, FailureKind, Fate, Figures, Migration, MigrationId, Milestone, Phase};
 
+use super::intent::{Change, Changes, Outcome};
+
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
 
@@ -14,12 +16,18 @@ pub(super) struct Move {
     pub attempt: Migration,
     pub source: Option<Migration>,
     pub destination: Option<Migration>,
+    /// This controller ordered it.
+    pub ordered: bool,
     /// The order that starts it is still being carried out.
     pub ordering: bool,
     /// Why that order failed.
     pub refusal: Option<Failure>,
     /// Its source lost both its records and its copy while it was under way.
     source_lost: bool,
+    /// An operator has vouched that its destination is off for good.
+    destination_removed: bool,
+    /// Once this is set, nothing that a host says changes it.
+    settled: Option<Outcome>,
     /// Its outcome is yet to be learnt from.
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
@@ -58,59 +66,84 @@ impl Move {
     }
 
     pub fn outcome(&self, answers: impl Fn(&str) -> bool) -> (Phase, Option<Failure>) {
+        let ended = |failure: Option<Failure>| match failure.as_ref().map(|it| it.kind) {
+            None => (Phase::Completed, failure),
+            Some(FailureKind::Cancelled) => (Phase::Cancelled, failure),
+            Some(_) => (Phase::Failed, failure),
+        };
+        if let Some(outcome) = &self.settled {
+            return ended(outcome.failure.clone());
+        }
         let phase = |view: &Option<Migration>| view.as_ref().map(|view| view.phase);
         let phases = [phase(&self.source), phase(&self.destination)];
         if phases.contains(&Some(Phase::Completed)) {
-            return (Phase::Completed, None);
+            return ended(None);
         }
         let unfinished = phases.into_iter().flatten().filter(|phase| !phase.is_over());
         let going = unfinished.max_by_key(|&phase| phase as u8).unwrap_or(Phase::Setup);
         let undecided =
             answers(&self.attempt.destination) && phases[1].is_some_and(|phase| !phase.is_over());
-        // A source that has not committed is about to settle any doubt.
+        // A source that has not committed is about to settle any doubt, and to give its own cause.
         let uncommitted = answers(&self.attempt.source)
             && matches!(phases[0], Some(Phase::Setup | Phase::Active | Phase::Handover));
         match self.failure() {
             _ if self.ordering => (going, None),
-            Some(failure) if failure.fate == Fate::InDoubt && uncommitted => (going, None),
-            Some(failure) if failure.fate == Fate::Stayed || !undecided => {
-                let cancelled = failure.kind == FailureKind::Cancelled;
-                (if cancelled { Phase::Cancelled } else { Phase::Failed }, Some(failure))
-            }
+            Some(_) if uncommitted => (going, None),
+            Some(failure) if failure.fate == Fate::Stayed || !undecided => ended(Some(failure)),
             _ => (going, None),
         }
+    }
+
+    /// The final fate of its VM, if it has failed.
+    pub fn fate(&self) -> Option<Fate> {
+        Some(self.settled.as_ref()?.failure.as_ref()?.fate)
+    }
+
+    pub fn involves(&self, host: &str) -> bool {
+        host == self.attempt.source || host == self.attempt.destination
+    }
+
+    /// Whether more than one host's word says that it exists.
+    pub fn is_confirmed(&self) -> bool {
+        self.ordered || self.source.is_some() && self.destination.is_some()
+    }
+
+    /// Whether its VM may run on the destination, which has not said how the move ended.
+    pub fn may_have_arrived_unseen(&self) -> bool {
+        let has_told = self.destination.as_ref().is_some_and(|view| view.phase.is_over());
+        self.fate().is_none() && !has_told && !self.destination_removed
     }
 
     /// The cause as told by whoever saw it first, with the fate as told by whoever can vouch for
     /// it.
     fn failure(&self) -> Option<Failure> {
-        let failure =
-            |view: &Option<Migration>| view.as_ref().and_then(|view| view.failure.clone());
-        let (source, destination) = (failure(&self.source), failure(&self.destination));
-        // Operators cancel at the source. Any other cancel was ours, to clear away an orphan.
-        let orphaned = self.source.is_none()
-            || source.as_ref().is_some_and(|it| it.kind != FailureKind::Cancelled);
-        let destination = destination.map(|account| match account.kind {
-            FailureKind::Cancelled if orphaned => Failure {
-                kind: FailureKind::PeerLost,
-                message: "its source was never told to start".into(),
-                ..account
-            },
-            _ => account,
-        });
-        let destination_failed = destination.is_some();
+        let account = |view: &Option<Migration>, host: &String| {
+            let failure = view.as_ref()?.failure.as_ref()?;
+            Some(Failure { message: format!("host `{host}`: {}", failure.message), ..*failure })
+        };
+        let source = account(&self.source, &self.attempt.source);
+        let destination = account(&self.destination, &self.attempt.destination);
+        let never_ran = destination.as_ref().is_some_and(|it| it.fate == Fate::Stayed);
         let taken_up = self.source.is_some() && source.is_none();
         let refusal = self.refusal.clone().filter(|_| !taken_up);
-        let mut accounts: Vec<_> = [refusal, source, destination].into_iter().flatten().collect();
+        let fates = [&refusal, &source, &destination].map(|it| it.as_ref().map(|it| it.fate));
         let fate = [Fate::Lost, Fate::Stayed, Fate::InDoubt]
             .into_iter()
-            .find(|&fate| accounts.iter().any(|account| account.fate == fate))?;
+            .find(|&fate| fates.contains(&Some(fate)))?;
         // The VM went down with its source only once the destination is known not to have it.
-        let fate = if self.source_lost && destination_failed { Fate::Lost } else { fate };
-        // A host that merely lost its peer knows less than the peer does.
-        let ours = self.refusal.is_some();
-        accounts.sort_by_key(|account| !ours && account.kind == FailureKind::PeerLost);
-        Some(Failure { fate, ..accounts.swap_remove(0) })
+        let fate = if self.source_lost && never_ran { Fate::Lost } else { fate };
+        // A host that merely lost its peer knows less than the peer does. But a cancel at the
+        // destination only follows from what happened at the source.
+        let knows_more =
+            |it: &Failure| !matches!(it.kind, FailureKind::PeerLost | FailureKind::Cancelled);
+        let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)
+            && destination.as_ref().is_some_and(knows_more);
+        let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
+        Some(Failure { fate, ..cause })
+    }
+
+    fn hosts(&self) -> [String; 2] {
+        [self.attempt.source.clone(), self.attempt.destination.clone()]
     }
 
     /// Whether the destination waits for a source that is not coming. Ask only if the source
@@ -141,6 +174,12 @@ pub(super) struct Moves {
     all: BTreeMap<MigrationId, Move>,
     /// Those that may still change, so that a step need not look at the rest.
     open: BTreeSet<MigrationId>,
+    /// Those with no final outcome yet.
+    unsettled: BTreeSet<MigrationId>,
+    /// Outcomes from the store, of attempts that no agent has told of in this term.
+    inherited: BTreeMap<MigrationId, Outcome>,
+    /// Those of them that a host may tell of yet, since it has not been heard.
+    expected: BTreeSet<MigrationId>,
     retired: VecDeque<MigrationId>,
     /// The highest epoch of each VM's attempts, those that never reached the source included.
     epochs: HashMap<String, u64>,
@@ -148,6 +187,10 @@ pub(super) struct Moves {
 }
 
 impl Moves {
+    pub fn new(inherited: BTreeMap<MigrationId, Outcome>) -> Self {
+        Self { expected: inherited.keys().copied().collect(), inherited, ..Self::default() }
+    }
+
     pub fn get(&self, id: MigrationId) -> Option<&Move> {
         self.all.get(&id)
     }
@@ -187,17 +230,63 @@ impl Moves {
             let epoch = self.epochs.entry(attempt.vm.clone()).or_default();
             *epoch = attempt.epoch.max(*epoch);
             self.count += 1;
+            let settled = self.inherited.remove(&attempt.id);
+            if settled.is_none() {
+                self.unsettled.insert(attempt.id);
+            } else if !self.expected.remove(&attempt.id) {
+                self.retired.retain(|&id| id != attempt.id);
+            }
             Move {
                 attempt: attempt.clone(),
                 source: None,
                 destination: None,
+                ordered: false,
                 ordering: false,
                 refusal: None,
                 source_lost: false,
+                destination_removed: false,
+                settled,
                 outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
             }
         })
+    }
+
+    /// Whether a view has the id of some other attempt.
+    pub fn contradicts(&self, view: &Migration) -> bool {
+        let hosts = [&view.source, &view.destination];
+        match self.all.get(&view.id) {
+            Some(Move { attempt: it, .. }) => {
+                (&it.vm, it.epoch, [&it.source, &it.destination]) != (&view.vm, view.epoch, hosts)
+            }
+            None => self.inherited.get(&view.id).is_some_and(|it| it.hosts.each_ref() != hosts),
+        }
+    }
+
+    /// Fixes every outcome that has become final, and queues it for the store.
+    pub fn settle(&mut self, answers: impl Fn(&str) -> bool, changes: &mut Changes) {
+        self.unsettled.retain(|id| {
+            let record = self.all.get_mut(id).expect("an unsettled attempt has a record");
+            let (phase, failure) = record.outcome(&answers);
+            if phase.is_over() && failure.as_ref().is_none_or(|it| it.fate != Fate::InDoubt) {
+                record.settled = Some(Outcome { hosts: record.hosts(), failure });
+                changes.record(Change::Outcome(*id, record.settled.clone()));
+            }
+            record.settled.is_none()
+        });
+    }
+
+    /// Retires the inherited outcomes that no host is left to tell of.
+    pub fn retire_unexpected(&mut self, is_unheard: impl Fn(&str) -> bool, changes: &mut Changes) {
+        let is_told = |id: &_| !self.inherited[id].hosts.iter().any(|host| is_unheard(host));
+        for id in self.expected.extract_if(.., is_told).collect::<Vec<_>>() {
+            self.retire(id, changes);
+        }
+    }
+
+    pub fn host_removed(&mut self, host: &str) {
+        let arrivals = self.all.values_mut().filter(|it| it.attempt.destination == host);
+        arrivals.for_each(|record| record.destination_removed = true);
     }
 
     /// Takes in one host's view. Returns whether its phase is news.
@@ -214,7 +303,7 @@ impl Moves {
         // report.
         let fate = Fate::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
-            let message = format!("host `{host}` lost its records, as in a reboot");
+            let message = "it lost its records, as in a reboot".into();
             view.phase = Phase::Failed;
             view.failure = Some(Failure { kind: FailureKind::PeerLost, fate, message });
             record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
@@ -222,11 +311,20 @@ impl Moves {
     }
 
     /// Marks an attempt as listed by no agent, which in time drops it.
-    pub fn retire(&mut self, id: MigrationId) {
+    pub fn retire(&mut self, id: MigrationId, changes: &mut Changes) {
         self.retired.push_front(id);
         for old in self.retired.drain(HISTORY.min(self.retired.len())..) {
-            self.all.remove(&old);
+            let record = self.all.remove(&old);
+            if let Some(Move { attempt, .. }) = &record
+                && self.epochs.get(&attempt.vm) == Some(&attempt.epoch)
+            {
+                self.epochs.remove(&attempt.vm);
+            }
+            if record.and_then(|it| it.settled).or(self.inherited.remove(&old)).is_some() {
+                changes.record(Change::Outcome(old, None));
+            }
             self.open.remove(&old);
+            self.unsettled.remove(&old);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing, Report};
+use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
 use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 
@@ -57,6 +57,7 @@ impl Fleet {
                 if let Some(record) = self.moves.get_mut(*id) {
                     (record.ordering, record.refusal) = (false, refusal);
                 }
+                self.settle_outcomes();
                 self.retire_if_unlisted(*id);
             }
             Order::Repair { .. } => self.repairing.retain(|other| other != order),
@@ -90,17 +91,21 @@ impl Fleet {
         let copy = self.hosts[source].live_copy(vm).expect("the planner saw this copy");
         let report = self.hosts[destination].report.as_ref().expect("a destination has reported");
         let Report { highest_epoch, stream_port, .. } = *report;
+        // The destination may remember an earlier VM of this name, whose first epoch came from a
+        // faster clock.
+        let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
+        let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
             vm: copy.spec.clone(),
-            // It may remember an earlier VM of this name, whose first epoch came from a faster clock.
-            epoch: copy.epoch.max(self.moves.last_epoch(vm)).max(highest_epoch) + 1,
+            epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),
             goals: goals.unwrap_or(copy.spec.goals),
         };
-        self.moves.entry(&ordered(&attempt)).ordering = true;
+        let record = self.moves.entry(&ordered(&attempt));
+        (record.ordered, record.ordering) = (true, true);
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());

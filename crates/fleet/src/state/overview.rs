@@ -71,7 +71,8 @@ impl Fleet {
     }
 
     pub(super) fn troubled_vms(&self) -> Vec<VmSummary> {
-        let is_troubled = |vm: &&Vm| matches!(vm.state, VmState::Held | VmState::Failed);
+        let is_troubled =
+            |vm: &&Vm| matches!(vm.state, VmState::Held | VmState::Failed | VmState::Unknown);
         let missing = self.missing();
         let suspects = self.copies().chain(&missing).filter(is_troubled);
         let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();

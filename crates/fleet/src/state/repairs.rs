@@ -41,7 +41,12 @@ impl Fleet {
     }
 
     fn is_complete_elsewhere(&self, copy: &Vm) -> bool {
-        self.copies_of(&copy.spec.name).any(|other| match other.state {
+        self.successors(copy).next().is_some()
+    }
+
+    /// The newer copies of the same VM that have all its pages.
+    fn successors<'a>(&'a self, copy: &'a Vm) -> impl Iterator<Item = &'a Vm> {
+        self.copies_of(&copy.spec.name).filter(|other| match other.state {
             VmState::Running => other.epoch >= copy.epoch,
             VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
             _ => false,
@@ -58,7 +63,10 @@ impl Fleet {
             (other.state, other.epoch) == (VmState::Failed, held.epoch)
                 && handover.is_none_or(|it| it.attempt.destination == other.host)
         };
-        if self.is_complete_elsewhere(held) || self.copies_of(&held.spec.name).any(is_dead_heir) {
+        if self.is_complete_elsewhere(held) {
+            return handover.is_none_or(|it| self.has_moved_on(held, it)).then_some(false);
+        }
+        if self.copies_of(&held.spec.name).any(is_dead_heir) {
             return Some(false);
         }
         let verdict = handover?.destination.as_ref()?;
@@ -67,6 +75,27 @@ impl Fleet {
             (_, Some(Fate::Stayed)) => Some(true),
             _ => None,
         }
+    }
+
+    /// Whether to believe that a held copy has a successor. While the destination may yet say that
+    /// the VM never ran there, a third host's word alone is not enough.
+    fn has_moved_on(&self, held: &Vm, handover: &Move) -> bool {
+        let destination = &handover.attempt.destination;
+        let may_have_stayed = match &handover.destination {
+            Some(view) => {
+                !view.phase.is_over()
+                    || view.failure.as_ref().is_some_and(|it| it.fate == Fate::Stayed)
+            }
+            None => self.hosts.contains_key(destination) && !self.answers(destination),
+        };
+        let was_sent_to = |host: &String| {
+            self.moves.all().any(|Move { attempt, source, .. }| {
+                (&attempt.vm, &attempt.destination) == (&held.spec.name, host)
+                    && attempt.epoch >= held.epoch
+                    && source.is_some()
+            })
+        };
+        !may_have_stayed || self.successors(held).any(|copy| was_sent_to(&copy.host))
     }
 
     /// The move that left a copy held, unless its record was lost.

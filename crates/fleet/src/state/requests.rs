@@ -2,9 +2,11 @@
 
 use decant_api::agent::{Outgoing, Release};
 use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ReleaseVm, StartVm};
-use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
+use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
+use super::liveness::either;
+use super::vetting::check_spec;
 use super::{Boot, Change, Fleet, Host, HostIntent};
 use crate::planner::{self, Motion};
 
@@ -52,10 +54,19 @@ pub enum Error {
     #[error("host `{0}` does not answer; `decant host list` says why")]
     Unreachable(String),
     #[error(
-        "host `{host}` does not answer, and VM `{vm}` may be on it; bring its agent back, \
-         or run `decant host remove {host}` if the machine is off for good"
+        "VM `{vm}` may be on {}, which does not answer; bring the agent back, \
+         or `decant host remove` the host if it is off for good",
+        either(hosts)
     )]
-    Silent { host: String, vm: String },
+    Silent { hosts: Vec<String>, vm: String },
+    #[error("VM `{vm}` is {state} on host `{host}`, not failed, so it was left alone")]
+    NotFailed { vm: String, state: String, host: String },
+    #[error("VM `{vm}` is not known to be dead, so it was left alone: {reason}")]
+    Unknown { vm: String, reason: String },
+    #[error("migration {0} has not begun yet: its hosts are being prepared; try again in a moment")]
+    NotBegun(MigrationId),
+    #[error("migration {0} has ended; see `decant migration show {0}`")]
+    Ended(MigrationId),
     #[error("host `{0}` does not answer; see `decant host list`")]
     Unheard(String),
 }
@@ -67,7 +78,9 @@ impl From<Error> for Problem {
             Invalid(_) => ProblemKind::Invalid,
             NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
-            Silent { .. } | Unheard(_) | Unreachable(_) => ProblemKind::Unavailable,
+            Silent { .. } | Unknown { .. } | Unheard(_) | Unreachable(_) => {
+                ProblemKind::Unavailable
+            }
             _ => ProblemKind::Conflict,
         };
         Self::new(kind, error)
@@ -105,15 +118,15 @@ impl Fleet {
             self.moves.forgotten(name, id, |_| false);
             self.retire_if_unlisted(id);
         }
+        self.moves.host_removed(name);
+        self.settle_outcomes();
         self.changes.record(Change::Host(name.into(), None));
         Ok(())
     }
 
     /// Finds a host for a new VM. Answer with [`Self::booted`].
     pub fn start_vm(&mut self, StartVm { spec, host }: StartVm) -> Result<Boot, Error> {
-        if spec.memory_mib > u64::from(u32::MAX) {
-            return Err(Error::Invalid(format!("no host has {} MiB", spec.memory_mib)));
-        }
+        check_spec(&spec).map_err(|flaw| Error::Invalid(flaw.to_string()))?;
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
@@ -145,7 +158,7 @@ impl Fleet {
             })?;
         match motion {
             _ if !self.answers(source) => {
-                Err(Error::Silent { host: source.clone(), vm: vm.into() })
+                Err(Error::Silent { hosts: vec![source.clone()], vm: vm.into() })
             }
             Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
             Motion::Held => Err(Error::NotRunning(vm.into())),
@@ -175,15 +188,42 @@ impl Fleet {
         Ok(holders)
     }
 
+    /// The same, only if the VM is `failed`. Each host is told to discard one dead or held copy, so
+    /// that not even a late command can touch a guest that runs.
+    pub fn stop_failed_vm(&mut self, name: &str) -> Result<Vec<(String, Release)>, Error> {
+        let vm = name.to_owned();
+        match self.best_copies(|it| it == name).first().map(AsRef::as_ref) {
+            None => return Err(Error::NoSuchVm(vm)),
+            Some(Vm { state: VmState::Failed, .. }) => {}
+            Some(Vm { state: VmState::Unknown, reason, .. }) => {
+                return Err(Error::Unknown { vm, reason: reason.clone().unwrap_or_default() });
+            }
+            Some(Vm { state, host, .. }) => {
+                return Err(Error::NotFailed { vm, state: word(state), host: host.clone() });
+            }
+        }
+        self.stop_vm(name)?;
+        let discard = |copy: &Vm| (copy.host.clone(), Release { epoch: copy.epoch, resume: false });
+        Ok(self.copies_of(name).map(discard).collect())
+    }
+
+    /// Why a migration's source may not know of it just now.
+    pub fn why_unknown_to_source(&self, id: MigrationId) -> Option<Error> {
+        let record = self.moves.get(id)?;
+        if record.ordering {
+            return Some(Error::NotBegun(id));
+        }
+        self.merged(record).phase.is_over().then_some(Error::Ended(id))
+    }
+
     /// Fails unless a VM is gone from every host.
     pub fn confirm_stopped(&mut self, vm: &str) -> Result<(), Error> {
-        if let Some(host) = self.copies_of(vm).next().map(|copy| copy.host.clone()) {
-            let vm = vm.into();
-            return Err(if self.answers(&host) {
-                Error::Moving(vm)
-            } else {
-                Error::Silent { host, vm }
-            });
+        let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
+        if holders.iter().any(|host| !self.answers(host)) {
+            let hosts = holders.into_iter().filter(|host| !self.answers(host)).collect();
+            return Err(Error::Silent { hosts, vm: vm.into() });
+        } else if !holders.is_empty() {
+            return Err(Error::Moving(vm.into()));
         }
         // One copy may have been reported dead, and so enrolled again, while another was being
         // killed.
@@ -211,7 +251,7 @@ impl Fleet {
             self.copies_of(&vm).find(|it| it.host != copy.host && it.state != VmState::Failed);
         match rival.map(|rival| rival.host.clone()) {
             Some(host) if self.answers(&host) => Err(Error::SecondCopy { vm, host }),
-            Some(host) => Err(Error::Silent { host, vm }),
+            Some(host) => Err(Error::Silent { hosts: vec![host], vm }),
             None => self.check_not_hidden(&vm),
         }
     }
@@ -227,10 +267,12 @@ impl Fleet {
 
     /// Fails if a host may hold a copy of a VM that no report shows.
     fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
-        match self.hosts.iter().find(|(_, host)| host.may_hide(vm)) {
-            Some((host, _)) => Err(Error::Silent { host: host.clone(), vm: vm.into() }),
-            None => Ok(()),
+        if self.hiding(vm, &[]).is_empty() {
+            return Ok(());
         }
+        let moves: Vec<_> = self.moves.all().filter(|record| record.attempt.vm == vm).collect();
+        let hosts = self.hiding(vm, &moves).into_iter().cloned().collect();
+        Err(Error::Silent { hosts, vm: vm.into() })
     }
 
     fn choose(

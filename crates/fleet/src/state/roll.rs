@@ -7,12 +7,9 @@ use std::collections::HashSet;
 
 use decant_api::{Vm, VmSpec, VmState};
 
+use super::vetting::MAX_VMS;
 use super::views::rank;
 use super::{Change, Fleet, Host};
-
-/// Far above any honest entry. A write that the store refuses would end the leader's term, and then
-/// its successor's.
-const MAX_ENTRY_BYTES: usize = 8192;
 
 impl Fleet {
     /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one
@@ -20,8 +17,7 @@ impl Fleet {
     pub(super) fn enrol(&mut self, copy: &Vm) {
         let VmSpec { name, memory_mib, vmm, .. } = &copy.spec;
         let at_rest = matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed);
-        let bytes = name.len() + vmm.len() + copy.reason.as_ref().map_or(0, String::len);
-        if !at_rest || bytes > MAX_ENTRY_BYTES {
+        if !at_rest {
             return;
         }
         // Settings are left out, since they may be big or secret.
@@ -30,7 +26,11 @@ impl Fleet {
             true => *last != entry,
             false => rank(&entry) > rank(last),
         };
-        if self.roll.get(name).is_none_or(supersedes) {
+        let has_room = || {
+            self.roll.len() < MAX_VMS
+                || self.roll.values().filter(|vm| vm.host == copy.host).count() < MAX_VMS
+        };
+        if self.roll.get(name).map_or_else(has_room, supersedes) {
             self.changes.record(Change::Vm(name.clone(), Some(entry.clone().into())));
             self.roll.insert(name.clone(), entry);
         }

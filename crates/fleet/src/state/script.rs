@@ -13,13 +13,16 @@ pub struct Script {
     pub fleet: Fleet,
     /// Each host's last report.
     reports: BTreeMap<String, Report>,
+    /// As the store has them.
+    outcomes: BTreeMap<MigrationId, Outcome>,
     pub now_ms: u64,
 }
 
 impl Script {
     pub fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let mut script = Self { fleet, reports: BTreeMap::new(), now_ms: 0 };
+        let mut script =
+            Self { fleet, reports: BTreeMap::new(), outcomes: BTreeMap::new(), now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -43,9 +46,17 @@ impl Script {
         (script, attempt)
     }
 
-    pub fn with_a_new_controller(self) -> Self {
+    pub fn with_a_new_controller(mut self) -> Self {
+        for change in self.fleet.take_changes().0 {
+            match change {
+                Change::Outcome(id, Some(outcome)) => self.outcomes.insert(id, outcome),
+                Change::Outcome(id, None) => self.outcomes.remove(&id),
+                _ => None,
+            };
+        }
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        let intent = Intent { hosts, vms: self.fleet.roll, rollout: self.fleet.rollout };
+        let (vms, rollout, outcomes) = (self.fleet.roll, self.fleet.rollout, self.outcomes.clone());
+        let intent = Intent { hosts, vms, rollout, outcomes };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 

@@ -134,7 +134,7 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     let cancel = Order::Repair { host: "b".into(), repair: Repair::Cancel(attempt.id) };
     assert_eq!(script.step(), [cancel]);
     assert_eq!(script.step(), []);
-    // The agent cannot tell this from an operator's cancel, after which a VM waits a minute.
+    // After an operator's cancel a VM waits a minute. After this one it must not.
     let failure =
         Failure { kind: FailureKind::Cancelled, fate: Fate::Stayed, message: String::new() };
     script.says(
@@ -142,8 +142,6 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
         None,
         Some(Migration { failure: Some(failure), ..going(&attempt, Phase::Cancelled) }),
     );
-    script.step();
-    script.now_ms += 1000;
     assert_eq!(script.expect_move().epoch, 3);
 }
 
@@ -376,6 +374,7 @@ fn a_vm_is_not_simply_called_dead_while_it_may_have_moved_to_a_host_that_is_not_
     let attempt = Attempt { destination: "c".into(), ..attempt };
     script.says("b", None, None);
     script.says("a", Some((VmState::Failed, 2)), failed(&attempt, Fate::InDoubt));
-    let reason = script.fleet.vms().remove(0).reason.unwrap_or_default();
-    assert!(reason.contains("host `c` may have another copy"), "{reason}");
+    let Vm { state, reason, .. } = script.fleet.vms().remove(0);
+    assert_eq!(state, VmState::Unknown);
+    assert!(reason.unwrap().contains("may be on host `c`"));
 }

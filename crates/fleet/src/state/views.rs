@@ -1,11 +1,10 @@
 //! What operators are shown.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use decant_api::agent::{Report, Stamp};
 use decant_api::controller;
-use decant_api::{Fate, Migration, MigrationId, Vm, VmState};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
 use super::moves::Move;
 use super::{Error, Fleet, Host, Intent};
@@ -31,46 +30,13 @@ impl Fleet {
     /// The copy that counts of every VM, by name.
     pub fn vms(&self) -> Vec<Vm> {
         let annotate = |vm: Cow<Vm>| {
-            let silent = !self.answers(&vm.host);
+            let silent = !self.answers(&vm.host) && vm.state != VmState::Failed;
             let doubt = silent
                 .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
-            let mut reason = vm.reason.clone().or(doubt);
-            if vm.state == VmState::Failed
-                && let Some(host) = self.other_holder(&vm.spec.name)
-            {
-                let doubt = format!("; but host `{host}` may have another copy");
-                reason.get_or_insert_default().push_str(&doubt);
-            }
+            let reason = vm.reason.clone().or(doubt);
             Vm { reason, ..vm.into_owned() }
         };
         self.best_copies(|_| true).into_iter().map(annotate).collect()
-    }
-
-    /// Of each VM whose name is `wanted`, in order.
-    pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
-        let all =
-            self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
-        let mut best: Vec<_> = all.filter(|vm| wanted(&vm.spec.name)).collect();
-        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name).then_with(|| rank(b).cmp(&rank(a))));
-        best.dedup_by(|a, b| a.spec.name == b.spec.name);
-        best
-    }
-
-    /// A host that has a live copy of a VM, or may have one that it never reported.
-    fn other_holder(&self, vm: &str) -> Option<&String> {
-        let holder =
-            self.hosts.iter().find(|(_, host)| host.may_hide(vm) || host.live_copy(vm).is_some());
-        holder.map(|(name, _)| name).or_else(|| self.unknown_heir(vm))
-    }
-
-    /// A host that a VM may have moved to, and that this controller has not been told of.
-    fn unknown_heir(&self, vm: &str) -> Option<&String> {
-        let may_have_moved = |record: &&Move| {
-            record.attempt.vm == vm
-                && !self.hosts.contains_key(&record.attempt.destination)
-                && self.merged(record).failure.is_none_or(|it| it.fate == Fate::InDoubt)
-        };
-        self.moves.all().find(may_have_moved).map(|record| &record.attempt.destination)
     }
 
     /// Migrations under way and lately ended, oldest first.
@@ -96,6 +62,15 @@ impl Fleet {
         self.moves.get(id).map(|record| self.merged(record)).ok_or(Error::NoSuchMigration(id))
     }
 
+    /// Whether a migration has completed, and its destination's figures are yet to be reported.
+    pub fn awaits_figures(&self, id: MigrationId) -> bool {
+        self.moves.get(id).is_some_and(|record| {
+            record.source.as_ref().is_some_and(|view| view.phase == Phase::Completed)
+                && record.destination.as_ref().is_some_and(|view| !view.phase.is_over())
+                && self.answers(&record.attempt.destination)
+        })
+    }
+
     /// How many hosts a rollout has out of service.
     pub fn hosts_out(&self) -> usize {
         self.hosts.values().filter(|host| host.is_out()).count()
@@ -106,7 +81,7 @@ impl Fleet {
     pub fn at_rest(&self) -> (Intent, Vec<Report>) {
         let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
         let intent =
-            Intent { hosts: hosts.collect(), vms: BTreeMap::new(), rollout: self.rollout.clone() };
+            Intent { hosts: hosts.collect(), rollout: self.rollout.clone(), ..Intent::default() };
         let settle = |copy: &Vm| match copy.state {
             VmState::Leaving | VmState::Failed => None,
             VmState::Held => Some(copy.clone()),
@@ -140,7 +115,7 @@ pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     let liveliness = match copy.state {
         VmState::Running => 4,
         VmState::Arriving => 3,
-        VmState::Failed => 2,
+        VmState::Failed | VmState::Unknown => 2,
         VmState::Leaving | VmState::Held => 1,
         VmState::Starting | VmState::Incoming => 0,
     };

@@ -1,6 +1,7 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `saves`, `rollout`, `hosts/NAME` and `vms/NAME`.
+//! Records are JSON under plain keys: `term`, `saves`, `rollout`, `hosts/NAME`, `vms/NAME` and
+//! `outcomes/ID`.
 
 mod embedded;
 mod etcd;
@@ -25,6 +26,7 @@ const SAVES: &str = "saves";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
+const OUTCOMES: &str = "outcomes/";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
 /// is sent.
@@ -154,6 +156,7 @@ impl Tenure {
         let records = changes.into_iter().map(|change| match change {
             Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
             Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.as_ref().map(encode)),
+            Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
             Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         });
         let saves = self.saves() + 1;
@@ -195,6 +198,8 @@ fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
             intent.hosts.insert(name.into(), parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(VMS) {
             intent.vms.insert(name.into(), parse(&key, &value)?);
+        } else if let Some(id) = key.strip_prefix(OUTCOMES) {
+            intent.outcomes.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         }
     }
     Ok(((term, saves), intent))

@@ -173,6 +173,7 @@ impl Inquest<'_> {
         }
         let forgetting =
             (fault != Fault::KillController).then(|| self.operators.store.try_write()).flatten();
+        let killed = clock::now();
         control.kill_controllers()?;
         match fault {
             Fault::OldStore if forgetting.is_some() => fs::write(store, past.store)?,
@@ -184,6 +185,9 @@ impl Inquest<'_> {
             for host in self.testbed.hosts.iter().filter(|_| forgetting.is_some()) {
                 let add = AddHost { address: host.address, rack: None };
                 self.testbed.insist(async |api| api.add_host(&host.name, &add).await)?;
+            }
+            if forgetting.is_some() {
+                self.operators.record.note(killed, Fact::StoreLost);
             }
             drop(alone);
             Ok(())

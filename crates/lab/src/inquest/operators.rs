@@ -21,9 +21,6 @@ pub const HELD_PATIENCE: Seconds = 8.0;
 /// For the fleet to come to rest, once nothing is asked of it or done to it.
 const SETTLING: Seconds = 40.0;
 
-/// How the controller says that it is not sure of a VM's state.
-const DOUBTS: [&str; 2] = ["does not answer", "may have another copy"];
-
 pub struct Operators<'a> {
     api: &'a ControllerClient,
     runtime: &'a Runtime,
@@ -60,7 +57,9 @@ impl<'a> Operators<'a> {
             }
             match state {
                 None => drop(self.start(spec, None)),
-                Some(VmState::Failed) => self.stop(vm),
+                Some(VmState::Failed) => {
+                    self.stop_by(vm, async |api| api.stop_vm_if_failed(vm).await)
+                }
                 Some(VmState::Held) if clock::now() > not_held + HELD_PATIENCE => self.stop(vm),
                 Some(_) if !random.random_bool(whims) => {}
                 Some(_) if random.random_bool(0.004) => {
@@ -79,8 +78,12 @@ impl<'a> Operators<'a> {
     }
 
     pub fn stop(&self, vm: &str) {
+        self.stop_by(vm, async |api| api.stop_vm(vm).await);
+    }
+
+    fn stop_by(&self, vm: &str, stop: impl AsyncFnOnce(&ControllerClient) -> Result<(), Error>) {
         let (_hosts_known, asked) = (self.store.read(), clock::now());
-        if self.call(format!("stop {vm}"), async |api| api.stop_vm(vm).await).is_some() {
+        if self.call(format!("stop {vm}"), stop).is_some() {
             self.record.note(asked, Fact::Stopped(vm.into()));
         }
     }
@@ -111,12 +114,14 @@ impl<'a> Operators<'a> {
             let asked = clock::now();
             let (vms, attempts) = self.ask(async |api| (api.vms().await, api.migrations().await));
             let vms = vms.into_iter().flatten().map(|it| {
-                let (sure, vm) = (is_sure(&it), it.spec.name);
-                (vm.clone(), Fact::Listed { vm, host: it.host, state: it.state, sure })
+                let vm = it.spec.name;
+                (vm.clone(), Fact::Listed { vm, host: it.host, state: it.state })
             });
             let attempts = attempts.into_iter().flatten().map(|it| {
-                let (hosts, fate) = ([it.source, it.destination], it.failure.map(|it| it.fate));
-                let fact = Fact::Attempt { id: it.id, vm: it.vm, hosts, phase: it.phase, fate };
+                let (fate, cause) = it.failure.map(|it| (it.fate, it.message)).unzip();
+                let hosts = [it.source, it.destination];
+                let fact =
+                    Fact::Attempt { id: it.id, vm: it.vm, hosts, phase: it.phase, fate, cause };
                 (it.id.to_string(), fact)
             });
             for (subject, fact) in vms.chain(attempts) {
@@ -177,9 +182,4 @@ impl<'a> Operators<'a> {
         self.record.note(asked, Fact::Call(format!("{what}: {brief}")));
         answer.ok()
     }
-}
-
-/// Whether the controller voiced no doubt.
-pub fn is_sure(vm: &Vm) -> bool {
-    !vm.reason.as_ref().is_some_and(|reason| DOUBTS.iter().any(|it| reason.contains(it)))
 }

@@ -21,13 +21,14 @@ pub enum Fact {
         hosts: [String; 2],
         phase: Phase,
         fate: Option<Fate>,
+        #[serde(default)]
+        cause: Option<String>,
     },
-    /// Its account of a VM changed. `sure` is false if the controller voiced a doubt.
+    /// Its account of a VM changed.
     Listed {
         vm: String,
         host: String,
         state: VmState,
-        sure: bool,
     },
     Cancelled(MigrationId),
     /// An operator asked to stop a VM in which nothing was wrong.
@@ -43,6 +44,8 @@ pub enum Fact {
     Crashed(String),
     /// What a host's guests wrote in this time was lost with its disk.
     Erased(String),
+    /// The controller's store was emptied, or put back to an older copy.
+    StoreLost,
 }
 
 /// Facts, each with the time that it took.

@@ -110,7 +110,7 @@ fn false_outcomes(vm: &VmHistory, attempt: &Attempt, broken: &mut impl FnMut(u8,
 
 /// Where the controller's list of VMs, at a time when nothing moves, is not the truth.
 ///
-/// The controller cannot know about hosts that it cannot reach.
+/// The controller cannot know about hosts that it cannot reach, but must not call their VMs dead.
 pub fn untruths(fleet: &Fleet, history: &History, listed: &[Vm]) -> Vec<Violation> {
     let mut untruths = Vec::new();
     for name in fleet.vms.iter().map(|vm| &vm.name) {
@@ -120,6 +120,9 @@ pub fn untruths(fleet: &Fleet, history: &History, listed: &[Vm]) -> Vec<Violatio
         match vm.running().map(|copy| &copy.hello.host) {
             Some(host) if history.is_reachable(host) && claim != Some((host, VmState::Running)) => {
                 broken(7, format!("it runs on {host}, but is listed as {claim:?}"));
+            }
+            Some(host) if matches!(claim, Some((_, VmState::Failed))) => {
+                broken(7, format!("it runs on {host}, but is listed as failed"));
             }
             Some(_) => {}
             None => match claim {

@@ -291,6 +291,10 @@ fn the_list_of_vms_must_be_the_truth() {
         [7],
         "a copy is left on b"
     );
+    let cut_off = || Story::until(30.0).harmed("b", Harm::Cut, 29.0, FOREVER);
+    assert!(promises(cut_off(), &[("b", VmState::Unknown)]).is_empty());
+    assert_eq!(promises(cut_off(), &[("a", VmState::Failed)]), [7]);
+    assert_eq!(promises(dead(), &[("b", VmState::Unknown)]), [4]);
     assert!(promises(dead(), &[("b", VmState::Failed)]).is_empty());
     assert_eq!(promises(dead(), &[("b", VmState::Running)]), [4]);
     assert_eq!(promises(dead(), &[]), [4]);

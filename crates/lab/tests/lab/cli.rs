@@ -93,6 +93,7 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
     for (command, code, complaint) in [
         ("vm migrate nobody", 2, "nobody"),
         ("vm stop nobody", 2, "nobody"),
+        ("vm stop vm --if-failed", 3, "is running on host `a`"),
         ("vm migrate vm --to nowhere", 2, "nowhere"),
         ("host drain nowhere", 2, "nowhere"),
         ("vm start new --memory 1MiB --vmm lab --settings @/absent.json", 2, "/absent.json"),

@@ -68,8 +68,8 @@ async fn scrape(caller: Caller, State(seat): State<Seat>, setup: Setup) -> Resul
     Ok(scrape)
 }
 
-async fn overview(Leading(leader): Leading) -> Json<Overview> {
-    Json(leader.read(|fleet| fleet.overview(now_ms())))
+async fn overview(Leading(leader): Leading) -> Reply<Overview> {
+    leader.once_durable(Json(leader.read(|fleet| fleet.overview(now_ms())))).await
 }
 
 async fn list_events(Leading(leader): Leading) -> Json<Vec<Event>> {

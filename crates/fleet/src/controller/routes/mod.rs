@@ -16,8 +16,8 @@ use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm,
 };
 use decant_api::events::News;
-use decant_api::{Console, Migration, MigrationId, ProblemKind, Vm};
-use decant_http::{Caller, Json, Path, Refusal, Reply, audited, lines};
+use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
+use decant_http::{AgentClient, Caller, Json, Path, Refusal, Reply, audited, lines};
 use decant_trust::Principal;
 use futures_util::stream;
 use serde::Serialize;
@@ -43,6 +43,7 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
         )
         .route("/v1/vms", get(vms).post(start_vm))
         .route("/v1/vms/{name}", delete(stop_vm))
+        .route("/v1/vms/{name}/stop-if-failed", post(stop_failed_vm))
         .route("/v1/vms/{name}/console/{from}", get(console))
         .route("/v1/vms/{name}/migrate", post(migrate_vm))
         .route("/v1/vms/{name}/migrate/dry-run", post(plan_move))
@@ -112,7 +113,7 @@ async fn host_migrations(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Reply<Vec<Migration>> {
-    Ok(Json(leader.read(|fleet| fleet.host_migrations(&name))?))
+    leader.once_durable(Json(leader.read(|fleet| fleet.host_migrations(&name))?)).await
 }
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
@@ -171,6 +172,15 @@ async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(
     leader.saved().await
 }
 
+async fn stop_failed_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+    for (host, discard) in leader.update(|fleet| fleet.stop_failed_vm(&name))? {
+        // The outcome is judged by what is left, as above.
+        let _ = leader.command(&host, async |agent| agent.release_vm(&name, &discard).await).await;
+    }
+    leader.update(|fleet| fleet.confirm_stopped(&name))?;
+    leader.saved().await
+}
+
 async fn console(
     Leading(leader): Leading,
     Path((name, from)): Path<(String, u64)>,
@@ -213,31 +223,55 @@ async fn release_vm(
     Ok(leader.command(&host, async |agent| agent.release_vm(&name, &release).await).await?)
 }
 
-async fn migrations(Leading(leader): Leading) -> Json<Vec<Migration>> {
-    Json(leader.read(Fleet::migrations))
+async fn migrations(Leading(leader): Leading) -> Reply<Vec<Migration>> {
+    leader.once_durable(Json(leader.read(Fleet::migrations))).await
 }
 
 async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    Ok(Json(leader.read(|fleet| fleet.migration(id))?))
+    leader.once_durable(Json(leader.read(|fleet| fleet.migration(id))?)).await
 }
 
+/// Like [`watch`], but watchers stop at the end of a migration, so that is held back until it has
+/// its figures and is durable.
 async fn watch_migration(
     Leading(leader): Leading,
     Path(id): Path<MigrationId>,
 ) -> Result<Response, Refusal> {
-    watch(leader, Duration::ZERO, move |fleet| fleet.migration(id))
+    leader.read(|fleet| fleet.migration(id))?;
+    Ok(lines(stream::unfold((leader, None), move |(leader, last)| async move {
+        let changed = |fleet: &Fleet| {
+            let now = fleet.migration(id).ok();
+            (now.is_none() || now != last && !fleet.awaits_figures(id)).then_some(now)
+        };
+        let mut next = leader.until(Duration::ZERO, changed).await.ok()??;
+        if next.phase.is_over() {
+            next = leader.once_durable(next).await.ok()?;
+        }
+        Some((next.clone(), (leader, Some(next))))
+    })))
 }
 
-async fn cancel(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    let source = leader.read(|fleet| fleet.migration(id))?.source;
-    leader.command(&source, async |agent| agent.cancel(id).await).await?;
-    migration(Leading(leader), Path(id)).await
+async fn cancel(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    steer(leading, id, async |agent| agent.cancel(id).await).await
 }
 
-async fn postcopy(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+async fn postcopy(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    steer(leading, id, async |agent| agent.postcopy(id).await).await
+}
+
+/// Passes an operator's command to a migration's source.
+async fn steer(
+    Leading(leader): Leading,
+    id: MigrationId,
+    command: impl AsyncFnOnce(AgentClient) -> Result<Migration, decant_http::Error>,
+) -> Reply<Migration> {
     let source = leader.read(|fleet| fleet.migration(id))?.source;
-    leader.command(&source, async |agent| agent.postcopy(id).await).await?;
-    migration(Leading(leader), Path(id)).await
+    let why_unknown = leader.read(|fleet| fleet.why_unknown_to_source(id));
+    match (leader.command(&source, command).await.map_err(Problem::from), why_unknown) {
+        (Ok(_), _) => migration(Leading(leader), Path(id)).await,
+        (Err(Problem { kind: ProblemKind::NotFound, .. }), Some(why)) => Err(why.into()),
+        (Err(problem), _) => Err(problem.into()),
+    }
 }
 
 /// Sends a view at once and whenever it changes, until its subject or this term is gone.

@@ -1,15 +1,37 @@
 //! Promise 7: what operators were told is true.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use decant_api::{Fate, MigrationId, Phase, VmState};
 
-use super::{Evidence, Life};
+use super::{Evidence, Life, overlap};
 use crate::clock::Seconds;
 use crate::inquest::diary::Diary;
 use crate::inquest::record::Fact;
 
 impl Evidence<'_> {
+    /// Every change to an outcome that had been told as final. Only losing the store excuses one.
+    pub(super) fn retractions(&self) -> Vec<String> {
+        let store_losses: Vec<_> =
+            self.facts.iter().filter(|(_, fact)| *fact == Fact::StoreLost).collect();
+        let (mut finals, mut retractions) = (BTreeMap::new(), Vec::new());
+        for (when, fact) in self.facts {
+            let Fact::Attempt { id, phase, fate, .. } = fact else { continue };
+            if let Some((since, told)) = finals.remove(id)
+                && told != fact
+                && !store_losses.iter().any(|(loss, _)| overlap(loss, &(since..when.end)))
+            {
+                let at = when.end;
+                retractions.push(format!("at {at:.3} a final outcome changed: {told:?}, {fact:?}"));
+            }
+            if phase.is_over() && *fate != Some(Fate::InDoubt) {
+                finals.insert(id, (when.start, fact));
+            }
+        }
+        retractions
+    }
+
     /// Says so if the diaries contradict a fact.
     pub(super) fn falsehood(
         &self,
@@ -37,7 +59,7 @@ impl Evidence<'_> {
             Fact::Attempt { id, vm, fate: Some(Fate::Lost), .. } => {
                 heir(id).is_some_and(|heir| outlives(vm, heir.born))
             }
-            Fact::Listed { vm, state: VmState::Failed, sure: true, .. } | Fact::Stopped(vm) => {
+            Fact::Listed { vm, state: VmState::Failed, .. } | Fact::Stopped(vm) => {
                 outlives(vm, when.start)
             }
             Fact::Drained(host) => self.diaries.iter().any(|copy| {

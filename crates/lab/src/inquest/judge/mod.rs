@@ -15,7 +15,6 @@ use decant_api::{Vm, VmState};
 
 pub use self::life::Life;
 use super::diary::{Diary, Pulse};
-use super::operators::is_sure;
 use super::record::Fact;
 use super::script::THREADS;
 use crate::clock::Seconds;
@@ -38,7 +37,8 @@ impl Evidence<'_> {
         let of_copies = self.diaries.iter().flat_map(|it| [self.rival(it), self.leftover(it)]);
         let of_facts = self.facts.iter().map(|(when, fact)| self.falsehood(when, fact, &lives));
         let phantoms = self.listed.iter().map(|vm| self.phantom(vm));
-        of_lives.chain(of_copies).chain(of_facts).chain(phantoms).flatten().collect()
+        let found = of_lives.chain(of_copies).chain(of_facts).chain(phantoms).flatten();
+        found.chain(self.retractions()).collect()
     }
 
     /// Oldest first.
@@ -87,7 +87,8 @@ impl Evidence<'_> {
         let is_gone = self.facts.iter().any(|(when, fact)| {
             matches!(fact, Fact::Erased(host) if *host == vm.host) && when.contains(&self.rested)
         });
-        let is_claimed = vm.state == VmState::Running && (is_sure(vm) || !is_gone);
+        let is_doubted = vm.reason.as_ref().is_some_and(|it| it.contains("does not answer"));
+        let is_claimed = vm.state == VmState::Running && !(is_doubted && is_gone);
         (is_claimed && !self.diaries.iter().any(runs))
             .then(|| format!("{} is listed as running, and is not", vm.spec.name))
     }

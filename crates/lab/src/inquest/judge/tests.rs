@@ -34,7 +34,8 @@ fn resumed(at: Seconds, turn: u64) -> (Seconds, Deed) {
 }
 
 fn attempt(phase: Phase, fate: Option<Fate>) -> Fact {
-    Fact::Attempt { id: ID, vm: "vm".into(), hosts: ["a".into(), "b".into()], phase, fate }
+    let hosts = ["a".into(), "b".into()];
+    Fact::Attempt { id: ID, vm: "vm".into(), hosts, phase, fate, cause: None }
 }
 
 impl Case {
@@ -159,8 +160,7 @@ fn a_missing_diary_is_excused_only_where_a_disk_was_lost() {
 
 #[test]
 fn every_kind_of_false_status_shows() {
-    let failed =
-        Fact::Listed { vm: "vm".into(), host: "a".into(), state: VmState::Failed, sure: true };
+    let failed = Fact::Listed { vm: "vm".into(), host: "a".into(), state: VmState::Failed };
     for (when, fact) in [
         (10.6..10.8, attempt(Phase::Completed, None)),
         (20.0..20.1, attempt(Phase::Failed, Some(Fate::Stayed))),
@@ -173,6 +173,27 @@ fn every_kind_of_false_status_shows() {
         Case::new().with(when, fact).shows("was false");
     }
     Case::new().with(10.9..10.95, attempt(Phase::Completed, None)).is_sound();
+}
+
+#[test]
+fn a_final_outcome_or_its_cause_may_change_only_with_the_store() {
+    let told = |fate, cause: &str| Fact::Attempt {
+        id: MigrationId(2),
+        vm: "vm".into(),
+        hosts: ["b".into(), "a".into()],
+        phase: Phase::Failed,
+        fate: Some(fate),
+        cause: Some(cause.into()),
+    };
+    let after = |first, second| Case::new().with(20.0..20.1, first).with(30.0..30.1, second);
+    after(told(Fate::InDoubt, "cut"), told(Fate::Stayed, "reboot")).is_sound();
+    for second in [told(Fate::Lost, "cut"), told(Fate::InDoubt, "cut"), told(Fate::Stayed, "other")]
+    {
+        let case = || after(told(Fate::Stayed, "cut"), second.clone());
+        case().shows("a final outcome changed");
+        case().with(15.0..16.0, Fact::StoreLost).shows("a final outcome changed");
+        case().with(25.0..26.0, Fact::StoreLost).is_sound();
+    }
 }
 
 #[test]

@@ -132,6 +132,7 @@ fn the_controller_is_as_its_document_says() {
         api.exchange("GET /v1/hosts/c", NONE, 404);
         api.exchange("GET /v1/vms/vm/console/0", NONE, 400);
         api.exchange("POST /v1/vms/vm/release", json!({ "resume": true }), 409);
+        api.exchange("POST /v1/vms/vm/stop-if-failed", NONE, 409);
 
         let mut id = String::new();
         for (verb, end) in [("cancel", Phase::Cancelled), ("postcopy", Phase::Completed)] {

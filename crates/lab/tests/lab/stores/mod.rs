@@ -10,7 +10,7 @@ use std::sync::Arc;
 use decant_api::agent::Fence;
 use decant_api::controller::{Drain, MigrateVm};
 use decant_api::rollout::{Stage, StartRollout, State};
-use decant_api::{Phase, VmState};
+use decant_api::{MigrationId, Phase, VmState};
 use decant_http::{AgentClient, ControllerClient, Error};
 use decant_lab::history::Harm;
 use decant_lab::sandbox::DIRECTORY;
@@ -36,6 +36,8 @@ macro_rules! on_both_stores {
 on_both_stores!(
     an_acknowledged_drain_outlives_a_power_cut,
     a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped,
+    a_vm_is_unknown_while_it_is_out_of_sight_and_cleared_away_only_once_failed,
+    the_next_leader_tells_the_same_outcome_though_the_source_has_forgotten_it,
     losing_the_leader_disturbs_no_migration,
     agents_refuse_an_earlier_leader,
     a_hook_runs_once_even_if_its_leader_dies,
@@ -104,6 +106,15 @@ fn stage(testbed: &Testbed, host: &str) -> Stage {
     hosts.into_iter().find(|member| member.name == host).unwrap().stage
 }
 
+/// Returns once the VM is being copied to `b`.
+fn start_slow_move(testbed: &Testbed) -> MigrationId {
+    let order = MigrateVm { destination: None, goals: None };
+    let id = call(testbed, async |api| api.migrate_vm("vm", &order).await).id;
+    let phase = || call(testbed, async |api| api.migration(id).await).phase;
+    eventually("precopy", || phase() == Phase::Active);
+    id
+}
+
 fn await_drained(testbed: &Testbed) {
     eventually("the drain", || {
         call(testbed, async |api| api.host("a").await).drain == Some(Drain::Drained)
@@ -140,6 +151,42 @@ fn a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped(st
     call(&testbed, async |api| api.stop_vm("vm").await);
     power_cut(&testbed, || ());
     assert_eq!(states(), []);
+}
+
+fn a_vm_is_unknown_while_it_is_out_of_sight_and_cleared_away_only_once_failed(store: Store) {
+    let testbed = start(store, 0.05, "");
+    let states = || -> Vec<_> {
+        call(&testbed, async |api| api.vms().await).iter().map(|vm| vm.state).collect()
+    };
+    let stop = || testbed.runtime.block_on(testbed.api.stop_vm_if_failed("vm"));
+    start_slow_move(&testbed);
+    power_cut(&testbed, || {
+        eventually("the move to end", || testbed.log.read().reports["a"].vms.is_empty());
+        freeze(&testbed.host("b").agent);
+    });
+    assert_eq!(states(), [VmState::Unknown]);
+    assert!(stop().unwrap_err().to_string().contains("may be on host `b`"));
+
+    signal(&testbed.host("b").agent, Signal::CONT);
+    eventually("the VM to be found", || states() == [VmState::Running]);
+    assert!(stop().unwrap_err().to_string().contains("is running on host `b`"));
+    assert_eq!(attempts(&testbed), 1);
+
+    reboot(&testbed, "b");
+    eventually("the VM to be missed", || states() == [VmState::Failed]);
+    stop().unwrap();
+    assert_eq!(states(), []);
+}
+
+fn the_next_leader_tells_the_same_outcome_though_the_source_has_forgotten_it(store: Store) {
+    let testbed = start(store, 0.05, "");
+    let id = start_slow_move(&testbed);
+    let failure = || call(&testbed, async |api| api.migration(id).await).failure;
+    call(&testbed, async |api| api.cancel(id).await);
+    eventually("the outcome", || failure().is_some());
+    let told = failure();
+    power_cut(&testbed, || reboot(&testbed, "a"));
+    assert_eq!(failure(), told);
 }
 
 fn losing_the_leader_disturbs_no_migration(store: Store) {

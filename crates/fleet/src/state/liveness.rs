@@ -1,0 +1,114 @@
+//! Tells a dead VM from one that is only out of sight. Every view of a VM comes through here.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use decant_api::{Fate, Vm, VmState};
+
+use super::Fleet;
+use super::moves::Move;
+use super::views::rank;
+
+impl Fleet {
+    /// The copy that counts of each VM whose name is `wanted`, by name.
+    pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
+        let all =
+            self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
+        let mut best: Vec<_> = all.filter(|vm| wanted(&vm.spec.name)).collect();
+        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name).then_with(|| rank(b).cmp(&rank(a))));
+        best.dedup_by(|a, b| a.spec.name == b.spec.name);
+
+        // One pass over all moves and copies, however many VMs have died.
+        let dead = best.iter().filter(|vm| vm.state == VmState::Failed);
+        let mut traces: BTreeMap<_, _> =
+            dead.map(|vm| (vm.spec.name.clone(), Traces::default())).collect();
+        if traces.is_empty() {
+            return best;
+        }
+        for record in self.moves.all() {
+            traces.get_mut(&record.attempt.vm).into_iter().for_each(|it| it.moves.push(record));
+        }
+        for copy in self.copies().filter(|copy| copy.state != VmState::Failed) {
+            traces.get_mut(&copy.spec.name).into_iter().for_each(|it| it.live.push(copy));
+        }
+        for vm in &mut best {
+            if let Some(truth) = traces.remove(&vm.spec.name).and_then(|it| self.dispute(vm, it)) {
+                *vm = Cow::Owned(truth);
+            }
+        }
+        best
+    }
+
+    /// What to show instead of a dead copy, unless the VM surely died with it.
+    fn dispute(&self, dead: &Vm, Traces { moves, mut live }: Traces) -> Option<Vm> {
+        let name = &dead.spec.name;
+        let is_latest = self.roll.get(name).is_none_or(|last| last.epoch <= dead.epoch);
+        let fatal_move = moves.iter().find(|record| {
+            is_latest && record.attempt.epoch == dead.epoch && record.fate() == Some(Fate::Lost)
+        });
+        if let Some(record) = fatal_move {
+            live.retain(|copy| !record.involves(&copy.host));
+        }
+        // The dead copy may be of an earlier VM of this name, whose epoch came from a faster clock.
+        let survivor = live.iter().filter(|copy| match copy.state {
+            VmState::Held => copy.epoch != dead.epoch,
+            state => state == VmState::Running && self.answers(&copy.host),
+        });
+        if let Some(&survivor) = survivor.max_by_key(|copy| rank(copy)) {
+            return Some(survivor.clone());
+        }
+
+        let mut hosts: BTreeSet<_> = live.iter().map(|copy| &copy.host).collect();
+        if fatal_move.is_none() {
+            hosts.extend(self.hiding(name, &moves).into_iter().filter(|&host| *host != dead.host));
+            let unaccounted = moves.iter().filter(|record| {
+                record.attempt.epoch >= dead.epoch
+                    && record.may_have_arrived_unseen()
+                    && record.attempt.destination != dead.host
+                    && !self.answers(&record.attempt.destination)
+            });
+            hosts.extend(unaccounted.map(|record| &record.attempt.destination));
+        }
+        let (host, hosts) = (String::clone(hosts.first()?), either(hosts));
+        let reason = format!(
+            "it may be on {hosts}; it is not on `{}` ({})",
+            dead.host,
+            dead.reason.as_deref().unwrap_or("the copy there died"),
+        );
+        Some(Vm { host, state: VmState::Unknown, reason: Some(reason), ..dead.clone() })
+    }
+
+    /// The known hosts that may hold a copy of `vm` which no report shows. `moves` are the VM's.
+    ///
+    /// A VM moves only once the store has its place on the roll. So if the host named there tells
+    /// of sending it to one that was never heard, it cannot have gone on from there to a third.
+    pub(super) fn hiding(&self, vm: &str, moves: &[&Move]) -> Vec<&String> {
+        let is_unheard = |name| self.hosts.get(name).is_some_and(|host| host.is_unknown());
+        let last = self.roll.get(vm);
+        let departures = moves.iter().filter(|record| {
+            let attempt = &record.attempt;
+            last.is_some_and(|last| attempt.source == last.host && attempt.epoch >= last.epoch)
+                && record.may_have_arrived_unseen()
+                && is_unheard(&attempt.destination)
+        });
+        let sent_to: Vec<_> = departures.map(|record| &record.attempt.destination).collect();
+        let hiding = self.hosts.iter().filter(|(name, host)| {
+            host.unconfirmed.iter().any(|it| it == vm)
+                || host.is_unknown() && (sent_to.is_empty() || sent_to.contains(name))
+        });
+        hiding.map(|(name, _)| name).collect()
+    }
+}
+
+/// What is known of a VM besides its dead copy.
+#[derive(Default)]
+struct Traces<'a> {
+    moves: Vec<&'a Move>,
+    live: Vec<&'a Vm>,
+}
+
+/// As in "host `a` or `b`".
+pub(super) fn either<'a>(hosts: impl IntoIterator<Item = &'a String>) -> String {
+    let names: Vec<_> = hosts.into_iter().map(|host| format!("`{host}`")).collect();
+    format!("host {}", names.join(" or "))
+}

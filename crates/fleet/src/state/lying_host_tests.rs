@@ -1,0 +1,118 @@
+//! One host reports what no honest agent would. The others, and their VMs, must come to no harm.
+
+use decant_api::agent::Attempt;
+use decant_api::controller::Drain;
+use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
+
+use super::script::{Script, failed, going, spec};
+use super::*;
+use VmState::{Failed, Held, Running};
+
+/// A move of the VM from `a` to `c` that nobody ordered.
+fn forged(epoch: u64) -> Attempt {
+    let (source, destination) = ("a".into(), "c".into());
+    let (id, ticket, goals) = (MigrationId(7), String::new(), Default::default());
+    Attempt { id, ticket, vm: spec(), epoch, source, destination, goals }
+}
+
+#[test]
+fn an_epoch_that_no_clock_could_give_is_not_passed_on() {
+    for epoch in [u64::MAX - 1, u64::MAX, 1 << 50] {
+        let mut script = Script::new();
+        script.add("c");
+        script.says("c", None, failed(&forged(epoch), Fate::Stayed));
+        script.fleet.cordon("c").unwrap();
+        let report = script.report("b", None, None);
+        script.fleet.handle_report(Report { highest_epoch: epoch, ..report });
+        script.drain("a");
+        assert_eq!(script.expect_move().epoch, 2);
+    }
+}
+
+#[test]
+fn a_third_host_has_no_say_in_a_migration() {
+    let (mut script, attempt) = Script::draining();
+    script.add("c");
+    let renamed = Attempt { destination: "c".into(), ..attempt.clone() };
+    for claim in [&renamed, &attempt] {
+        script.says("c", None, Some(going(claim, Phase::Completed)));
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Active);
+        script.says("c", None, None);
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Active);
+    }
+}
+
+#[test]
+fn a_third_host_cannot_have_a_held_copy_resumed_or_discarded() {
+    let (mut script, attempt) = Script::draining();
+    script.add("c");
+    script.fleet.handle_silence("b", "cut off");
+    script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
+    script.says("c", None, failed(&attempt, Fate::Stayed));
+    assert_eq!(script.step(), []);
+    script.says("c", Some((Running, 3)), None);
+    assert_eq!(script.step(), []);
+}
+
+#[test]
+fn an_invented_migration_neither_bars_a_vm_nor_holds_up_a_drain() {
+    let mut script = Script::new();
+    script.add("c");
+    script.fleet.cordon("c").unwrap();
+    script.drain("a");
+    script.says("c", None, Some(going(&forged(1), Phase::Active)));
+    let mut ended = failed(&forged(1), Fate::Stayed).unwrap();
+    ended.failure = ended.failure.map(|it| Failure { kind: FailureKind::NotConverging, ..it });
+    script.says("c", None, Some(ended));
+    let attempt = script.expect_move();
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    script.says("a", None, Some(going(&attempt, Phase::Completed)));
+
+    let endless = Attempt { id: MigrationId(8), ..forged(1) };
+    script.says("c", None, Some(going(&endless, Phase::PostcopyActive)));
+    assert_eq!(script.progress("a"), Drain::Drained);
+}
+
+#[test]
+fn a_dead_copy_with_a_higher_epoch_does_not_make_a_running_vm_failed() {
+    let mut script = Script::new();
+    script.says("b", Some((Failed, 9)), None);
+    let [vm] = script.fleet.vms().try_into().unwrap();
+    assert_eq!((&*vm.host, vm.state), ("a", Running));
+}
+
+#[test]
+fn sizes_that_would_overflow_make_only_their_host_unreachable() {
+    let mut script = Script::new();
+    script.add("c");
+    let mut report = script.report("c", Some((Running, 1)), None);
+    let giant = |name| Vm { spec: VmSpec::new(name, 1 << 63, "vmm"), ..report.vms[0].clone() };
+    report.vms = vec![giant("x"), giant("y")];
+    script.fleet.handle_report(report);
+    let report = script.report("b", None, None);
+    script.fleet.handle_report(Report { capacity_mib: u64::MAX, ..report });
+    script.drain("a");
+    assert_eq!(script.expect_move().destination, "b");
+    assert!(script.fleet.host("c").unwrap().silence.unwrap().contains("MiB"));
+}
+
+#[test]
+fn a_host_cannot_fill_the_store_with_vms_that_come_and_go() {
+    let mut script = Script::new();
+    for number in 0..5000 {
+        let mut report = script.report("b", Some((Running, 1)), None);
+        report.vms[0].spec.name = format!("vm{number}");
+        script.fleet.handle_report(report);
+    }
+    assert!(script.fleet.take_changes().0.len() < 2000);
+}
+
+#[test]
+fn a_hosts_words_reach_operators_short_and_without_control_characters() {
+    let mut script = Script::new();
+    let mut report = script.report("a", Some((Failed, 1)), None);
+    report.vms[0].reason = Some("\x1b[2J".repeat(100_000));
+    script.fleet.handle_report(report);
+    let reason = script.fleet.vms().remove(0).reason.unwrap();
+    assert!(reason.len() < 5000 && !reason.contains('\x1b'));
+}

@@ -1,0 +1,156 @@
+//! What operators are told of VMs, outcomes and obstacles is true, and the same in every view.
+
+use decant_api::agent::{Attempt, Release};
+use decant_api::controller::Drain;
+use decant_api::events::News;
+use decant_api::{Failure, FailureKind, Phase, VmState, word};
+
+use super::script::{Script, failed, going};
+use super::*;
+use VmState::{Failed, Incoming, Running};
+
+/// The VM moved from `a` to `c` while no controller ran. The new one hears only `a`.
+fn moved_unseen() -> (Script, Attempt) {
+    let mut script = Script::new();
+    script.add("c");
+    script.fleet.cordon("b").unwrap();
+    script.drain("a");
+    let attempt = script.expect_move();
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, Some(going(&attempt, Phase::Completed)));
+    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_silence("c", "cut off");
+    (script, attempt)
+}
+
+/// Checks the VM's state in every view, and gives the reason that they share.
+#[track_caller]
+fn shown_as(script: &Script, state: &str) -> String {
+    let [vm] = script.fleet.vms().try_into().unwrap();
+    assert_eq!(word(vm.state), state);
+    assert_eq!(script.fleet.vm_states(), [vm.state]);
+    let [summary] = script.fleet.overview(0).troubled_vms.try_into().unwrap();
+    assert_eq!((summary.state, &summary.host, &summary.reason), (vm.state, &vm.host, &vm.reason));
+    assert!(Chronicle::default().look(&script.fleet).contains(&News::Vm(summary)));
+    vm.reason.unwrap()
+}
+
+fn failure(script: &Script, attempt: &Attempt) -> Option<Failure> {
+    script.fleet.migration(attempt.id).unwrap().failure
+}
+
+fn ended(attempt: &Attempt, kind: FailureKind, message: &str) -> Option<Migration> {
+    let failure = Failure { kind, fate: Fate::Stayed, message: message.into() };
+    Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
+}
+
+#[test]
+fn a_vm_that_moved_out_of_sight_is_unknown_and_only_its_destination_is_named() {
+    let (mut script, attempt) = moved_unseen();
+    let refusal = script.fleet.stop_vm("vm").unwrap_err().to_string();
+    for words in [shown_as(&script, "unknown"), refusal] {
+        assert!(words.contains("`c`") && !words.contains("`b`"), "{words}");
+    }
+    script.says("c", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    assert_eq!(script.fleet.vms()[0].state, Running);
+}
+
+#[test]
+fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
+    let (mut script, _) = moved_unseen();
+    script.add("d");
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.reboots("d");
+    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_silence("c", "cut off");
+    let refusal = script.fleet.stop_vm("vm").unwrap_err().to_string();
+    for words in [shown_as(&script, "unknown"), refusal] {
+        assert!(
+            words.contains("`b`") && words.contains("`c`") && !words.contains("`d`"),
+            "{words}"
+        );
+    }
+    script.reboots("b");
+    script.fleet.remove_host("c").unwrap();
+    shown_as(&script, "failed");
+}
+
+#[test]
+fn a_vm_that_died_in_postcopy_is_plainly_failed_though_its_source_is_silent() {
+    let (mut script, attempt) = Script::draining();
+    script.fleet.handle_silence("a", "cut off");
+    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    let reason = script.fleet.vms().remove(0).reason.unwrap_or_default();
+    assert!(script.fleet.vms()[0].state == Failed && !reason.contains("may"), "{reason}");
+}
+
+#[test]
+fn a_stop_that_is_only_for_a_failed_vm_touches_no_other() {
+    let (mut script, attempt) = moved_unseen();
+    assert!(matches!(script.fleet.stop_failed_vm("vm"), Err(Error::Unknown { .. })));
+    script.reboots("b");
+    script.says("c", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    assert!(matches!(script.fleet.stop_failed_vm("vm"), Err(Error::NotFailed { .. })));
+    script.says("c", Some((Failed, 2)), Some(going(&attempt, Phase::Completed)));
+    let discard = ("c".into(), Release { epoch: 2, resume: false });
+    assert_eq!(script.fleet.stop_failed_vm("vm"), Ok(vec![discard]));
+}
+
+#[test]
+fn stayed_is_final_though_the_source_turns_out_to_have_died() {
+    let (mut script, attempt) = Script::draining();
+    script.fleet.handle_silence("a", "cut off");
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    let told = failure(&script, &attempt);
+    script.reboots("a");
+    assert_eq!(told.as_ref().unwrap().fate, Fate::Stayed);
+    assert_eq!(failure(&script, &attempt), told);
+}
+
+#[test]
+fn a_new_controller_tells_the_same_outcome_and_cause() {
+    let (mut script, attempt) = Script::draining();
+    script.reboots("a");
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    let told = failure(&script, &attempt);
+    assert_eq!(told.as_ref().unwrap().fate, Fate::Lost);
+
+    // The second never hears of the move, and must keep its outcome for the third.
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.fleet.handle_silence("b", "cut off");
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert_eq!(failure(&script, &attempt), told);
+}
+
+#[test]
+fn no_outcome_is_told_while_the_source_is_about_to_give_its_cause() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", None, ended(&attempt, FailureKind::Host, "the other host gave up"));
+    assert_eq!(failure(&script, &attempt), None);
+    script.says("a", Some((Running, 2)), ended(&attempt, FailureKind::NotConverging, "too fast"));
+    assert_eq!(failure(&script, &attempt).unwrap().kind, FailureKind::NotConverging);
+}
+
+#[test]
+fn no_cause_is_made_up_for_a_move_that_its_source_has_forgotten() {
+    let (old, attempt) = Script::draining();
+    let mut script = old.with_a_new_controller();
+    script.reboots("a");
+    script.says("b", None, ended(&attempt, FailureKind::Cancelled, "cancelled by an operator"));
+    let message = failure(&script, &attempt).unwrap().message;
+    assert_eq!(message, "host `b`: cancelled by an operator");
+}
+
+#[test]
+fn a_drain_is_blocked_by_the_true_cause_and_not_by_what_the_failed_move_left() {
+    let (mut script, attempt) = Script::draining();
+    script.says("a", Some((Running, 2)), ended(&attempt, FailureKind::Incompatible, "zero pages"));
+    script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Setup)));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert!(script.obstacle().contains("zero pages"));
+}

@@ -1,0 +1,111 @@
+//! Bounds on what an agent may report, so that one host cannot overflow or bloat what all share.
+//!
+//! A report that no honest agent would make is rejected whole, and its host counts as unreachable.
+//! What an honest agent may pass on from a guest, a peer or its configuration is only cut short.
+
+use decant_api::agent::{Delta, Report};
+use decant_api::{Migration, VmSpec, VmState};
+
+use super::Host;
+
+/// The most VMs that a host may list, and that the roll keeps for it.
+pub(super) const MAX_VMS: usize = 1024;
+/// An agent keeps 512 migrations at most, and one more for each VM.
+const MAX_MIGRATIONS: usize = 2048;
+/// Small enough for any sum of sizes to fit in the planner's `i64`, and any size in bytes too.
+const MAX_MIB: u64 = u32::MAX as u64;
+const MAX_SPEC_BYTES: usize = 64 << 10;
+const MAX_NAME_BYTES: usize = 255;
+const MAX_TEXT_CHARS: usize = 1000;
+/// For features, VMMs, milestones and rounds.
+const MAX_ITEMS: usize = 256;
+const MAX_STREAMS: usize = 1024;
+
+/// What is wrong with a report, or with a VM in it.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Flaw {
+    #[error("it lists more than {0} {1}")]
+    TooMany(usize, &'static str),
+    #[error("a name is longer than {MAX_NAME_BYTES} bytes, or has control characters")]
+    BadName,
+    #[error("no host has {0} MiB")]
+    TooBig(u64),
+    #[error("the description of VM `{0}` is longer than {MAX_SPEC_BYTES} bytes")]
+    LongSpec(String),
+    #[error("it calls VM `{0}` unknown, which only a controller may")]
+    UnknownState(String),
+    #[error("it lists a migration from `{0}` to `{1}`, and is not one of two hosts in it")]
+    NoParty(String, String),
+}
+
+/// Checks and trims what `host` has sent. `whole` says that it replaces the host's earlier reports.
+pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
+    check_counts(delta, host, whole)?;
+    let Report { host: reporter, boot, features, vmms, vms, migrations, capacity_mib, .. } =
+        &mut delta.report;
+    check_names(features.iter().chain(&*vmms).chain([&*boot]))?;
+    *capacity_mib = MAX_MIB.min(*capacity_mib);
+    for vm in vms {
+        check_spec(&vm.spec)?;
+        if vm.state == VmState::Unknown {
+            return Err(Flaw::UnknownState(vm.spec.name.clone()));
+        }
+        vm.reason.iter_mut().for_each(make_printable);
+    }
+    migrations.iter_mut().try_for_each(|view| vet_migration(view, reporter))
+}
+
+/// Operators' VMs must pass this too, or their hosts could not report them.
+pub(super) fn check_spec(spec: &VmSpec) -> Result<(), Flaw> {
+    check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.group))?;
+    if spec.memory_mib > MAX_MIB {
+        Err(Flaw::TooBig(spec.memory_mib))
+    } else if !spec.settings.is_null() && spec.settings.to_string().len() > MAX_SPEC_BYTES {
+        Err(Flaw::LongSpec(spec.name.clone()))
+    } else {
+        Ok(())
+    }
+}
+
+/// Makes a host's words safe for logs, terminals and the store.
+pub(crate) fn make_printable(text: &mut String) {
+    let blank = |it: char| if it.is_control() { ' ' } else { it };
+    *text = text.chars().take(MAX_TEXT_CHARS).map(blank).collect();
+}
+
+fn check_counts(delta: &Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
+    let Delta { report, vms_gone, migrations_gone } = delta;
+    let check =
+        |count, most, what| if count > most { Err(Flaw::TooMany(most, what)) } else { Ok(()) };
+    check(report.features.len().max(report.vmms.len()), MAX_ITEMS, "features or VMMs")?;
+    check(report.vms.len().max(vms_gone.len()), MAX_VMS, "VMs")?;
+    check(report.migrations.len().max(migrations_gone.len()), MAX_MIGRATIONS, "migrations")?;
+    if whole {
+        return Ok(());
+    }
+    let vms_kept = host.copies().iter().map(|copy| &copy.spec.name).filter(|&name| {
+        !vms_gone.contains(name) && report.vms.iter().all(|it| it.spec.name != *name)
+    });
+    check(vms_kept.count() + report.vms.len(), MAX_VMS, "VMs")?;
+    let added = report.migrations.iter().filter(|view| !host.listed.contains(&view.id));
+    check(host.listed.len() + added.count(), MAX_MIGRATIONS, "migrations")
+}
+
+fn vet_migration(view: &mut Migration, reporter: &String) -> Result<(), Flaw> {
+    check_names([&view.vm, &view.source, &view.destination])?;
+    if (view.source == *reporter) == (view.destination == *reporter) {
+        return Err(Flaw::NoParty(view.source.clone(), view.destination.clone()));
+    }
+    let message = view.failure.as_mut().map(|failure| &mut failure.message);
+    let texts = message.into_iter().chain(&mut view.hindrance).chain(&mut view.figures.switchover);
+    texts.for_each(make_printable);
+    view.timeline.truncate(MAX_ITEMS);
+    view.figures.rounds.truncate(MAX_ITEMS);
+    view.streams.truncate(MAX_STREAMS);
+    Ok(())
+}
+
+fn check_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Result<(), Flaw> {
+    let is_bad = |name: &String| name.len() > MAX_NAME_BYTES || name.contains(char::is_control);
+    if names.into_iter().any(is_bad) { Err(Flaw::BadName) } else { Ok(()) }
+}

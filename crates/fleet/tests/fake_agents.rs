@@ -1,0 +1,183 @@
+//! A real controller, against agents that report what a test tells them to.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::routing::{get, post};
+use decant_api::agent::{Attempt, Delta, Outgoing, Report};
+use decant_api::controller::{AddHost, MigrateVm};
+use decant_api::events::News;
+use decant_api::{Figures, Migration, Phase, ProblemKind, Vm, VmSpec, VmState};
+use decant_fleet::controller::Controller;
+use decant_http::{ControllerClient, Error, Json, Refusal, Reply, lines, serve};
+use futures_util::stream::unfold;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+const TICK: Duration = Duration::from_millis(10);
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct Agent {
+    report: Mutex<Report>,
+    /// Added to its term each time that it is read.
+    term_step: Mutex<u64>,
+    /// While a test holds this, the agent is slow to accept an incoming VM.
+    launching: tokio::sync::Mutex<()>,
+    refusal: Mutex<Option<&'static str>>,
+}
+
+impl Agent {
+    fn report(&self) -> Report {
+        let mut report = self.report.lock();
+        report.stamp.clock_us += 1;
+        report.stamp.term = report.stamp.term.saturating_add(*self.term_step.lock());
+        report.clone()
+    }
+
+    fn accept(&self, attempt: &Attempt) -> Reply<Migration> {
+        if let Some(cause) = *self.refusal.lock() {
+            return Err(Refusal::new(ProblemKind::Internal, cause));
+        }
+        let view = attempt.unstarted(Figures::default());
+        self.report.lock().migrations.push(view.clone());
+        Ok(Json(view))
+    }
+
+    async fn serve(self: Arc<Self>) -> SocketAddr {
+        type This = State<Arc<Agent>>;
+        let deltas = async |State(agent): This| {
+            lines(unfold((agent, Report::default()), async |(agent, last)| {
+                sleep(TICK).await;
+                let report = agent.report();
+                Some((Delta::between(&last, &report), (agent, report)))
+            }))
+        };
+        let incoming = async |State(agent): This, Json(attempt): Json<Attempt>| {
+            drop(agent.launching.lock().await);
+            agent.accept(&attempt)
+        };
+        let outgoing =
+            async |State(agent): This, Json(order): Json<Outgoing>| agent.accept(&order.attempt);
+        let unknown = async || Refusal::new(ProblemKind::NotFound, "this host has no migration");
+        let router = Router::new()
+            .route("/v1/deltas", get(deltas))
+            .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().stamp)))
+            .route("/v1/incoming", post(incoming))
+            .route("/v1/outgoing", post(outgoing))
+            .route("/v1/migrations/{id}/postcopy", post(unknown))
+            .with_state(self);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async { serve(listener, None, router).await });
+        address
+    }
+}
+
+/// Hosts `a`, which runs `vm`, and `b`.
+async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let store = directory.path().join("store");
+    let config = format!("listen = '127.0.0.1:0'\nstore = {store:?}\nplaintext = true");
+    let controller = Controller::bind(toml::from_str(&config).unwrap()).await.unwrap();
+    let api = ControllerClient::new(controller.address(), None);
+    tokio::spawn(controller.run());
+
+    let agents = ["a", "b"].map(|host| {
+        let vmms = vec!["vmm".into()];
+        let report = Report { host: host.into(), capacity_mib: 10, vmms, ..Report::default() };
+        Arc::new(Agent { report: report.into(), ..Agent::default() })
+    });
+    let (spec, state) = (VmSpec::new("vm", 1, "vmm"), VmState::Running);
+    agents[0].report.lock().vms.push(Vm { spec, host: "a".into(), epoch: 1, state, reason: None });
+    for (name, agent) in ["a", "b"].into_iter().zip(&agents) {
+        let host = AddHost { address: agent.clone().serve().await, rack: None };
+        eventually(async || api.add_host(name, &host).await.ok()).await;
+    }
+    (api, agents, directory)
+}
+
+async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let polling = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => sleep(TICK).await,
+            }
+        }
+    };
+    timeout(TIMEOUT, polling).await.expect("it never happened")
+}
+
+async fn migrate(api: &ControllerClient) -> Result<Migration, Error> {
+    api.migrate_vm("vm", &MigrateVm { destination: None, goals: None }).await
+}
+
+/// The terms that the controller has led in, once it has stopped listening to `b`.
+async fn terms_once_b_is_unreachable(api: &ControllerClient) -> Vec<u64> {
+    eventually(async || api.host("b").await.ok()?.silence.filter(|it| it.contains("claims term")))
+        .await;
+    assert!(api.host("a").await.unwrap().reachable);
+    let events = api.events().await.unwrap().into_iter();
+    let term = |news| if let News::Leading { term } = news { Some(term) } else { None };
+    events.filter_map(|event| term(event.news)).collect()
+}
+
+#[tokio::test]
+async fn a_host_cannot_use_up_the_terms() {
+    let (api, [_, b], _store) = start().await;
+    b.report.lock().stamp.term = u64::MAX;
+    assert_eq!(terms_once_b_is_unreachable(&api).await, [1]);
+}
+
+#[tokio::test]
+async fn a_host_whose_term_keeps_rising_ends_only_one_term() {
+    let (api, [_, b], _store) = start().await;
+    *b.term_step.lock() = 10;
+    assert_eq!(terms_once_b_is_unreachable(&api).await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_refusal_names_the_host_that_gave_it() {
+    let (api, [_, b], _store) = start().await;
+    *b.refusal.lock() = Some("No space left on device");
+    assert_eq!(migrate(&api).await.unwrap_err().to_string(), "host `b`: No space left on device");
+}
+
+#[tokio::test]
+async fn postcopy_during_setup_is_told_that_the_move_has_not_begun() {
+    let (api, [_, b], _store) = start().await;
+    let launching = b.launching.lock().await;
+    let too_early = async {
+        let id = eventually(async || Some(api.migrations().await.ok()?.first()?.id)).await;
+        let answer = api.postcopy(id).await;
+        drop(launching);
+        answer
+    };
+    let (_, Err(Error::Refused(problem))) = tokio::join!(migrate(&api), too_early) else {
+        panic!("it was not refused");
+    };
+    assert!(problem.message.contains("has not begun"), "{problem}");
+    assert_eq!(problem.kind, ProblemKind::Conflict);
+}
+
+#[tokio::test]
+async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
+    let (api, [a, b], _store) = start().await;
+    let id = migrate(&api).await.unwrap().id;
+    a.report.lock().migrations[0].phase = Phase::Completed;
+    eventually(async || api.migrations().await.ok()?[0].phase.is_over().then_some(())).await;
+
+    let watch = async { api.watch_migration(id).await.unwrap().next().await.unwrap() };
+    let late_report = async {
+        sleep(TICK * 30).await;
+        let view = &mut b.report.lock().migrations[0];
+        (view.phase, view.figures.postcopy_us) = (Phase::Completed, Some(7));
+    };
+    assert_eq!(tokio::join!(watch, late_report).0.figures.postcopy_us, Some(7));
+}
