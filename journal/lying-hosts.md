@@ -46,6 +46,9 @@ Texts are cut rather than refused because honest agents pass on the words of gue
 - A new controller learns nothing from a move that only one party lists. So a VM that was lost with its host during a takeover may not count towards a rollout's failures.
 - One refusal at the handshake still rules out all hosts with the same features, until the next `host drain`. A liar can use that against hosts of another release.
 
-## A wrong guess
+## Wrong guesses
+
+Our first fix left two holes, which a second reading found. A liar could add an invented `lost` move to its dead copy, and so still have a running VM called `failed`.
+And a destination could blame the guest for writing too fast, which barred the VM from every host for a minute.
 
 The first tester had tried the highest term and found that it "held". It does keep working. But the terms stop rising, and only the deadline is left to fence a deposed leader.

@@ -47,7 +47,9 @@ impl Fleet {
             is_latest && record.attempt.epoch == dead.epoch && record.fate() == Some(Fate::Lost)
         });
         if let Some(record) = fatal_move {
-            live.retain(|copy| !record.involves(&copy.host));
+            // The source's copy died with the move, whatever a silent source last said of it.
+            let is_doomed = |copy: &Vm| copy.epoch == dead.epoch || !self.answers(&copy.host);
+            live.retain(|copy| !(record.involves(&copy.host) && is_doomed(copy)));
         }
         // The dead copy may be of an earlier VM of this name, whose epoch came from a faster clock.
         let survivor = live.iter().filter(|copy| match copy.state {
@@ -70,11 +72,8 @@ impl Fleet {
             hosts.extend(unaccounted.map(|record| &record.attempt.destination));
         }
         let (host, hosts) = (String::clone(hosts.first()?), either(hosts));
-        let reason = format!(
-            "it may be on {hosts}; it is not on `{}` ({})",
-            dead.host,
-            dead.reason.as_deref().unwrap_or("the copy there died"),
-        );
+        let reason =
+            format!("it may be on {hosts}, but not on `{}`; see `decant host list`", dead.host);
         Some(Vm { host, state: VmState::Unknown, reason: Some(reason), ..dead.clone() })
     }
 

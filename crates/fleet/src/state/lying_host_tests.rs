@@ -82,6 +82,28 @@ fn a_dead_copy_with_a_higher_epoch_does_not_make_a_running_vm_failed() {
 }
 
 #[test]
+fn nor_does_an_invented_move_in_which_it_was_lost() {
+    for state in [Running, VmState::Leaving] {
+        let mut script = Script::new();
+        script.add("c");
+        script.says("a", Some((state, 1)), None);
+        script.says("c", Some((Failed, 9)), failed(&forged(9), Fate::Lost));
+        assert_ne!(script.fleet.vms()[0].state, Failed);
+    }
+}
+
+#[test]
+fn a_destination_cannot_bar_a_vm_from_other_hosts_by_blaming_the_guest() {
+    let (mut script, attempt) = Script::draining();
+    script.add("c");
+    let mut blame = failed(&attempt, Fate::Stayed).unwrap();
+    blame.failure = blame.failure.map(|it| Failure { kind: FailureKind::NotConverging, ..it });
+    script.says("b", None, Some(blame));
+    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
+    assert_eq!(script.expect_move().destination, "c");
+}
+
+#[test]
 fn sizes_that_would_overflow_make_only_their_host_unreachable() {
     let mut script = Script::new();
     script.add("c");

@@ -132,10 +132,10 @@ impl Move {
             .find(|&fate| fates.contains(&Some(fate)))?;
         // The VM went down with its source only once the destination is known not to have it.
         let fate = if self.source_lost && never_ran { Fate::Lost } else { fate };
-        // A host that merely lost its peer knows less than the peer does. But a cancel at the
-        // destination only follows from what happened at the source.
+        // A source that merely lost its peer knows less than the peer does, but only of the peer's
+        // own troubles. A cancel there only follows from what happened at the source.
         let knows_more =
-            |it: &Failure| !matches!(it.kind, FailureKind::PeerLost | FailureKind::Cancelled);
+            |it: &Failure| matches!(it.kind, FailureKind::Host | FailureKind::GuestExited);
         let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)
             && destination.as_ref().is_some_and(knows_more);
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
