@@ -58,14 +58,7 @@ impl Dice {
     fn host(&mut self, name: &str) -> Host {
         let (link_gbit, delay_ms) =
             (self.pick([0.5, 1.0, 1.0, 2.0, 5.0]), self.pick([0.0, 0.0, 0.0, 0.0, 0.3, 2.0]));
-        Host {
-            name: name.into(),
-            capacity_mib: 1024,
-            link_gbit,
-            cap_gbit: None,
-            delay_ms,
-            mismatched: false,
-        }
+        Host { link_gbit, delay_ms, ..Host::new(name, 1024) }
     }
 
     fn vm(&mut self, index: usize, host: &str) -> Vm {
@@ -79,6 +72,7 @@ impl Dice {
             memory_mib: self.pick([1, 3, 8, 8, 13, 16, 16, 24, 32, 48, 131]),
             seed: self.0.random(),
             zero_share: self.pick([0.0, 0.0, 0.3, 0.9]),
+            zero_touched: false,
             zero_run: self.pick([1, 37, 512, 1024]),
             entropy: self.pick([1.0, 1.0, 0.25, 0.0]),
             groups: (0..self.pick([0, 1, 1, 2, 2, 3])).map(|_| self.group(rates)).collect(),

@@ -82,7 +82,13 @@ impl Memory {
         self.in_parallel(|chunk, page| {
             let mut random = draw::generator([self.seed(), chunk.start, 1]);
             let written_ms = wrapping_ms(clock::now());
-            for number in chunk.filter(|&number| self.starts_stamped(number)) {
+            for number in chunk {
+                if !self.starts_stamped(number) {
+                    if self.guest.zero_touched {
+                        self.touch(number);
+                    }
+                    continue;
+                }
                 page.scribble(0..PAGE_BYTES, self.random_words(), &mut random);
                 let checksum = page.stamp(Stamp::of(self.seed(), number), 1);
                 self.ram.write(offset(number), &page.bytes);

@@ -11,11 +11,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use decant_memory::Mapping;
 
 use super::ledger::map_words;
+use crate::clock::Seconds;
 use crate::workload::Guest;
 
 const LINE_WORDS: usize = 8;
 const FAILED_CHECKS: usize = 0;
 const LONGEST_FAULT_US: usize = 1;
+const LAST_BEAT_NS: usize = 2;
+const LONGEST_GAP_NS: usize = 3;
 
 /// Each doubling of the time has this many buckets, so a quantile is at most 3% too high.
 const SUBBUCKETS: u64 = 32;
@@ -80,6 +83,24 @@ impl Meters {
     pub(super) fn count_fault(&self, us: u64) {
         self.histogram()[bucket(us)].fetch_add(1, Relaxed);
         self.words.words()[LONGEST_FAULT_US].fetch_max(us, Relaxed);
+    }
+
+    /// Notes that the heartbeat thread finished a read at `now`.
+    pub(super) fn count_beat(&self, now: Seconds) {
+        let (words, now_ns) = (self.words.words(), (now * 1e9) as u64);
+        let last_ns = words[LAST_BEAT_NS].swap(now_ns, Relaxed);
+        if last_ns > 0 {
+            words[LONGEST_GAP_NS].fetch_max(now_ns.saturating_sub(last_ns), Relaxed);
+        }
+    }
+
+    /// The heartbeat's longest gap since this was last asked, counting one that is open at `now`.
+    /// A guest with no heartbeat has none.
+    pub fn take_longest_gap(&self, now: Seconds) -> Option<Seconds> {
+        let words = self.words.words();
+        let last_ns = Some(words[LAST_BEAT_NS].load(Relaxed)).filter(|&ns| ns > 0)?;
+        let closed = words[LONGEST_GAP_NS].swap(0, Relaxed) as f64 * 1e-9;
+        Some(closed.max(now - last_ns as f64 * 1e-9))
     }
 
     /// What each group has done so far.
@@ -157,5 +178,17 @@ mod tests {
         (1..=1000).for_each(|us| meters.count_fault(us));
         let quantiles = [0.5, 0.99, 1.0].map(|share| meters.fault_us(share).unwrap());
         assert_eq!(quantiles, [503, 991, 1000]);
+    }
+
+    #[test]
+    fn a_gap_in_the_heartbeat_shows_while_it_lasts_and_once_more_when_it_has_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let meters = Meters::open(directory.path(), &Guest::idle(1)).unwrap();
+        let gap = |now| meters.take_longest_gap(now).map(f64::round);
+        assert_eq!(gap(99.0), None);
+        [100.0, 103.0, 104.0].into_iter().for_each(|now| meters.count_beat(now));
+        assert_eq!([gap(105.0), gap(106.0)], [Some(3.0), Some(2.0)]);
+        meters.count_beat(109.0);
+        assert_eq!([gap(109.0), gap(109.0)], [Some(5.0), Some(0.0)]);
     }
 }

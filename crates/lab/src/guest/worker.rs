@@ -147,6 +147,7 @@ impl Core<'_> {
         match job {
             Job::Heartbeat { page, interval } => {
                 let now = self.operate(*page, Operation::Read, progress);
+                self.shared.memory.meters.count_beat(now);
                 now + interval - (now - origin) % interval
             }
             Job::Group(member) if member.group.rate > 0.0 => {

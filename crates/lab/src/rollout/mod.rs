@@ -121,14 +121,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
             });
         }
     }
-    let host = |name: &String| Host {
-        name: name.clone(),
-        capacity_mib: CAPACITY_MIB,
-        link_gbit: 0.2,
-        cap_gbit: None,
-        delay_ms: 0.0,
-        mismatched: false,
-    };
+    let host = |name: &String| Host { link_gbit: 0.2, ..Host::new(name, CAPACITY_MIB) };
     Fleet {
         hosts: names.iter().map(host).collect(),
         drain: names,

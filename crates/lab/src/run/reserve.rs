@@ -80,7 +80,8 @@ fn touch(chunk: &MmapMut) -> std::io::Result<()> {
 
 /// About how much memory a VM takes: huge pages that are all zero stay holes.
 fn footprint(vm: &Vm) -> u64 {
-    let holes = if vm.guest.zero_run >= 512 { vm.guest.zero_share } else { 0.0 };
+    let has_holes = vm.guest.zero_run >= 512 && !vm.guest.zero_touched;
+    let holes = if has_holes { vm.guest.zero_share } else { 0.0 };
     ((vm.guest.memory_mib << 20) as f64 * (1.0 - holes)) as u64
 }
 

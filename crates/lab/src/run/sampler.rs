@@ -32,7 +32,7 @@ impl Sampler {
         for vm in &fleet.vms {
             let meters =
                 Meters::open(&guest::directory(Path::new(DIRECTORY), &vm.name), &vm.guest)?;
-            readings.push(Readings { meters, samples: Vec::new() });
+            readings.push(Readings { meters, samples: Vec::new(), gaps: Vec::new() });
         }
         let interval = Duration::from_millis(fleet.vms.len().max(10) as u64);
         let (stop, stopped) = mpsc::channel();
@@ -44,6 +44,7 @@ impl Sampler {
                 for (vm, (name, waits)) in readings.iter_mut().zip(&mut waits) {
                     let now = clock::now();
                     vm.samples.push((now, vm.meters.work()));
+                    vm.gaps.extend(vm.meters.take_longest_gap(now).map(|gap| (now, gap)));
                     let loads = vm.meters.loads().map(|load| load.filter(|_| !is_last));
                     for wait in waits.ended(now, loads) {
                         log.write(|it| it.vms.entry(name.clone()).or_default().waits.push(wait));

@@ -1,22 +1,49 @@
-//! Takes packets out of the kernel and puts them back: later, or with a bit flipped.
+//! Takes packets out of the kernel and puts them back: later, with a bit flipped, or not at all.
 //!
 //! The kernel need not have `netem`. Packets keep their offloads, so up to 64 KiB go at once, and
 //! TCP's checksum is still to be computed: a flipped bit passes it and reaches the application.
+//!
+//! Jitter and loss are drawn for each packet as it would be on the wire, and all of a host's packets
+//! stay in order. So a link with either has one queue, and the kernel segments its packets first.
 
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::RngExt;
 use tun_rs::{DeviceBuilder, SyncDevice, VIRTIO_NET_HDR_LEN};
 
+use super::netns::ip;
 use crate::clock::{self, Seconds};
+use crate::draw::{self, Generator};
 
 const MAX_PACKET_BYTES: usize = VIRTIO_NET_HDR_LEN + (64 << 10);
 const BYTES_BEFORE_FLIP: usize = 32 << 10;
 /// The kernel keeps each connection to one queue, and so its packets in order.
 const QUEUES: usize = 4;
 const TCP: u8 = 6;
+
+/// What a path does to every packet.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Impairment {
+    pub delay: Seconds,
+    /// The most that is added to `delay`.
+    pub jitter: Seconds,
+    /// The share that is dropped.
+    pub loss: f64,
+}
+
+impl Impairment {
+    fn is_random(&self) -> bool {
+        self.jitter > 0.0 || self.loss > 0.0
+    }
+
+    /// The delay of one packet, unless it is lost.
+    fn draw(&self, random: &mut Generator) -> Option<Seconds> {
+        (!random.random_bool(self.loss)).then(|| self.delay + self.jitter * random.random::<f64>())
+    }
+}
 
 /// A TUN device whose packets come straight back. Its threads last as long as the lab.
 pub(super) struct Detour {
@@ -42,20 +69,26 @@ struct Segment<'a> {
 }
 
 impl Detour {
-    pub fn start(name: &str, delay: Seconds) -> Result<Arc<Self>> {
+    pub fn start(name: &str, impairment: Impairment) -> Result<Arc<Self>> {
         let builder = DeviceBuilder::new().name(name).mtu(9000).with(|linux| {
             linux.offload(true).multi_queue(true).tx_queue_len(10_000);
         });
         let device = builder.build_sync().context("making a TUN device")?;
         let detour = Arc::new(Self { flips: Mutex::default() });
-        for _ in 1..QUEUES {
-            detour.pump(device.try_clone()?, delay);
+        let random = draw::generator([xxhash_rust::xxh3::xxh3_64(name.as_bytes())]);
+        if impairment.is_random() {
+            ip(&format!("link set {name} gso_max_segs 1"))?;
+        } else {
+            for _ in 1..QUEUES {
+                detour.pump(device.try_clone()?, impairment, random.clone());
+            }
         }
-        detour.pump(device, delay);
+        detour.pump(device, impairment, random);
         Ok(detour)
     }
 
-    fn pump(self: &Arc<Self>, queue: SyncDevice, delay: Seconds) {
+    /// A packet that is due before the one ahead of it waits for that one.
+    fn pump(self: &Arc<Self>, queue: SyncDevice, impairment: Impairment, mut random: Generator) {
         let ((hold, held), (recycle, spares)) = (mpsc::channel(), mpsc::channel());
         let (detour, reader) = (self.clone(), Arc::new(queue));
         let writer = reader.clone();
@@ -63,6 +96,7 @@ impl Detour {
             loop {
                 let mut buffer = spares.try_recv().unwrap_or_else(|_| vec![0; MAX_PACKET_BYTES]);
                 let size = reader.recv(&mut buffer).expect("the device lasts as long as the lab");
+                let Some(delay) = impairment.draw(&mut random) else { continue };
                 detour.flips.lock().iter().for_each(|flip| flip.apply(&mut buffer[..size]));
                 hold.send((clock::now() + delay, buffer, size)).expect("the writer never ends");
             }

@@ -13,6 +13,8 @@ use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::cores::Pinning;
+use super::detour::Impairment;
 use super::link::{Heal, Link};
 use super::{Daemon, Options, Trust};
 use crate::clock;
@@ -36,6 +38,7 @@ pub struct Host {
     /// Its agent's API.
     pub address: SocketAddr,
     pub(super) link: Link,
+    pinning: Pinning,
     tmpfs_bytes: u64,
     log: Arc<Log>,
     /// The lab's tools run in the host's namespace too, and must not be frozen or killed with it.
@@ -61,12 +64,14 @@ impl Host {
     pub(super) fn start(
         index: u32,
         spec: &workload::Host,
+        pinning: Pinning,
         options: &Options,
         trust: &Trust,
         log: Arc<Log>,
     ) -> Result<Self> {
         let gbit = (!options.unthrottled).then_some(spec.link_gbit);
-        let link = Link::new(index, gbit, spec.delay_ms / 1e3)?;
+        let (delay, jitter) = (spec.delay_ms / 1e3, spec.jitter_ms / 1e3);
+        let link = Link::new(index, gbit, Impairment { delay, jitter, loss: spec.loss })?;
         let directory = Path::new(DIRECTORY).join(format!("h{index}"));
         let (memory_dir, state_dir) = (directory.join("memory"), directory.join("state"));
         fs::create_dir_all(&memory_dir)?;
@@ -85,10 +90,10 @@ impl Host {
             zero_pages = (if spec.mismatched { "literal" } else { "markers" })
             [vmm.lab]
             kind = "process"
-            command = (vec![&*lab, "guest", "--host", &name])
+            command = (pinning.guest(&[&lab, "guest", "--host", &name]))
             [vmm.diary]
             kind = "process"
-            command = (vec![&*lab, "diary", "--host", &name, "--book", &book])
+            command = (pinning.guest(&[&lab, "diary", "--host", &name, "--book", &book]))
         };
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
@@ -102,10 +107,20 @@ impl Host {
         // A limit, not an allocation. It is generous, so that only `capacity_mib` turns VMs away.
         let tmpfs_bytes = (spec.capacity_mib.min(1 << 40) * 8 + 64) << 20;
         let busy = Mutex::default();
-        let host =
-            Self { name, agent, memory_dir, state_dir, address, link, tmpfs_bytes, log, busy };
+        let host = Self {
+            name,
+            agent,
+            memory_dir,
+            state_dir,
+            address,
+            link,
+            pinning,
+            tmpfs_bytes,
+            log,
+            busy,
+        };
         host.mount()?;
-        host.link.netns.enter(|| host.agent.start())?;
+        host.start_agent()?;
         Ok(host)
     }
 
@@ -250,7 +265,11 @@ impl Host {
             self.signal_all(Signal::CONT, busy)?;
         }
         let awake = self.log.read().is_awake(&self.name);
-        if awake { self.enter(|| self.agent.start()) } else { Ok(()) }
+        if awake { self.start_agent() } else { Ok(()) }
+    }
+
+    fn start_agent(&self) -> Result<()> {
+        self.enter(|| self.pinning.enter().and_then(|()| self.agent.start()))
     }
 
     /// Twice, for a process that was being started the first time.

@@ -6,8 +6,8 @@
 //!          ◀────────────────── tbf ──
 //! ```
 //!
-//! Faults act on packets, so TCP meets them as it would on a real path. Without a delay or a
-//! flipped bit, no packet leaves the kernel.
+//! Faults act on packets, so TCP meets them as it would on a real path. Without delay, jitter,
+//! loss or a flipped bit, no packet leaves the kernel.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -17,9 +17,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
-use super::detour::{Detour, Flip};
+use super::detour::{Detour, Flip, Impairment};
 use super::netns::{Netns, ip, nft, tc, tool};
-use crate::clock::Seconds;
 
 /// The router's address, which is the controller's too.
 pub const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 231, 0, 1);
@@ -53,7 +52,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(index: u32, gbit: Option<f64>, delay: Seconds) -> Result<Self> {
+    pub(super) fn new(index: u32, gbit: Option<f64>, impairment: Impairment) -> Result<Self> {
         let (netns, port) = (Netns::new()?, format!("h{index}"));
         let address = Ipv4Addr::from_bits(ROUTER.to_bits() + 1 + index);
         // Fixed neighbours, since all namespaces share one small table for those that are not.
@@ -78,8 +77,8 @@ impl Link {
         if let Some(gbit) = gbit {
             link.change_limits(|limits| limits.push(gbit))?;
         }
-        if delay > 0.0 {
-            link.detour(delay)?;
+        if impairment != Impairment::default() {
+            link.detour(impairment)?;
             link.divert(None).map(drop)?;
         }
         Ok(link)
@@ -137,7 +136,7 @@ impl Link {
 
     /// Flips a bit in the middle of the next 64 KiB that are sent. Healing ends the detour.
     pub fn corrupt(&self, stream: Option<u16>) -> Result<(Arc<Flip>, Heal<'_>)> {
-        let flip = self.detour(0.0)?.flip(stream);
+        let flip = self.detour(Impairment::default())?.flip(stream);
         Ok((flip, self.divert(stream)?))
     }
 
@@ -195,11 +194,11 @@ impl Link {
         self.netns.enter(|| shape("eth0"))
     }
 
-    /// The link's detour, which is made with that delay if there is none.
-    fn detour(&self, delay: Seconds) -> Result<Arc<Detour>> {
+    /// The link's detour, which is made with that impairment if there is none.
+    fn detour(&self, impairment: Impairment) -> Result<Arc<Detour>> {
         let mut detour = self.detour.lock();
         if detour.is_none() {
-            *detour = Some(Detour::start(&format!("{}detour", self.port), delay)?);
+            *detour = Some(Detour::start(&format!("{}detour", self.port), impairment)?);
         }
         Ok(detour.clone().expect("it was just made"))
     }

@@ -3,6 +3,7 @@
 //! A testbed lives in a [sandbox](crate::sandbox), one in each, and is taken down with it.
 
 mod control;
+mod cores;
 mod daemon;
 mod detour;
 mod host;
@@ -73,14 +74,15 @@ impl Testbed {
     /// Starts the hosts and the controller, with no VM yet. The calling thread joins their network.
     pub fn start(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
         ensure!(sandbox::is_inside(), "a testbed needs a sandbox");
+        let pinnings = cores::set_aside(&fleet.hosts)?;
         link::become_router()?;
         fs::create_dir_all(&options.logs)?;
         let (trust, log) = (Trust::new(options.plaintext)?, Arc::<Log>::default());
         let switchboard = Switchboard::start(log.clone())?;
         let operator = trust.identity(&Trust::operator())?;
         let mut hosts = Vec::new();
-        for (spec, index) in fleet.hosts.iter().zip(0..) {
-            let host = Host::start(index, spec, &options, &trust, log.clone())?;
+        for ((spec, pinning), index) in fleet.hosts.iter().zip(pinnings).zip(0..) {
+            let host = Host::start(index, spec, pinning, &options, &trust, log.clone())?;
             let agent = AgentClient::new(&host.name, host.address, operator.as_ref());
             observers::watch_agent(&host, agent, log.clone())?;
             hosts.push(host);

@@ -13,6 +13,10 @@ use crate::workload::{Guest, Since};
 
 /// Work that is lost this long after a migration still counts against it.
 const AFTERMATH: Seconds = 1.0;
+/// A second begins this often, in the search for the worst.
+const STEP: Seconds = 0.1;
+/// A share of fewer operations a second than this would be mostly noise.
+const LEAST_RATE: f64 = 1000.0;
 
 /// One VM's meters, and what they read over time.
 pub struct Readings {
@@ -20,6 +24,8 @@ pub struct Readings {
     pub meters: Meters,
     /// Each group's counts at each of some moments, in order: at least one.
     pub samples: Vec<(Seconds, Vec<Work>)>,
+    /// At those moments, the heartbeat's longest gap since the one before.
+    pub gaps: Vec<(Seconds, Seconds)>,
 }
 
 impl Readings {
@@ -33,6 +39,12 @@ impl Readings {
             count(&before[group]) + (count(&after[group]) - count(&before[group])) * share
         };
         at(span.end) - at(span.start)
+    }
+
+    /// The first sample at or after a moment, or else the last.
+    fn sample_at(&self, moment: Seconds) -> &(Seconds, Vec<Work>) {
+        let next = self.samples.partition_point(|(at, _)| *at < moment);
+        &self.samples[next.min(self.samples.len() - 1)]
     }
 
     fn span(&self) -> Range<Seconds> {
@@ -93,6 +105,51 @@ pub fn lost_work(
         over_spans(&|span| (on(span) - done(span) / pace).max(0.0))
     });
     losses.reduce(f64::max)
+}
+
+/// The heartbeat's longest gap, from the drain request until its last migration's aftermath is over.
+pub fn longest_stall(
+    vm: &VmHistory,
+    readings: &Readings,
+    drain_started: Seconds,
+) -> Option<Seconds> {
+    let span = exposed(vm, readings, drain_started)?;
+    let end = readings.sample_at(span.end).0;
+    let within = readings.gaps.iter().filter(|(at, _)| *at > span.start && *at <= end);
+    within.map(|&(_, gap)| gap).reduce(f64::max)
+}
+
+/// Over the same time, the least share of its due operations that a paced group did in any second.
+pub fn worst_second(
+    guest: &Guest,
+    vm: &VmHistory,
+    readings: &Readings,
+    drain_started: Seconds,
+) -> Option<f64> {
+    let span = exposed(vm, readings, drain_started)?;
+    let starts = (0..).map(|step| span.start + f64::from(step) * STEP);
+    let starts = starts.take_while(|start| start + 1.0 <= span.end);
+    let shares = guest.groups.iter().enumerate().filter_map(|(index, group)| {
+        let origin = match group.since {
+            Since::Boot => vm.copies.first()?.told(&Event::Booted)?,
+            Since::Resume => vm.lineage().nth(1)?.turns().next()?.0,
+        };
+        let schedule = Schedule::new(group, origin);
+        // What was due is taken at the samples' own times, so nothing has to be interpolated.
+        let share = |start: Seconds| {
+            let [(from, before), (to, after)] =
+                [start, start + 1.0].map(|at| readings.sample_at(at));
+            let worked = schedule.worked_by(*to) - schedule.worked_by(*from);
+            let (due, done) = (group.rate * worked, after[index].done - before[index].done);
+            ((due / (to - from)).round() >= LEAST_RATE).then(|| (done / due).min(1.0))
+        };
+        starts.clone().filter_map(share).reduce(f64::min)
+    });
+    shares.reduce(f64::min)
+}
+
+fn exposed(vm: &VmHistory, readings: &Readings, drain_started: Seconds) -> Option<Range<Seconds>> {
+    Some(drain_started..disturbed(vm, readings.span().end).last()?.end)
 }
 
 /// From the start of each migration until its aftermath is over, without overlaps.

@@ -59,6 +59,7 @@ pub struct Report {
     pub drain_s: Option<f64>,
     pub wire_limit_s: Option<f64>,
     pub wire_ratio: Option<f64>,
+    pub link_use: Option<f64>,
     pub wire_bytes: u64,
     pub cpu_s_per_gib: Option<f64>,
     pub agent_peak_mib: f64,
@@ -85,6 +86,8 @@ pub struct VmReport {
     pub pages_checked: u64,
     pub wrong_pages: u64,
     pub pause_ms: Option<f64>,
+    pub stall_ms: Option<f64>,
+    pub worst_second: Option<f64>,
     pub fault_p50_us: Option<u64>,
     pub fault_p99_us: Option<u64>,
     pub fault_max_us: Option<u64>,
@@ -121,6 +124,8 @@ impl Report {
         let wire_limit_s = bytes.zip(rate).map(|(bytes, rate)| bytes / rate);
         // A VM that died took no time to move, and would flatter the ratio.
         let fair_drain_s = drain_s.filter(|_| vms.iter().all(|vm| vm.outcome != Outcome::Failed));
+        let (wire_bytes, sources_rate) = sources(fleet, history, accounts);
+        let capacity = drain_s.filter(|_| !evidence.unthrottled).map(|time| time * sources_rate);
         let all_acted = faults.iter().all(|fault| fault.acted);
         Self {
             ok: violations.is_empty() && problems.is_empty() && all_acted,
@@ -128,7 +133,8 @@ impl Report {
             drain_s: drain_s.map(round),
             wire_limit_s: wire_limit_s.map(round),
             wire_ratio: fair_drain_s.zip(wire_limit_s).map(|(drain, limit)| round(drain / limit)),
-            wire_bytes: sent_by_sources(fleet, history, accounts),
+            link_use: capacity.filter(|&it| it > 0.0).map(|it| round(wire_bytes as f64 / it)),
+            wire_bytes,
             cpu_s_per_gib: bytes.map(|bytes| round(accounts.agents_cpu / (bytes / GIB))),
             agent_peak_mib: round(evidence.agent_peak_mib),
             violations,
@@ -171,6 +177,12 @@ impl VmReport {
             pages_checked: running.and_then(|copy| copy.pages_checked()).unwrap_or(0),
             wrong_pages: meters.failed_checks(),
             pause_ms: figures::longest_pause(vm).map(|pause| round(pause * 1e3)),
+            stall_ms: running
+                .and(figures::longest_stall(vm, readings, drain_started))
+                .map(|stall| round(stall * 1e3)),
+            worst_second: running
+                .and(figures::worst_second(&spec.guest, vm, readings, drain_started))
+                .map(round),
             fault_p50_us: meters.fault_us(0.5),
             fault_p99_us: meters.fault_us(0.99),
             fault_max_us: meters.fault_us(1.0),
@@ -239,13 +251,16 @@ fn wire_rate(fleet: &Fleet) -> Option<f64> {
     (gbit > 0.0).then_some(gbit * 1e9 / 8.0)
 }
 
-fn sent_by_sources(fleet: &Fleet, history: &History, accounts: &Accounts) -> u64 {
+/// The bytes that the sources sent, and the bytes a second that their links can carry.
+fn sources(fleet: &Fleet, history: &History, accounts: &Accounts) -> (u64, f64) {
     let is_source = |host: &str| {
         let mut attempts = history.vms.values().flat_map(|vm| &vm.attempts);
         fleet.drains(host) || attempts.any(|attempt| attempt.view().source == host)
     };
     let sent = fleet.hosts.iter().zip(&accounts.sent_bytes);
-    sent.filter(|(host, _)| is_source(&host.name)).map(|(_, bytes)| bytes).sum()
+    let sent = sent.filter(|(host, _)| is_source(&host.name));
+    let gbit: f64 = sent.clone().map(|(host, _)| host.link_gbit).sum();
+    (sent.map(|(_, bytes)| bytes).sum(), gbit * 1e9 / 8.0)
 }
 
 fn round(figure: f64) -> f64 {

@@ -4,16 +4,18 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{Report, VmReport};
 
-const HEADINGS: [&str; 11] = [
+const HEADINGS: [&str; 13] = [
     "VM",
     "OUTCOME",
     "HOST",
     "PAGES",
     "WRONG",
     "PAUSE",
+    "STALL",
     "POSTCOPY",
     "FAULT P99",
     "LOST WORK",
+    "WORST SECOND",
     "WRITES",
     "ROUNDS",
 ];
@@ -35,8 +37,9 @@ impl Display for Report {
         }?;
         writeln!(
             f,
-            "cost     {:.2} GB sent, {}, agents of up to {:.0} MiB",
+            "cost     {:.2} GB sent, link use {}, {}, agents of up to {:.0} MiB",
             self.wire_bytes as f64 / 1e9,
+            figure(self.link_use, 2, ""),
             figure(self.cpu_s_per_gib, 2, " CPU-s a GiB"),
             self.agent_peak_mib,
         )?;
@@ -93,9 +96,11 @@ fn row(vm: &VmReport) -> [String; HEADINGS.len()] {
         vm.pages_checked.to_string(),
         vm.wrong_pages.to_string(),
         figure(vm.pause_ms, 1, " ms"),
+        figure(vm.stall_ms, 1, " ms"),
         figure(vm.postcopy_s, 3, " s"),
         figure(vm.fault_p99_us, 0, " us"),
         figure(vm.lost_work_s, 2, " s"),
+        figure(vm.worst_second, 2, ""),
         figure(vm.dirty_gb_s, 2, " GB/s"),
         figure(vm.rounds, 0, ""),
     ]

@@ -1,5 +1,6 @@
 //! Histories that a correct system never makes, to show that the checker would say so.
 
+use std::ops::Range;
 use std::path::Path;
 
 use decant_api::{Failure, FailureKind, Fate, Goals, Migration, MigrationId, Milestone, Phase};
@@ -8,8 +9,9 @@ use decant_api::{Vm, VmSpec, VmState};
 use super::*;
 use crate::clock::Seconds;
 use crate::guest::wire::{Event, Hello};
-use crate::guest::{Meters, Work};
+use crate::guest::{Meters, Schedule, Work};
 use crate::history::{Attempt, Copy, Outage, VmHistory};
+use crate::workload::{Group, Guest, Since};
 
 const FOREVER: Seconds = f64::INFINITY;
 const SOURCE: usize = 0;
@@ -324,8 +326,59 @@ fn pause_and_lost_work_follow_their_definitions() {
             (at, vec![Work { lost, ..Work::default() }, Work { done, ..Work::default() }])
         });
         let meters = Meters::open(directory.path(), guest).unwrap();
-        figures::lost_work(guest, vm, &Readings { meters, samples: samples.collect() }, 10.0)
+        figures::lost_work(
+            guest,
+            vm,
+            &Readings { meters, samples: samples.collect(), gaps: vec![] },
+            10.0,
+        )
     };
     assert_eq!(lost_work([0.0, 50.0, 350.0, 999.0], [0.0, 100.0, 310.0, 310.0]), Some(3.0));
     assert_eq!(lost_work([0.0, 50.0, 350.0, 999.0], [0.0, 100.0, 260.0, 310.0]), Some(5.0));
+}
+
+/// The drain is asked for at 5, and the migration ends at 30.
+#[test]
+fn a_stall_counts_from_the_request_until_a_second_after_the_end() {
+    let (story, directory) = (Story::until(30.0), tempfile::tempdir().unwrap());
+    let (guest, vm) = (&story.fleet.vms[0].guest, &story.history.vms["vm"]);
+    let stall = |long_at: u8| {
+        let gap = |at| (f64::from(at), if at == long_at { 0.5 } else { 0.001 });
+        let readings = Readings {
+            meters: Meters::open(directory.path(), guest).unwrap(),
+            samples: (0..40).map(|at| (f64::from(at), Vec::new())).collect(),
+            gaps: (0..40).map(gap).collect(),
+        };
+        figures::longest_stall(vm, &readings, 5.0).unwrap()
+    };
+    assert_eq!([5, 6, 31, 32].map(stall), [0.001, 0.5, 0.5, 0.001]);
+}
+
+#[test]
+fn the_worst_second_is_of_what_was_due_of_groups_that_are_fast_enough() {
+    let (story, directory) = (Story::until(30.0), tempfile::tempdir().unwrap());
+    let vm = &story.history.vms["vm"];
+    // The group keeps its timetable, but does nothing while it is `idle`.
+    let worst = |group: Group, idle: Range<Seconds>| {
+        let schedule = Schedule::new(&group, if group.since == Since::Boot { 0.0 } else { 22.0 });
+        let worked = |at: Seconds| schedule.worked_by(at);
+        let missed = |at: Seconds| worked(at.clamp(idle.start, idle.end)) - worked(idle.start);
+        let work =
+            |at| vec![Work { done: group.rate * (worked(at) - missed(at)), ..Work::default() }];
+        let samples =
+            (0..4000).map(|tick| f64::from(tick) / 100.0).map(|at| (at, work(at))).collect();
+        let guest = Guest { groups: vec![group], ..Guest::idle(1) };
+        let meters = Meters::open(directory.path(), &guest).unwrap();
+        let readings = Readings { meters, samples, gaps: Vec::new() };
+        figures::worst_second(&guest, vm, &readings, 5.0).map(|share| (share * 10.0).round() / 10.0)
+    };
+    let steady = || Group::at_rate(1000.0);
+    assert_eq!(worst(steady(), 6.0..6.3), Some(0.7));
+    assert_eq!(worst(steady(), 30.2..33.0), Some(0.2));
+    assert_eq!(worst(steady(), 2.0..5.0), Some(1.0));
+    assert_eq!(worst(Group::at_rate(999.0), 6.0..9.0), None);
+    assert_eq!(worst(Group::at_rate(0.0), 6.0..9.0), None);
+    let resting = Group { on_s: Some(1.0), off_s: Some(2.0), ..Group::at_rate(1e5) };
+    assert_eq!(worst(resting, 0.0..0.0), Some(1.0));
+    assert_eq!(worst(Group { since: Since::Resume, ..steady() }, 23.0..23.4), Some(0.6));
 }

@@ -7,7 +7,7 @@ use decant_api::{Goals, Postcopy};
 use decant_trust::Principal;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, Guest, Invalid, above_zero, at_least_zero, fault, number, require};
+use super::{Fault, Guest, Invalid, above_zero, at_least_zero, fault, number, require, share};
 use crate::clock::Seconds;
 
 const MAX_COUNT: u32 = 100_000;
@@ -41,6 +41,12 @@ pub struct Host {
     pub cap_gbit: Option<f64>,
     #[serde(default)]
     pub delay_ms: f64,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss: f64,
+    #[serde(default)]
+    pub cores: usize,
     #[serde(default)]
     pub mismatched: bool,
 }
@@ -195,6 +201,12 @@ impl Fleet {
 }
 
 impl Host {
+    /// A host with every default.
+    pub fn new(name: &str, capacity_mib: u64) -> Self {
+        serde_json::from_value(serde_json::json!({ "name": name, "capacity_mib": capacity_mib }))
+            .expect("every other key has a default")
+    }
+
     fn validate(&self, vms: &[Vm]) -> Result<(), Invalid> {
         Principal::Host(self.name.clone()).check().map_err(Invalid::new)?;
         require(!["source", "destination"].contains(&&*self.name), "that name is reserved")?;
@@ -202,6 +214,8 @@ impl Host {
         above_zero("link_gbit", self.link_gbit)?;
         require(self.cap_gbit.is_none_or(|cap| cap >= 1e-3), "`cap_gbit` must be 0.001 or more")?;
         at_least_zero("delay_ms", self.delay_ms)?;
+        at_least_zero("jitter_ms", self.jitter_ms)?;
+        share("loss", self.loss)?;
         let here = vms.iter().filter(|vm| vm.host == self.name);
         let used: u64 = here.map(|vm| vm.guest.memory_mib).sum();
         let fits = used <= self.capacity_mib;

@@ -21,6 +21,8 @@ pub struct Guest {
     pub seed: i64,
     #[serde(default)]
     pub zero_share: f64,
+    #[serde(default)]
+    pub zero_touched: bool,
     #[serde(default = "number::<_, 512>")]
     pub zero_run: u64,
     #[serde(default = "number::<_, 1>")]

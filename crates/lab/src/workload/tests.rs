@@ -41,7 +41,8 @@ fn defaults_are_as_documented() {
     let Host { link_gbit, delay_ms, mismatched, .. } = fleet.hosts[0];
     assert_eq!((link_gbit, delay_ms, mismatched), (25.0, 0.0, false));
     assert_eq!((fleet.vms[0].postcopy, fleet.vms[0].expect), (Postcopy::Auto, None));
-    let guest = "seed = 1; zero_share = 0; zero_run = 512; entropy = 1";
+    assert_eq!(parse("host", "jitter_ms = 0; loss = 0; cores = 0").unwrap(), fleet);
+    let guest = "seed = 1; zero_share = 0; zero_touched = false; zero_run = 512; entropy = 1";
     assert_eq!(parse("guest", guest).unwrap(), fleet);
     let group = "region = [0, 1]; scatter = false; window = 0; move_every_s = 0; move_by = 1; \
                  pattern = 'uniform'; skew = 1; stride = 1; run = 1; threads = 1; write = 0; \
@@ -94,6 +95,9 @@ fn every_mistake_is_named() {
         ("top", "deadline_s = 0", "deadline_s"),
         ("host", "link_gbit = 0", "link_gbit"),
         ("host", "delay_ms = -1", "delay_ms"),
+        ("host", "jitter_ms = -1", "jitter_ms"),
+        ("host", "loss = 1.5", "loss"),
+        ("host", "cores = -1", "cores"),
         ("host", "[[host]]; name = 'b'; capacity_mib = 1", "more than one host"),
         ("host", "[[host]]; name = 'source'; capacity_mib = 1", "reserved"),
         ("host", "[[host]]; name = 'c'", "capacity_mib"),

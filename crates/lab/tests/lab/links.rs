@@ -1,7 +1,7 @@
 //! The lab's links do what a workload asks, as plain TCP sees them.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -56,6 +56,60 @@ fn a_delay_is_added_to_what_a_host_sends() {
         assert!(transfer(&a, &b, 1).1 > 0.03);
         assert!(transfer(&b, &a, 1).1 > 0.01);
         assert!(transfer(&a, &b, 8 << 20).0.iter().all(|&byte| byte == 0));
+    });
+}
+
+/// `count` sockets on `a`, and the one on `b` that they send to.
+fn datagram_sockets(testbed: &Testbed, count: usize) -> (Vec<UdpSocket>, UdpSocket) {
+    let bind = |name| {
+        let host = testbed.host(name);
+        host.enter(|| Ok(UdpSocket::bind((host.address.ip(), 0))?)).unwrap()
+    };
+    let (senders, receiver): (Vec<_>, _) = ((0..count).map(|_| bind("a")).collect(), bind("b"));
+    senders.iter().for_each(|it| it.connect(receiver.local_addr().unwrap()).unwrap());
+    (senders, receiver)
+}
+
+#[test]
+fn jitter_spreads_the_delay_and_keeps_all_packets_in_order() {
+    sandboxed(|| {
+        let (senders, receiver) = datagram_sockets(&hosts("jitter_ms = 100", ""), 8);
+        let receive = || {
+            let mut byte = [0];
+            receiver.recv(&mut byte).map(|_| byte[0]).unwrap()
+        };
+        let delay = |_| {
+            let start = clock::now();
+            senders[0].send(&[0]).unwrap();
+            receive();
+            clock::now() - start
+        };
+        let delays: Vec<_> = (0..40).map(delay).collect();
+        let (short, long) = (|&it: &f64| it < 0.04, |&it: &f64| it > 0.06);
+        assert!(delays.iter().any(short) && delays.iter().any(long), "{delays:?}");
+
+        for (number, sender) in (0..100).zip(senders.iter().cycle()) {
+            sender.send(&[number]).unwrap();
+        }
+        assert_eq!(Vec::from_iter((0..100).map(|_| receive())), Vec::from_iter(0..100));
+    });
+}
+
+#[test]
+fn loss_drops_its_share_of_what_a_host_sends() {
+    sandboxed(|| {
+        let (senders, receiver) = datagram_sockets(&hosts("loss = 0.1", ""), 1);
+        let mut arrived = 0;
+        for _ in 0..20 {
+            (0..100).for_each(|_| _ = senders[0].send(&[0]).unwrap());
+            // Packets stay in order, so whichever of these comes first ends the batch.
+            (0..10).for_each(|_| _ = senders[0].send(&[0, 0]).unwrap());
+            let mut sizes = std::iter::repeat_with(|| receiver.recv(&mut [0; 2]).unwrap());
+            sizes.find(|&size| size == 1);
+            arrived += 1 + sizes.take_while(|&size| size == 1).count();
+        }
+        // Six standard deviations either way.
+        assert!((1720..1880).contains(&arrived), "{arrived} of 2000 arrived");
     });
 }
 

@@ -10,6 +10,7 @@ mod links;
 mod monitoring;
 mod promises;
 mod qemu;
+mod resources;
 mod rewind;
 mod rollout;
 mod sabotage;

@@ -155,6 +155,21 @@ fn moves_when_the_destinations_tmpfs_is_full_for_a_while_after_the_commit() {
     });
 }
 
+/// The source is frozen long before the pause, so only the measures of the whole move can see it.
+#[test]
+fn a_stall_in_precopy_shows_in_the_report() {
+    sandboxed(|| {
+        let (vm, for_s) = (Some("vm".into()), Some(1.5));
+        let fault =
+            Fault { kind: Freeze, target: Source, when: Trigger::Copy, vm, after_s: 0.0, for_s };
+        let report = run_ok(Fleet { faults: vec![fault], ..slow_fleet() });
+        let vm = &report.vms[0];
+        assert!(vm.stall_ms > Some(1200.0) && vm.worst_second == Some(0.0), "{report}");
+        let carried = report.link_use.unwrap() * report.drain_s.unwrap() * 12.5e6;
+        assert!((carried / report.wire_bytes as f64 - 1.0).abs() < 0.01, "{report}");
+    });
+}
+
 #[test]
 fn a_mismatched_peer_is_asked_and_gets_no_page() {
     sandboxed(|| {

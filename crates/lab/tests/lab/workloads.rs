@@ -1,6 +1,7 @@
-//! Every file in `workloads/` gives `ok`.
+//! Every file in `workloads/` and `workloads/more` gives `ok`.
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
@@ -10,46 +11,57 @@ use decant_lab::workload::{Fleet, Outcome};
 use crate::support::{Cores, lab, text};
 
 const SMALL_MIB: u64 = 1024;
+const MEDIUM_MIB: u64 = 5 << 10;
 
 #[test]
 fn small_workloads_are_ok() {
+    run_side_by_side(0..=SMALL_MIB, 4);
+}
+
+#[test]
+fn medium_workloads_are_ok() {
+    run_side_by_side(SMALL_MIB + 1..=MEDIUM_MIB, 8);
+}
+
+#[test]
+fn large_workloads_are_ok() {
+    for file in files().filter(|file| memory_mib(file) > MEDIUM_MIB) {
+        let _cores = Cores::take(16);
+        check(&file, &run(&file));
+    }
+}
+
+/// These take too much memory or time to be run here.
+#[test]
+fn the_workloads_that_are_run_by_hand_are_valid() {
+    let fleets: Result<Vec<_>, _> = files_in("large").map(|file| Fleet::read(&file)).collect();
+    assert!(!fleets.unwrap().is_empty());
+}
+
+fn run_side_by_side(mib: RangeInclusive<u64>, cores_each: usize) {
     thread::scope(|scope| {
-        for file in files().filter(|file| memory_mib(file) <= SMALL_MIB) {
+        for file in files().filter(|file| mib.contains(&memory_mib(file))) {
             scope.spawn(move || {
-                let _cores = Cores::take(4);
+                let _cores = Cores::take(cores_each);
                 check(&file, &run(&file));
             });
         }
     });
 }
 
-#[test]
-fn large_workloads_are_ok() {
-    for file in files().filter(|file| memory_mib(file) > SMALL_MIB) {
-        let _cores = Cores::take(16);
-        let shrunk = shrunk_to_fit(&file);
-        check(&file, &run(shrunk.path()));
-    }
-}
-
-/// These are for `scripts/growth` to time, and some converge only on a fast machine.
-#[test]
-fn the_workloads_for_measuring_are_valid() {
-    let fleets: Result<Vec<_>, _> = files_in("more").map(|file| Fleet::read(&file)).collect();
-    assert!(!fleets.unwrap().is_empty());
-}
-
 fn files() -> impl Iterator<Item = PathBuf> {
-    // This one used to give up.
-    // These three fail until the engine keeps promise 8.
+    // These fail until the engine keeps promise 8.
     let is_held_back = |file: &PathBuf| {
-        ["fault-no-connect.toml", "fault-urgent-cut.toml", "fault-drop-large.toml"]
-            .iter()
-            .any(|name| file.ends_with(name))
+        [
+            "fault-no-connect.toml",
+            "fault-urgent-cut.toml",
+            "fault-urgent-cut-in-flight.toml",
+            "fault-drop-large.toml",
+        ]
+        .iter()
+        .any(|name| file.ends_with(name))
     };
-    files_in("")
-        .filter(move |file| !is_held_back(file))
-        .chain(files_in("more").filter(|file| file.ends_with("stragglers.toml")))
+    files_in("").filter(move |file| !is_held_back(file)).chain(files_in("more"))
 }
 
 fn files_in(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
@@ -85,10 +97,11 @@ fn shrunk_to_fit(file: &Path) -> tempfile::NamedTempFile {
 }
 
 fn run(file: &Path) -> Report {
-    let output = lab(&["run", "--json", "--cold"]).arg(file).output().unwrap();
+    let shrunk = shrunk_to_fit(file);
+    let output = lab(&["run", "--json", "--cold"]).arg(shrunk.path()).output().unwrap();
     assert!(output.status.success(), "{}: {}", file.display(), text(&output));
     let report: Report = serde_json::from_slice(&output.stdout).unwrap();
-    for (spec, vm) in Fleet::read(file).unwrap().vms.iter().zip(&report.vms) {
+    for (spec, vm) in Fleet::read(shrunk.path()).unwrap().vms.iter().zip(&report.vms) {
         let pages = if vm.outcome == Outcome::Failed { 0 } else { spec.guest.pages() };
         assert_eq!((vm.pages_checked, vm.wrong_pages), (pages, 0), "{report}");
     }
@@ -99,7 +112,7 @@ fn run(file: &Path) -> Report {
 fn check(file: &Path, report: &Report) {
     assert!(report.ok, "{report}");
     for vm in report.vms.iter().filter(|vm| vm.outcome == Outcome::Moved) {
-        assert!(vm.pause_ms.is_some(), "{vm:?}");
+        assert!(vm.pause_ms.is_some() && vm.stall_ms.is_some(), "{vm:?}");
     }
     let vm = &report.vms[0];
     let reached = match file.file_stem().unwrap().to_str().unwrap() {

@@ -1,0 +1,50 @@
+//! Sets cores aside for the agents of hosts that have `cores`.
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::workload::Host;
+
+/// Where one host's processes may run.
+pub(super) struct Pinning {
+    /// Its agent's own cores, if it has any.
+    own: Vec<usize>,
+    /// The cores that are no agent's own.
+    shared: Vec<usize>,
+}
+
+/// Gives each host's pinning. The calling thread, and all that it starts, keep to the cores left.
+pub(super) fn set_aside(hosts: &[Host]) -> Result<Vec<Pinning>> {
+    let allowed = sched_getaffinity(None)?;
+    let mut shared: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let wanted = hosts.iter().map(|host| host.cores).fold(0, usize::saturating_add);
+    ensure!(
+        wanted < shared.len(),
+        "the hosts' `cores` add up to {wanted}, which leaves the guests none of this machine's {}",
+        shared.len()
+    );
+    let own: Vec<_> = hosts.iter().map(|it| shared.split_off(shared.len() - it.cores)).collect();
+    keep_to(&shared)?;
+    Ok(own.into_iter().map(|own| Pinning { own, shared: shared.clone() }).collect())
+}
+
+impl Pinning {
+    /// Moves the calling thread, and all that it starts, to the agent's cores.
+    pub fn enter(&self) -> Result<()> {
+        keep_to(if self.own.is_empty() { &self.shared } else { &self.own })
+    }
+
+    /// A guest's command, made to leave the cores that it inherits from the agent.
+    pub fn guest(&self, command: &[&str]) -> Vec<String> {
+        let shared = self.shared.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+        let prefix =
+            if self.own.is_empty() { &[][..] } else { &["/usr/bin/taskset", "-c", &shared] };
+        prefix.iter().chain(command).map(|&word| word.into()).collect()
+    }
+}
+
+fn keep_to(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
+}
