@@ -40,6 +40,8 @@ The false cause "its source was never told to start" was a guess by the controll
 and the controller at the destination, so the destination can say who it was, and the guess is gone.
 
 The inquest now records each cause, and fails a run in which a final outcome or its cause changes, unless the store was lost in between. It no longer excuses any `failed`.
+Against c4d8218, one run of 150 s with 107 faults showed 28 such changes. Three runs with the fix, 293 faults and 1,659 handovers in all, showed none.
+We have not measured what the extra write costs a fleet of 400 hosts on etcd.
 
 ## Causes
 
