@@ -17,12 +17,12 @@ use decant_lab::testbed::{Host, Options};
 
 use crate::support::{BUSY, PATIENCE, fleet, options, sandboxed_on, two_hosts};
 
-const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
+pub const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 
 /// Slow enough for each phase to last over a second, though the guest's pages compress well.
 const SLOW_GBIT: f64 = 0.4;
 
-fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
+pub fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
     sandboxed_on(4, || test(options()).unwrap());
 }
 
@@ -214,13 +214,21 @@ fn linux_notices_wrong_pages() {
     in_sandbox(|options| {
         let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
         let linux = Linux::boot(&rig, 1024)?;
-        let ram = File::options().write(true).open(rig.ram("a")?)?;
+        let ram = File::options().read(true).write(true).open(rig.ram("a")?)?;
+        // Only pages with stressapptest's repeating patterns, so that the guest lives to tell.
+        let holds_a_pattern = |&offset: &u64| {
+            let mut page = [0; 4096];
+            ram.read_exact_at(&mut page, offset).unwrap();
+            page[..2048] == page[2048..] && page.iter().any(|&byte| byte != page[0])
+        };
         // Several, since a page that is about to be overwritten is never checked.
-        for mib in (400..720).step_by(16) {
-            ram.write_all_at(&[0x5b; 4096], mib << 20)?;
+        let offsets = (400..720).step_by(4).map(|mib| mib << 20).filter(holds_a_pattern);
+        for offset in offsets.take(20) {
+            ram.write_all_at(&[0x5b; 4096], offset)?;
         }
-        let verdict = linux.finish();
-        assert!(!verdict.is_ok_and(|tally| tally.failures.is_empty()));
+        let failures = linux.finish()?.failures;
+        let has = |words| failures.iter().any(|failure| failure.contains(words));
+        assert!(has("lab: FAIL memory") && has("read:0x5b5b5b5b5b5b5b5b"), "{failures:#?}");
         Ok(())
     });
 }
