@@ -47,7 +47,7 @@ impl Agent {
             tokio::select! {
                 _ = changes.changed() => self.host.lock().refresh(),
                 _ = seconds.tick() => {
-                    self.host.lock().trim_consoles();
+                    self.host.lock().trim_output();
                     self.totals.lock().catch_up();
                 }
             }
@@ -92,7 +92,7 @@ impl Agent {
             inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms())
         })?;
         let Some(entry) = admitted else {
-            return Ok(host.inventory.entries[&spec.name].show(&self.config.name));
+            return Ok(host.vm(&spec.name, &self.config.name));
         };
         let running = Entry { stage: Stage::Running, ..entry.clone() };
         self.launch(host, launcher, entry, |guest| {
@@ -162,6 +162,9 @@ impl Agent {
         }
         let mut host = self.fresh_host();
         let entry = host.inventory.admit_outgoing(attempt)?;
+        if let Some(reason) = host.stop_reason(name) {
+            return Err(Denial::Paused { vm: name.clone(), reason }.into());
+        }
         let guest = host.guest(name).expect("a running VM has a VMM");
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
@@ -290,8 +293,9 @@ impl Agent {
 fn launch_in(home: Home, launcher: &Launcher, entry: &Entry) -> Result<Guest, Problem> {
     let VmSpec { name, memory_mib, settings, .. } = &entry.spec;
     home.create(*memory_mib).map_err(internal)?;
-    let incoming = entry.stage == Stage::Incoming;
-    let plan = Plan { name, settings, ram: &home.ram, directory: &home.directory, incoming };
+    let migration = entry.attempt.map(|id| id.to_string());
+    let (ram, directory, migration) = (&*home.ram, &*home.directory, migration.as_deref());
+    let plan = Plan { name, settings, ram, directory, migration, epoch: entry.epoch };
     Ok(Guest { vmm: launcher.launch(plan).map_err(internal)?, ram: home.ram })
 }
 

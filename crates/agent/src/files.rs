@@ -15,7 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use decant_vmm::Process;
+use decant_vmm::{Process, output};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -127,6 +127,7 @@ impl Home {
     }
 
     pub fn remove_directory(&self) -> io::Result<()> {
+        output::release(&self.directory);
         unless_absent(fs::remove_dir_all(&self.directory))
     }
 
@@ -171,6 +172,8 @@ fn enter_boot(state_dir: &Path) -> io::Result<String> {
         return Ok(boot);
     }
     unless_absent(fs::remove_file(state_dir.join("epochs")))?;
+    let homes = unless_absent(names_in(&state_dir.join("vms")))?;
+    homes.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
     for directory in ["vms", "engine"].map(|name| state_dir.join(name)) {
         unless_absent(fs::remove_dir_all(&directory))?;
         create_private(&directory)?;

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::Attempt;
-use decant_api::{MigrationId, Vm};
+use decant_api::{MigrationId, Vm, VmState};
 use decant_engine::{Custody, Engine, Guest, Move};
-use decant_vmm::{Process, Vmm, console};
+use decant_vmm::{Process, Vmm, output};
 use tokio::sync::watch;
 
 use crate::files::{Files, Home};
 use crate::inventory::{Entry, Inventory, Stage, footprint_mib};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Host {
     pub inventory: Inventory,
@@ -54,12 +56,15 @@ impl Host {
         self.changes.send_replace(());
     }
 
-    /// Gives an entry its VMM, whose exit will count as a change.
+    /// Gives an entry its VMM, and watches that until it exits.
     pub fn give_vmm(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
         let process = Process::find(&self.tenant(name).home.directory)?;
-        let changes = self.changes.clone();
-        std::thread::Builder::new().name("await-exit".into()).spawn(move || {
-            process.iter().for_each(Process::reap);
+        let (vm, watched, changes) = (name.to_owned(), vmm.clone(), self.changes.clone());
+        std::thread::Builder::new().name("watch-vmm".into()).spawn(move || {
+            if let Some(process) = process {
+                watch_status(&vm, &*watched, &process, &changes);
+                process.reap();
+            }
             changes.send_replace(());
         })?;
         self.tenant(name).vmm = Some(vmm);
@@ -166,11 +171,8 @@ impl Host {
         }
     }
 
-    pub fn trim_consoles(&self) {
-        for tenant in self.tenants.values() {
-            // Not every VMM has one.
-            let _ = console::trim(&tenant.home.directory);
-        }
+    pub fn trim_output(&self) {
+        self.tenants.values().for_each(|tenant| output::trim(&tenant.home.directory));
     }
 
     pub fn home(&self, name: &str) -> Option<&Home> {
@@ -178,7 +180,21 @@ impl Host {
     }
 
     pub fn vms(&self, host: &str) -> Vec<Vm> {
-        self.inventory.entries.values().map(|entry| entry.show(host)).collect()
+        self.inventory.entries.keys().map(|name| self.vm(name, host)).collect()
+    }
+
+    /// An entry as the API shows it, together with what its VMM says.
+    pub fn vm(&self, name: &str, host: &str) -> Vm {
+        let vm = self.inventory.entries[name].show(host);
+        match (vm.state, self.stop_reason(name)) {
+            (VmState::Running, reason @ Some(_)) => Vm { state: VmState::Paused, reason, ..vm },
+            (_, reason) => Vm { reason: vm.reason.or(reason), ..vm },
+        }
+    }
+
+    /// Why a VM's VMM has stopped the guest, if it has.
+    pub fn stop_reason(&self, name: &str) -> Option<String> {
+        self.tenants.get(name)?.vmm.as_ref()?.stop_reason()
     }
 
     pub fn guest(&self, name: &str) -> Option<Guest> {
@@ -226,6 +242,26 @@ impl Host {
 
     fn tenant(&mut self, name: &str) -> &mut Tenant {
         self.tenants.get_mut(name).expect("an entry has a tenant")
+    }
+}
+
+/// Polls a VMM until its process exits. It has a thread of its own, since the VMM may not answer.
+fn watch_status(vm: &str, vmm: &dyn Vmm, process: &Process, changes: &watch::Sender<()>) {
+    let mut announced = None;
+    loop {
+        vmm.poll_status();
+        let reason = vmm.stop_reason();
+        if reason != announced {
+            match &reason {
+                Some(reason) => tracing::warn!(vm, reason, "a guest has stopped"),
+                None => tracing::info!(vm, "a guest runs again"),
+            }
+            announced = reason;
+            changes.send_replace(());
+        }
+        if process.exits_within(POLL_INTERVAL) {
+            return;
+        }
     }
 }
 

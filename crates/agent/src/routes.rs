@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{FromRequestParts, State};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
-use decant_api::agent::{Attempt, Delta, Outgoing, Release, Report, Stamp};
-use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec, openapi};
+use decant_api::agent::{
+    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, Release, Report, Stamp,
+};
+use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec, VmState, openapi};
 use decant_engine::Move;
 use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines};
 use decant_trust::{Identity, Principal};
@@ -99,9 +102,14 @@ async fn watch(Reader(agent): Reader) -> Response {
     lines(reports(agent))
 }
 
-async fn deltas(Reader(agent): Reader) -> Response {
+async fn deltas(Reader(agent): Reader, headers: HeaderMap) -> Response {
+    let features = headers.get(FEATURES_HEADER).and_then(|value| value.to_str().ok());
+    let knows_paused = features.is_some_and(|list| list.split(',').any(|it| it == PAUSED_FEATURE));
     let mut last = Report::default();
-    lines(reports(agent).map(move |report| {
+    lines(reports(agent).map(move |mut report| {
+        for vm in report.vms.iter_mut().filter(|vm| vm.state == VmState::Paused && !knows_paused) {
+            vm.state = VmState::Running;
+        }
         let delta = Delta::between(&last, &report);
         last = report;
         delta

@@ -4,7 +4,7 @@ mod hostile;
 mod support;
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, Outgoing, Report};
@@ -130,6 +130,33 @@ async fn every_guest_that_was_admitted_can_fill_all_its_holes() {
         let ram = File::options().write(true).open(path).unwrap();
         ram.write_all_at(&vec![1; ram.metadata().unwrap().len() as usize], 0).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_vmm_is_told_its_migration_and_epoch() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    let vm = a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let attempt = plan(7, &vm, &a, &b).attempt;
+    b.api.incoming(&attempt).await.unwrap();
+    let told = |host: &Host| {
+        let identity = fs::read_to_string(host.files("state/vms")[0].join("process")).unwrap();
+        let pid = identity.split(' ').next().unwrap();
+        let variables = fs::read_to_string(format!("/proc/{pid}/environ")).unwrap();
+        let launch = variables.split('\0').find_map(|it| it.strip_prefix("DECANT_LAUNCH="));
+        let launch: serde_json::Value = serde_json::from_str(launch.unwrap()).unwrap();
+        (launch["migration"].as_str().map(String::from), launch["epoch"].as_u64())
+    };
+    assert_eq!(told(&a), (None, Some(vm.epoch)));
+    assert_eq!(told(&b), (Some(attempt.id.to_string()), Some(attempt.epoch)));
+}
+
+#[tokio::test]
+async fn only_the_end_of_a_vmms_log_is_kept() {
+    let ([host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let log = host.files("state/vms")[0].join("log");
+    fs::write(&log, vec![b'x'; 16 << 20]).unwrap();
+    until(async || (log.metadata().unwrap().blocks() * 512 <= 4 << 20).then_some(())).await;
 }
 
 #[tokio::test]

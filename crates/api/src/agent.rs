@@ -22,6 +22,13 @@ pub fn counter_limit(now_ms: u64) -> u64 {
     now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
 }
 
+/// A request header that lists, with commas, the newer parts of the API that a client understands.
+pub const FEATURES_HEADER: &str = "decant-features";
+
+/// The feature of understanding [`crate::VmState::Paused`]. A controller that lacks it could not
+/// parse the report, so it is told `running`, with the reason.
+pub const PAUSED_FEATURE: &str = "paused";
+
 /// The whole truth about one host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {

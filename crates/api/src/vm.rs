@@ -46,7 +46,7 @@ pub struct Vm {
     pub epoch: u64,
     /// What this copy is doing.
     pub state: VmState,
-    /// Why it is `held`, `failed` or `unknown`.
+    /// Why it is `paused`, `held`, `failed` or `unknown`.
     pub reason: Option<String>,
 }
 
@@ -58,6 +58,9 @@ pub enum VmState {
     Starting,
     /// It runs here, depends on no other host, and may be moved.
     Running,
+    /// Its VMM has stopped the guest, after a disk error or because the guest halted. It is not
+    /// moved until it runs again.
+    Paused,
     /// It is being moved away: running here, or paused and serving pages to its successor.
     Leaving,
     /// It is being moved here and has not run here yet.
@@ -76,9 +79,9 @@ pub enum VmState {
 
 impl VmState {
     /// Every state.
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use VmState::*;
-        [Starting, Running, Leaving, Incoming, Arriving, Held, Failed, Unknown]
+        [Starting, Running, Paused, Leaving, Incoming, Arriving, Held, Failed, Unknown]
     };
 }
 

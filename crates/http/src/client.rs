@@ -7,7 +7,8 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::{Problem, ProblemKind, agent::Fence};
+use decant_api::agent::{FEATURES_HEADER, Fence, PAUSED_FEATURE};
+use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
@@ -118,7 +119,7 @@ impl Client {
         if body == "null" {
             body.clear();
         }
-        let mut request = Request::builder();
+        let mut request = Request::builder().header(FEATURES_HEADER, PAUSED_FEATURE);
         if let Some(fence) = &self.fence {
             request = request.header(FENCE_HEADER, fence);
         }

@@ -8,10 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, fallocate};
-
-/// How much of the latest output is kept, and travels with the VM.
-const KEPT_BYTES: u64 = 64 << 10;
+use crate::output::{CONSOLE, KEPT_BYTES};
 
 /// A stretch of a console's output.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,24 +29,13 @@ pub fn read(directory: &Path, from: u64) -> io::Result<Output> {
     Ok(Output { offset, bytes })
 }
 
-/// Frees old output, so that a guest cannot fill the host's tmpfs. Call it now and then.
-pub fn trim(directory: &Path) -> io::Result<()> {
-    let file = File::options().write(true).open(path(directory))?;
-    match file.metadata()?.len().saturating_sub(KEPT_BYTES) {
-        0 => Ok(()),
-        old => {
-            Ok(fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, old)?)
-        }
-    }
-}
-
 /// Carries on a console from another host.
 pub(crate) fn restore(directory: &Path, output: &Output) -> io::Result<()> {
     File::options().write(true).open(path(directory))?.write_all_at(&output.bytes, output.offset)
 }
 
 pub(crate) fn path(directory: &Path) -> PathBuf {
-    directory.join("console")
+    directory.join(CONSOLE)
 }
 
 #[cfg(test)]
@@ -67,7 +53,7 @@ mod tests {
             file.write_all(bytes).unwrap();
         };
         append(old.path(), &vec![b'a'; 8 << 20]);
-        trim(old.path()).unwrap();
+        crate::output::trim(old.path());
         assert!(path(old.path()).metadata().unwrap().blocks() * 512 <= 2 << 20);
 
         append(new.path(), b"");

@@ -43,8 +43,10 @@ pub struct Plan<'a> {
     pub ram: &'a Path,
     /// An empty, private directory for this process's sockets, log and identity.
     pub directory: &'a Path,
-    /// Whether it waits for a migration instead of booting.
-    pub incoming: bool,
+    /// The id of the migration that it waits for. Without one it boots.
+    pub migration: Option<&'a str>,
+    /// This copy's epoch.
+    pub epoch: u64,
 }
 
 impl Launcher {
@@ -69,7 +71,7 @@ impl Launcher {
     pub fn check(&self, settings: &serde_json::Value) -> Result<(), String> {
         match self {
             Self::Process { .. } => Ok(()),
-            Self::Qemu(installation) => installation.accept(settings).map(drop),
+            Self::Qemu(installation) => installation.check(settings),
         }
     }
 

@@ -3,8 +3,10 @@
 pub mod attach;
 pub mod console;
 mod launcher;
+pub mod output;
 mod process;
 mod qemu;
+mod sandbox;
 mod socket;
 
 use std::os::fd::BorrowedFd;
@@ -50,7 +52,8 @@ pub struct Attachment<'a> {
 
 /// A launched VMM. It outlives the agent, and a later agent can attach to it again.
 ///
-/// Every call returns in bounded time, and `kill` and `is_alive` never wait behind another call.
+/// Every call returns in bounded time, and `kill`, `is_alive` and `stop_reason` never wait behind
+/// another call.
 pub trait Vmm: Send + Sync {
     /// Where its RAM is.
     fn attachment(&self) -> Attachment<'_>;
@@ -72,6 +75,15 @@ pub trait Vmm: Send + Sync {
 
     /// Waits for the device writes to RAM that are now in flight, which write tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
+
+    /// Finds out whether the VMM has stopped the guest by itself, and retries failed disk I/O.
+    /// Call it every second or so. It never resumes a guest that `pause` or `load` left paused.
+    fn poll_status(&self) {}
+
+    /// Why the VMM had stopped the guest by itself, at the last `poll_status`.
+    fn stop_reason(&self) -> Option<String> {
+        None
+    }
 
     /// Ends the process, and returns once no thread of the guest can run again.
     fn kill(&self);

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -11,17 +11,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOptions};
 
+use crate::output::LOG;
+use crate::sandbox::Sandbox;
 use crate::{Attachment, Error};
 
 const IDENTITY: &str = "process";
-const LOG: &str = "log";
 
 /// The child becomes the VMM only once it has read a line, which the agent writes after recording
 /// who the child is. An agent that dies sooner closes the pipe, so no VMM is ever unaccounted for.
-const GATE: &str = r#"read -r _ && exec env "$@" </dev/null"#;
+/// The line is empty, or a command that drops the child's privileges.
+const GATE: &str = r#"read -r wrapper && exec $wrapper env "$@" </dev/null"#;
 
 /// A process, held by a pidfd so that a reused pid cannot be mistaken for it.
 #[derive(Debug)]
@@ -45,19 +48,21 @@ impl Process {
         command: &[impl AsRef<OsStr>],
         variable: &str,
         directory: &Path,
+        mut sandbox: Option<Sandbox>,
     ) -> io::Result<Self> {
         let log = File::options().create(true).append(true).open(directory.join(LOG))?;
-        let mut child = Command::new("setsid")
-            .args(["sh", "-c", GATE, "sh", variable])
-            .args(command)
-            .stdin(Stdio::piped())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()?;
+        let mut gated = Command::new("setsid");
+        gated.args(["sh", "-c", GATE, "sh", variable]).args(command);
+        gated.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+        let mut child = match &mut sandbox {
+            Some(sandbox) => sandbox.spawn(gated)?,
+            None => gated.spawn()?,
+        };
         let mut gate = child.stdin.take().expect("stdin is piped");
         let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
             fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
-            gate.write_all(b"\n")?;
+            let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id())).transpose()?;
+            gate.write_all((wrapper.unwrap_or_default() + "\n").as_bytes())?;
             Ok(process)
         });
         if started.is_err() {
@@ -179,7 +184,20 @@ impl Process {
         Attachment { pid: self.pid, process: self.as_fd(), userfaultfd, address: memory.address }
     }
 
-    fn exits_within(&self, time: Duration) -> bool {
+    /// The file at `path` as the process sees it, which differs from ours if it has a sandbox.
+    pub(crate) fn open_file(&self, path: &Path, options: &fs::OpenOptions) -> io::Result<File> {
+        let root = File::open(format!("/proc/{}/root", self.pid))?;
+        // Open first and check after, in case the pid has been reused.
+        if self.exits_within(Duration::ZERO) {
+            return Err(Errno::SRCH.into());
+        }
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let file = openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
+        options.open(format!("/proc/self/fd/{}", file.as_raw_fd()))
+    }
+
+    /// Whether it has exited, after waiting up to `time` for that.
+    pub fn exits_within(&self, time: Duration) -> bool {
         let time = Timespec::try_from(time).expect("a short time");
         poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&time)) == Ok(1)
     }

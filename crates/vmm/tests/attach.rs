@@ -56,8 +56,16 @@ impl Home {
 
     fn run(&self, command: &[&str], incoming: bool) -> Result<Arc<dyn Vmm>, Error> {
         let (ram, directory, settings) = (&self.ram(), self.0.path(), &serde_json::Value::Null);
-        Launcher::Process { command: command.iter().map(|word| word.to_string()).collect() }
-            .launch(Plan { name: "vm", settings, ram, directory, incoming })
+        Launcher::Process { command: command.iter().map(|word| word.to_string()).collect() }.launch(
+            Plan {
+                name: "vm",
+                settings,
+                ram,
+                directory,
+                migration: incoming.then_some("1"),
+                epoch: 1,
+            },
+        )
     }
 
     fn launch(&self, incoming: bool) -> Arc<dyn Vmm> {

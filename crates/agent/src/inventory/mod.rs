@@ -80,6 +80,8 @@ pub enum Denial {
     Busy(String),
     #[error("`{0}` is not running on this host; `decant vm list` shows why")]
     NotRunning(String),
+    #[error("`{vm}` cannot move while it is paused: {reason}")]
+    Paused { vm: String, reason: String },
     #[error("`{0}` is not held on this host")]
     NotHeld(String),
     #[error("the VM needs {needed} MiB, and {free} MiB of this host's capacity are free")]

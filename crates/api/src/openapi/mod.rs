@@ -74,7 +74,7 @@ pub fn agent() -> Value {
     );
     api.get("/v1/report", "Show the whole host").gives::<Report>();
     api.get("/v1/watch", "Watch it, with a line at least once a second").streams::<Report>();
-    api.get("/v1/deltas", "Watch it in deltas, the first from an empty report").streams::<Delta>();
+    api.get("/v1/deltas", "Watch it in deltas, the first from an empty report; `paused` VMs show as `running` unless the header `decant-features` lists `paused`").streams::<Delta>();
     api.get("/v1/stamp", "Take a stamp; each watch then gets a later one").gives::<Stamp>();
     api.post("/v1/vms", "Boot a VM").takes::<VmSpec>().gives::<Vm>();
     api.delete("/v1/vms/{name}", "Kill the copy of a VM").gives_nothing();

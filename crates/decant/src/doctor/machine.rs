@@ -148,13 +148,16 @@ fn qemu(Installation { binary, directories, bridges, .. }: &Installation) -> Out
             "there is no bridge `{name}`; make it, or take it out of `bridges`"
         ));
     }
+    if !Path::new("/dev/userfaultfd").exists() {
+        return failed("QEMU's sandbox needs /dev/userfaultfd; in a container, pass it through");
+    }
     let Ok(answer) = std::process::Command::new(binary).arg("--version").output() else {
         return failed(format!("cannot run `{binary}`; install QEMU 10.0, or mend `binary`"));
     };
     let answer = String::from_utf8_lossy(&answer.stdout);
     let version = answer.lines().next().unwrap_or(binary);
     if !version.contains("version 10.0.") {
-        warning(format!("{version} is untested, and is refused direct I/O; install 10.0"))
+        warning(format!("{version} is untested, and is refused disks; install 10.0"))
     } else if !Path::new("/dev/kvm").exists() {
         warning("without /dev/kvm only emulated VMs can run; load the `kvm` module")
     } else {

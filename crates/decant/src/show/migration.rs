@@ -102,6 +102,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     Some(match (vm.state, kind) {
         (VmState::Failed, _) => format!("`decant vm stop {name} --if-failed`, and boot it afresh"),
         (VmState::Unknown, _) => "do not stop it; bring back the hosts that may have it".into(),
+        (VmState::Paused, _) => format!("remove the cause, or `decant vm stop {name}`"),
         (VmState::Held, _) => format!(
             "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm release \
              {name}`, with --resume only if it surely never ran there, and otherwise --discard"

@@ -63,7 +63,7 @@ impl<'a> Rooms<'a> {
 
     fn is_ready(&self, index: usize) -> bool {
         let host = &self.snapshot.hosts[index];
-        let free_to_go = |vm: &super::Vm| vm.motion != Motion::Held && self.bar(vm).is_none();
+        let free_to_go = |vm: &super::Vm| !vm.motion.is_stuck() && self.bar(vm).is_none();
         host.patch == Patch::Due
             && host.reachable
             && self.room(index).inbound_mib == 0
@@ -109,7 +109,7 @@ impl<'a> Rooms<'a> {
             && !hosts.iter().any(|host| host.reachable && host.vms.iter().any(moving));
         let mut held_back = BTreeMap::new();
         for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
-            let stuck = |vm: &super::Vm| vm.motion == Motion::Held || self.bar(vm).is_some();
+            let stuck = |vm: &super::Vm| vm.motion.is_stuck() || self.bar(vm).is_some();
             let obstacles = if stalled {
                 self.obstacles_after_packing(index)
             } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {

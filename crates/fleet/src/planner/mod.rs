@@ -78,7 +78,7 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> Drain
     let booked: Vec<_> = rooms.bookings().iter().filter(|it| it.purpose == host).collect();
     let stuck = |vm: &Vm| match vm.motion {
         Motion::Still => booked.iter().all(|it| it.vm.spec.name != vm.spec.name),
-        motion => motion == Motion::Held,
+        motion => motion.is_stuck(),
     };
     let named = |booked: &&Booked| ProposedMove {
         vm: booked.vm.spec.name.clone(),
@@ -221,7 +221,7 @@ impl<'a> Rooms<'a> {
         let lively = |vm: &Vm| match vm.motion {
             Motion::Leaving | Motion::Arriving => true,
             Motion::Still => vm.setbacks.iter().any(soon) || is_being_cleared(vm),
-            Motion::Held => false,
+            Motion::Held | Motion::Paused => false,
         };
         let stalled = |index: &&usize| {
             let host = &self.snapshot.hosts[**index];

@@ -23,6 +23,11 @@ impl<'a> Rooms<'a> {
                  or settle it with `decant vm release {}`",
                 vm.spec.name
             ),
+            Motion::Paused => format!(
+                "its VMM has stopped the guest, and `decant vm list` says why; remove the cause, \
+                 or `decant vm stop {}`",
+                vm.spec.name
+            ),
             _ => self.why_homeless(Traveller { vm, source: Some(index) }),
         };
         let obstacle = |vm: &'a Vm| Obstacle { vm: Some(vm.spec.name.clone()), reason: reason(vm) };

@@ -122,6 +122,15 @@ pub enum Motion {
     Arriving,
     /// It is paused, and in doubt.
     Held,
+    /// Its VMM has stopped the guest.
+    Paused,
+}
+
+impl Motion {
+    /// Whether it cannot be moved until something outside the plan changes.
+    pub(super) fn is_stuck(self) -> bool {
+        matches!(self, Self::Held | Self::Paused)
+    }
 }
 
 /// The memory of a VM's failed moves to one host, or to any.

@@ -91,6 +91,7 @@ impl Host {
                 VmState::Running if !self.departing.contains(&vm.spec.name) => Motion::Still,
                 VmState::Running | VmState::Leaving => Motion::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Arriving => Motion::Arriving,
+                VmState::Paused => Motion::Paused,
                 VmState::Held | VmState::Failed | VmState::Unknown => Motion::Held,
             };
             (&vm.spec, motion)

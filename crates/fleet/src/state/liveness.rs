@@ -54,7 +54,9 @@ impl Fleet {
         // The dead copy may be of an earlier VM of this name, whose epoch came from a faster clock.
         let survivor = live.iter().filter(|copy| match copy.state {
             VmState::Held => copy.epoch != dead.epoch,
-            state => state == VmState::Running && self.answers(&copy.host),
+            state => {
+                matches!(state, VmState::Running | VmState::Paused) && self.answers(&copy.host)
+            }
         });
         if let Some(&survivor) = survivor.max_by_key(|copy| rank(copy)) {
             return Some(survivor.clone());

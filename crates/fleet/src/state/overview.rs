@@ -71,8 +71,9 @@ impl Fleet {
     }
 
     pub(super) fn troubled_vms(&self) -> Vec<VmSummary> {
-        let is_troubled =
-            |vm: &&Vm| matches!(vm.state, VmState::Held | VmState::Failed | VmState::Unknown);
+        let is_troubled = |vm: &&Vm| {
+            matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
+        };
         let missing = self.missing();
         let suspects = self.copies().chain(&missing).filter(is_troubled);
         let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();

@@ -47,7 +47,7 @@ impl Fleet {
     /// The newer copies of the same VM that have all its pages.
     fn successors<'a>(&'a self, copy: &'a Vm) -> impl Iterator<Item = &'a Vm> {
         self.copies_of(&copy.spec.name).filter(|other| match other.state {
-            VmState::Running => other.epoch >= copy.epoch,
+            VmState::Running | VmState::Paused => other.epoch >= copy.epoch,
             VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
             _ => false,
         })

@@ -161,7 +161,7 @@ impl Fleet {
                 Err(Error::Silent { hosts: vec![source.clone()], vm: vm.into() })
             }
             Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
-            Motion::Held => Err(Error::NotRunning(vm.into())),
+            Motion::Held | Motion::Paused => Err(Error::NotRunning(vm.into())),
             Motion::Still => Ok(ProposedMove {
                 vm: vm.into(),
                 memory_mib: spec.memory_mib,

@@ -15,6 +15,10 @@ impl Fleet {
     /// Notes a copy that a host reports. One on the move is passed over, so that a move costs one
     /// write.
     pub(super) fn enrol(&mut self, copy: &Vm) {
+        if copy.state == VmState::Paused {
+            // The roll is about where a VM is. A guest that stops and starts costs no write.
+            return self.enrol(&Vm { state: VmState::Running, reason: None, ..copy.clone() });
+        }
         let VmSpec { name, memory_mib, vmm, .. } = &copy.spec;
         let at_rest = matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed);
         if !at_rest {

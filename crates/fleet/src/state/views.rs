@@ -84,7 +84,7 @@ impl Fleet {
             Intent { hosts: hosts.collect(), rollout: self.rollout.clone(), ..Intent::default() };
         let settle = |copy: &Vm| match copy.state {
             VmState::Leaving | VmState::Failed => None,
-            VmState::Held => Some(copy.clone()),
+            VmState::Paused | VmState::Held => Some(copy.clone()),
             _ => Some(Vm { state: VmState::Running, ..copy.clone() }),
         };
         let reports = self.hosts.values().filter(|host| host.reachable).filter_map(|host| {
@@ -113,7 +113,7 @@ impl Fleet {
 /// Of a VM's copies, the one with the highest rank is the VM.
 pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     let liveliness = match copy.state {
-        VmState::Running => 4,
+        VmState::Running | VmState::Paused => 4,
         VmState::Arriving => 3,
         VmState::Failed | VmState::Unknown => 2,
         VmState::Leaving | VmState::Held => 1,

@@ -16,7 +16,7 @@ use crate::qemu::metal::{self, Mailbox};
 use crate::qemu::{Rig, poll, reached};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
-use crate::testbed::Options;
+use crate::testbed::{Host, Options};
 
 /// A precopy that has not paused the guest by then is taken not to converge.
 pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
@@ -36,8 +36,8 @@ pub(super) trait Contender {
 /// Call it once, in a sandbox. `None` means that the move did not converge.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
     let (plaintext, unthrottled) = (trial.mover != Mover::Decant, trial.gbit.is_none());
-    let [a, b] = ["a", "b"].map(|host| format!("-qmp {}", listen_at(&events_socket(host))));
-    let hosts: [(_, &[&str]); 2] = [("a", &[&a]), ("b", &[&b])];
+    let monitor = format!("-qmp {}", listen_at(Path::new(SANDBOXED_EVENTS)));
+    let hosts: [(_, &[&str]); 2] = [("a", &[&monitor]), ("b", &[&monitor])];
     let options = Options { plaintext, unthrottled, ..options };
     let rig = Rig::start(&hosts, trial.gbit.unwrap_or(1.0), options)?;
     match trial.mover {
@@ -60,7 +60,7 @@ fn measure(
     contender: &mut impl Contender,
 ) -> Result<Option<Sample>> {
     let sent_bytes = || rig.testbed.host("a").with_link(|link| link.sent_bytes());
-    let mut source_events = connect(&events_socket("a"))?;
+    let mut source_events = connect_to_events(rig.testbed.host("a"))?;
     let (cpu_before, sent_before) = (contender.cpu(), sent_bytes()?);
     let (started, written_before) = (clock::now(), source.written_gb()?);
     let mut destination_events = contender.start()?;
@@ -101,7 +101,7 @@ impl Contender for Decant<'_> {
             reserve.release(Arc::clone(&self.rig.testbed));
         }
         self.id = Some(self.rig.send("b", Postcopy::Auto)?);
-        connect(&events_socket("b"))
+        connect_to_events(self.rig.testbed.host("b"))
     }
 
     fn finish(&mut self) -> Result<(Seconds, Mailbox)> {
@@ -120,6 +120,19 @@ impl Contender for Decant<'_> {
 /// A monitor of a host's QEMU on which the lab only listens.
 pub(super) fn events_socket(host: &str) -> PathBuf {
     Path::new(DIRECTORY).join(format!("{host}.events"))
+}
+
+/// Where a QEMU that an agent launched has that monitor, under its own root directory.
+const SANDBOXED_EVENTS: &str = "/tmp/events";
+
+/// Connects to that monitor of a host's one QEMU, whoever launched it.
+fn connect_to_events(host: &Host) -> Result<Monitor> {
+    poll("QEMU to start", || {
+        let sandboxed = |pid| PathBuf::from(format!("/proc/{pid}/root{SANDBOXED_EVENTS}"));
+        let sockets = host.processes()?.into_iter().map(sandboxed);
+        let mut sockets = sockets.chain([events_socket(&host.name)]);
+        Ok(sockets.find_map(|socket| Monitor::connect(&socket, 20 * PRECOPY_TIME).ok()))
+    })
 }
 
 pub(super) fn listen_at(socket: &Path) -> String {

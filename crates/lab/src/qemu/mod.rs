@@ -36,7 +36,8 @@ const PATIENCE: Seconds = 300.0;
 pub struct Rig {
     /// The hosts.
     pub testbed: Arc<Testbed>,
-    images: PathBuf,
+    /// Where the guests are.
+    pub images: PathBuf,
 }
 
 impl Rig {
@@ -63,7 +64,7 @@ impl Rig {
     }
 
     /// Boots the VM on the first host.
-    fn boot(&self, memory_mib: u64, settings: serde_json::Value) -> Result<()> {
+    pub fn boot(&self, memory_mib: u64, settings: serde_json::Value) -> Result<()> {
         let (name, vmm, goals) = (VM.into(), "qemu".into(), Goals::default());
         let spec = VmSpec { name, memory_mib, vmm, group: None, settings, goals };
         let start = StartVm { spec, host: Some(self.testbed.hosts[0].name.clone()) };

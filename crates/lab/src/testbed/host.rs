@@ -171,6 +171,9 @@ impl Host {
         }
         unmount(&self.memory_dir, UnmountFlags::DETACH)?;
         self.mount()?;
+        for home in fs::read_dir(self.state_dir.join("vms")).into_iter().flatten() {
+            decant_vmm::output::release(&home?.path());
+        }
         fs::remove_dir_all(&self.state_dir)?;
         fs::create_dir(&self.state_dir)?;
         let Records { directories, files } = records.unwrap_or_default();
@@ -248,9 +251,12 @@ impl Host {
         Ok(())
     }
 
-    /// Its processes.
+    /// Its processes. A QEMU has a network namespace of its own, so it is known by its RAM file.
     pub fn processes(&self) -> Result<Vec<Pid>> {
-        self.link.netns.processes()
+        let ram = format!("mem-path={}/", self.memory_dir.display());
+        self.link.netns.processes(|process| {
+            fs::read_to_string(process.join("cmdline")).is_ok_and(|words| words.contains(&ram))
+        })
     }
 
     fn is_on(&self) -> bool {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
 
@@ -42,13 +43,15 @@ impl Netns {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 
-    /// The processes in it that have not exited.
-    pub fn processes(&self) -> Result<Vec<Pid>> {
+    /// The processes in it that have not exited, and any others whose directory in `/proc` is
+    /// `also_wanted`.
+    pub fn processes(&self, also_wanted: impl Fn(&Path) -> bool) -> Result<Vec<Pid>> {
         let own = self.0.metadata()?.ino();
         let pids = fs::read_dir("/proc")?.filter_map(|entry| {
             let entry = entry.ok()?;
             let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-            (fs::metadata(entry.path().join("ns/net")).ok()?.ino() == own).then_some(pid)
+            let namespace = fs::metadata(entry.path().join("ns/net")).ok()?.ino();
+            (namespace == own || also_wanted(&entry.path())).then_some(pid)
         });
         Ok(pids.collect())
     }

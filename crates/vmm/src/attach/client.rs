@@ -27,12 +27,14 @@ impl Client {
         let launch = Launch {
             name: plan.name.to_owned(),
             ram: plan.ram.to_owned(),
-            incoming: plan.incoming,
+            incoming: plan.migration.is_some(),
+            migration: plan.migration.map(String::from),
+            epoch: plan.epoch,
             settings: plan.settings.clone(),
             socket: plan.directory.join(SOCKET),
         };
         let text = serde_json::to_string(&launch).map_err(|e| Error::failed("start", e))?;
-        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan.directory)
+        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan.directory, None)
             .map_err(|e| Error::failed("start", e))?;
         let socket = Mutex::new(Some(process.await_start(|| Socket::connect(&launch.socket))?));
         let line = Line { process, path: launch.socket, socket };

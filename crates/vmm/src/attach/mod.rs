@@ -26,6 +26,12 @@ pub struct Launch {
     pub ram: PathBuf,
     /// Whether the guest comes from another host instead of booting.
     pub incoming: bool,
+    /// The id of the migration that brings an incoming guest.
+    #[serde(default)]
+    pub migration: Option<String>,
+    /// This copy's epoch. Of two copies of a VM, the one launched with the higher is the newer.
+    #[serde(default)]
+    pub epoch: u64,
     /// The VM's settings, which only the VMM understands.
     pub settings: serde_json::Value,
     /// Where to listen.

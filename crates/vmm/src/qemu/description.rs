@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::files::Files;
 use super::hazards;
+use crate::sandbox::PID_LIMIT;
 
 /// A host's `[vmm.NAME]` table for QEMU.
 #[derive(Clone, Debug, Deserialize)]
@@ -12,7 +14,7 @@ use super::hazards;
 pub struct Installation {
     /// QEMU itself, not a wrapper.
     pub binary: String,
-    /// Further arguments for every VM, each an option and perhaps a value: `"-sandbox on"`.
+    /// Further arguments for every VM, each an option and perhaps a value: `"-no-reboot"`.
     pub args: Vec<String>,
     /// The further arguments that a VM may ask for. A final `*` stands for any ending.
     pub allowed_args: Vec<String>,
@@ -20,12 +22,18 @@ pub struct Installation {
     pub directories: Vec<PathBuf>,
     /// The bridges that a VM may join.
     pub bridges: Vec<String>,
+    /// Directories besides `/usr` that every QEMU may read, for a QEMU that is installed elsewhere.
+    pub readable: Vec<PathBuf>,
+    /// Each QEMU's user and group id is this plus its pid, so the next 4,194,304 must be unused.
+    pub first_uid: u32,
 }
 
 impl Default for Installation {
     fn default() -> Self {
-        let (args, allowed_args, directories, bridges) = Default::default();
-        Self { binary: "qemu-system-x86_64".into(), args, allowed_args, directories, bridges }
+        let (args, allowed_args, directories, bridges, readable) = Default::default();
+        // Above the ranges that Debian and systemd hand out.
+        let (binary, first_uid) = ("qemu-system-x86_64".into(), 0x7000_0000);
+        Self { binary, args, allowed_args, directories, bridges, readable, first_uid }
     }
 }
 
@@ -82,9 +90,21 @@ pub struct Disk {
     pub cache: Cache,
     #[serde(default)]
     pub read_only: bool,
+    /// A qcow2 image's backing chain, nearest first. The names in the images are never followed.
+    #[serde(default)]
+    pub backing: Vec<Backing>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// A read-only image in a disk's backing chain.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backing {
+    pub path: PathBuf,
+    #[serde(default)]
+    pub format: Format,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     #[default]
@@ -110,15 +130,20 @@ pub struct Nic {
     pub mac: String,
 }
 
-impl Description {
-    pub fn uses_direct_io(&self) -> bool {
-        self.disks.iter().any(|disk| disk.cache == Cache::None)
-    }
-}
-
 impl Installation {
     pub(crate) fn validate(&self) -> Result<(), String> {
+        if !(1..=i32::MAX as u32 - PID_LIMIT).contains(&self.first_uid) {
+            return Err(format!("`first_uid` must start a range of {PID_LIMIT} ids below 2^31"));
+        }
+        if let Some(path) = self.readable.iter().find(|path| path.is_relative()) {
+            return Err(format!("`{}` in `readable` must be an absolute path", path.display()));
+        }
         self.args.iter().try_for_each(|argument| hazards::check(argument))
+    }
+
+    /// Whether this host can run a VM with these settings, and has its files.
+    pub(crate) fn check(&self, settings: &serde_json::Value) -> Result<(), String> {
+        Files::open(&self.accept(settings)?, &self.directories).map(drop)
     }
 
     /// Reads a VM's settings, if this host can run that VM and move it safely.
@@ -130,8 +155,6 @@ impl Installation {
         if vm.kernel.is_none() && vm.disks.is_empty() {
             return Err("there is nothing to boot: give a `kernel` or `disks`".into());
         }
-        let disks = vm.disks.iter().map(|disk| &disk.path);
-        vm.kernel.iter().chain(&vm.initrd).chain(disks).try_for_each(|it| self.check_file(it))?;
         if let Some(Nic { bridge, .. }) = vm.nics.iter().find(|n| !self.bridges.contains(&n.bridge))
         {
             return Err(format!("`{bridge}` is not among this host's `bridges`"));
@@ -152,20 +175,6 @@ impl Installation {
             return Ok(());
         }
         Err(format!("`{argument}` is not among this host's `allowed_args`"))
-    }
-
-    fn check_file(&self, path: &Path) -> Result<(), String> {
-        let shown = path.display();
-        // QEMU takes a comma for the start of another initrd.
-        if path.is_relative() || path.to_string_lossy().contains(',') {
-            return Err(format!("`{shown}` must be an absolute path, without a comma"));
-        }
-        let real = path.canonicalize().map_err(|error| format!("cannot use `{shown}`: {error}"))?;
-        let mut allowed = self.directories.iter().filter_map(|it| it.canonicalize().ok());
-        if allowed.any(|directory| real.starts_with(directory)) {
-            return Ok(());
-        }
-        Err(format!("`{shown}` is outside this host's `directories`"))
     }
 }
 
@@ -197,7 +206,7 @@ mod tests {
         let accept = |key: &str, value| {
             let mut settings = json!({ "accel": "tcg", "kernel": "/usr/bin/env" });
             settings[key] = value;
-            host.accept(&settings)
+            host.check(&settings)
         };
         accept("args", json!(["-no-reboot", "-device virtio-rng-pci"])).unwrap();
         for (key, value, hint) in [

@@ -32,7 +32,7 @@ const WORDS: &[(&[&str], &str)] = &[
 const OPTIONS: &[(&str, &str)] = &[
     (
         "drive blockdev hda hdb hdc hdd cdrom fda fdb sd mtdblock pflash fsdev virtfs snapshot",
-        "decant must know of all storage, to wait for its direct I/O; list it under `disks`",
+        "decant must know of all storage, to check it and wait for its reads; list it under `disks`",
     ),
     (
         "m M machine accel enable-kvm cpu numa mem-path mem-prealloc incoming loadvm daemonize",

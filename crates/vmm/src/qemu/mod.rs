@@ -6,78 +6,85 @@
 
 mod command;
 mod description;
+mod files;
 mod hazards;
 mod qmp;
+mod status;
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::fd::AsRawFd;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
+use self::command::Command;
 pub use self::description::Installation;
+use self::files::Files;
 pub use self::qmp::Monitor;
+use self::status::Status;
+use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};
 use crate::process::Memory;
-use crate::{Attachment, Error, Plan, Process, Vmm};
+use crate::{Attachment, Error, Plan, Process, Vmm, output};
 
-const PRELOAD: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
-
-// Files in the VMM's directory. The last two are empty, and tell a later agent what this one knew.
+// Files in the VMM's directory.
 const MONITOR: &str = "qmp";
+/// Device state on its way in or out. It exists only in QEMU's sandbox.
 const STATE: &str = "state";
-const DIRECT_IO: &str = "direct-io";
+/// Empty. Tells a later agent that the guest may have run here.
 const RESUMED: &str = "resumed";
+/// Tells a later agent why the guest has stopped, until that agent has asked QEMU.
+const STOPPED: &str = "stopped";
 
 /// Pausing waits for the disks, which can be slow.
 const CALL_TIME: Duration = Duration::from_secs(30);
 
 /// The version known to drain its disks as [`Vmm::await_device_writes`] needs.
-const DIRECT_IO_VERSION: (u64, u64) = (10, 0);
+const DRAINING_VERSION: (u64, u64) = (10, 0);
 
 pub(crate) struct Qemu {
     process: Process,
     memory: Memory,
     directory: PathBuf,
-    uses_direct_io: bool,
+    /// QEMU's own answer, once it has been asked.
+    has_disks: OnceLock<bool>,
     /// Whether QEMU's own migration may have been started since the guest last resumed.
     may_be_saving: AtomicBool,
     /// Connected when needed: a QEMU that waits for a page does not answer.
     monitor: Mutex<Option<Monitor>>,
+    /// Written only under the monitor's lock, so that an old poll cannot overwrite a resume.
+    stop_reason: Mutex<Option<String>>,
 }
 
 impl Qemu {
     pub fn launch(host: &Installation, plan: Plan<'_>) -> Result<Self, Error> {
+        let refused = |reason: String| Error::failed("start", reason);
         let failed = |error: io::Error| Error::failed("start", error);
-        let vm = host.accept(plan.settings).map_err(|reason| Error::failed("start", reason))?;
-        if vm.uses_direct_io() {
-            File::create(plan.directory.join(DIRECT_IO)).map_err(failed)?;
-        }
-        let taps: Vec<_> = vm.nics.iter().map(|_| new_tap_name()).collect();
-        let ram_bytes = fs::metadata(plan.ram).map_err(failed)?.len();
-        let command = command::command(host, &vm, plan, ram_bytes, &taps);
-        let (_preload, variable) = offer_preload().map_err(failed)?;
-        let process = Process::spawn(&command, &variable, plan.directory).map_err(failed)?;
+        let vm = host.accept(plan.settings).map_err(refused)?;
+        let files = Files::open(&vm, &host.directories).map_err(refused)?;
+        output::create_bounded(plan.directory).map_err(failed)?;
+        let command = Command::new(host, &vm, &files, plan).map_err(failed)?;
+        let restore_paths = command.path_restorer();
+        let process = command.spawn(plan.directory).map_err(failed)?;
         let socket = plan.directory.join(MONITOR);
-        let monitor = process.await_start(|| Monitor::connect(&socket, CALL_TIME))?;
-        if vm.uses_direct_io() && monitor.version != DIRECT_IO_VERSION {
-            let reason = "direct I/O is known to be safe only with QEMU 10.0";
-            return Err(Error::failed("start", reason));
-        }
-        for (nic, tap) in vm.nics.iter().zip(&taps) {
-            join_bridge(tap, &nic.bridge).map_err(|error| Error::failed("join a bridge", error))?;
-        }
+        let monitor = match process.await_start(|| Monitor::connect(&socket, CALL_TIME)) {
+            Err(Error::Failed { action, reason }) => {
+                return Err(Error::Failed { action, reason: restore_paths(reason) });
+            }
+            started => started?,
+        };
         let qemu = Self {
             may_be_saving: AtomicBool::new(false),
             monitor: Mutex::new(Some(monitor)),
             ..Self::reattach(process, plan.directory, plan.ram)?
         };
         qemu.talk("start", configure)?;
+        // Refuses a QEMU whose disks cannot be waited for now, rather than at the first move.
+        qemu.await_device_writes()?;
         Ok(qemu)
     }
 
@@ -86,9 +93,10 @@ impl Qemu {
             memory: process.inspect(ram).map_err(|error| process.blame("be inspected", error))?,
             process,
             directory: directory.into(),
-            uses_direct_io: directory.join(DIRECT_IO).exists(),
+            has_disks: OnceLock::new(),
             may_be_saving: AtomicBool::new(true),
             monitor: Mutex::new(None),
+            stop_reason: Mutex::new(fs::read_to_string(directory.join(STOPPED)).ok()),
         })
     }
 
@@ -97,24 +105,50 @@ impl Qemu {
         action: &'static str,
         dialogue: impl FnOnce(&mut Monitor) -> io::Result<T>,
     ) -> Result<T, Error> {
-        let mut kept = self.monitor.lock();
-        let talk = || {
-            let mut monitor = match kept.take() {
-                Some(monitor) => monitor,
-                None => Monitor::connect(&self.directory.join(MONITOR), CALL_TIME)?,
-            };
-            monitor.allow(CALL_TIME);
-            let outcome = dialogue(&mut monitor)?;
-            *kept = Some(monitor);
-            Ok(outcome)
-        };
-        talk().map_err(|error| self.process.blame(action, error))
+        let outcome = self.talk_on(&mut self.monitor.lock(), dialogue);
+        outcome.map_err(|error| self.process.blame(action, error))
     }
 
-    fn state_file(&self) -> (PathBuf, serde_json::Value) {
+    fn talk_on<T>(
+        &self,
+        kept: &mut Option<Monitor>,
+        dialogue: impl FnOnce(&mut Monitor) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut monitor = match kept.take() {
+            Some(monitor) => monitor,
+            None => Monitor::connect(&self.directory.join(MONITOR), CALL_TIME)?,
+        };
+        monitor.allow(CALL_TIME);
+        let outcome = dialogue(&mut monitor)?;
+        *kept = Some(monitor);
+        Ok(outcome)
+    }
+
+    fn refresh_status(&self, monitor: &mut Monitor) -> io::Result<Status> {
+        let status = Status::query(monitor)?;
+        self.set_stop_reason(status.reason(monitor)?);
+        Ok(status)
+    }
+
+    fn set_stop_reason(&self, reason: Option<String>) {
+        let mut known = self.stop_reason.lock();
+        if *known != reason {
+            let path = self.directory.join(STOPPED);
+            // A failure only leaves the next agent wrong until its first poll.
+            let _ =
+                reason.as_ref().map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it));
+            *known = reason;
+        }
+    }
+
+    fn state_channels(&self) -> serde_json::Value {
         let path = self.directory.join(STATE);
         let address = json!({ "transport": "file", "filename": path, "offset": 0 });
-        (path, json!([{ "channel-type": "main", "addr": address }]))
+        json!([{ "channel-type": "main", "addr": address }])
+    }
+
+    fn open_state(&self) -> io::Result<File> {
+        self.process.open_file(&self.directory.join(STATE), File::options().read(true).write(true))
     }
 }
 
@@ -125,34 +159,40 @@ impl Vmm for Qemu {
 
     /// QEMU's own migration stops the guest, and only after its set-up, which is half of its time.
     fn pause(&self) -> Result<(), Error> {
-        let (_, channels) = self.state_file();
-        self.may_be_saving.store(true, Ordering::Relaxed);
-        self.talk("pause", |monitor| monitor.migrate("migrate", json!({ "channels": channels })))
+        self.talk("pause", |monitor| {
+            // Saving would overwrite the run state, and an abort would then revive the guest.
+            if let Status::Halted(cause) = self.refresh_status(monitor)? {
+                return Err(io::Error::other(format!("the guest has stopped for good ({cause})")));
+            }
+            self.may_be_saving.store(true, Ordering::Relaxed);
+            monitor.migrate("migrate", json!({ "channels": self.state_channels() }))
+        })
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
-        let (path, _) = self.state_file();
         let read = || {
-            let devices = fs::read(&path)?;
-            fs::remove_file(&path)?;
+            let (file, mut devices) = (self.open_state()?, Vec::new());
+            // Enough for the engine to see that it is too much.
+            (&file).take(MAX_STATE_BYTES as u64).read_to_end(&mut devices)?;
+            file.set_len(0)?;
             io::Result::Ok(pack(&console::read(&self.directory, 0)?, &devices))
         };
-        read().map_err(|error| Error::failed("save its state", error))
+        read().map_err(|error| self.process.blame("save its state", error))
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
-        let (path, channels) = self.state_file();
         self.talk("load the state", |monitor| {
             let (output, devices) = unpack(state).ok_or(io::Error::other("it is not QEMU's"))?;
             console::restore(&self.directory, &output)?;
-            fs::write(&path, devices)?;
-            let arguments = json!({ "channels": channels, "exit-on-error": false });
+            let mut file = self.open_state()?;
+            file.write_all(devices)?;
+            let arguments = json!({ "channels": self.state_channels(), "exit-on-error": false });
             // Only its log says which device disagreed.
             monitor.migrate("migrate-incoming", arguments).map_err(|error| {
                 let words = Process::last_words(&self.directory).unwrap_or_default();
                 io::Error::other(format!("{error}; {words}"))
             })?;
-            fs::remove_file(&path)
+            file.set_len(0)
         })
     }
 
@@ -163,7 +203,11 @@ impl Vmm for Qemu {
                 self.may_be_saving.store(false, Ordering::Relaxed);
             }
             File::create(self.directory.join(RESUMED))?;
+            if let Status::Halted(_) = self.refresh_status(monitor)? {
+                return Ok(());
+            }
             monitor.call("cont", json!({}))?;
+            self.set_stop_reason(None);
             // Tells the switches where the guest's addresses are now. Times are in milliseconds.
             let schedule = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });
             monitor.call("announce-self", schedule).map(drop)
@@ -176,14 +220,44 @@ impl Vmm for Qemu {
     }
 
     /// A direct read pins its buffer first, which tracking sees, and fills it later, which it does
-    /// not. QEMU has no command to wait for its disks, but does so before any transaction.
+    /// not. FUSE and CIFS may read that way whatever a disk's `cache` says, so every disk counts.
+    /// QEMU has no command to wait for its disks, but does so before any transaction.
     fn await_device_writes(&self) -> Result<(), Error> {
-        if !self.uses_direct_io {
+        if self.has_disks.get() == Some(&false) {
             return Ok(());
         }
         self.talk("wait for its disks", |monitor| {
+            if self.has_disks.get().is_none() {
+                let has_disks = monitor.call("query-block", json!({}))? != json!([]);
+                if has_disks && monitor.version != DRAINING_VERSION {
+                    return Err(io::Error::other("only QEMU 10.0 is known to do that safely"));
+                }
+                self.has_disks.get_or_init(|| has_disks);
+            }
             monitor.call("transaction", json!({ "actions": [] })).map(drop)
         })
+    }
+
+    /// The retry cannot start a second copy. On a source, `pause` holds the monitor until QEMU is
+    /// in `postmigrate`, which only `resume` ends. A destination inherits `io-error` with the
+    /// device state, and is left alone until its first `resume`.
+    fn poll_status(&self) {
+        let Some(mut kept) = self.monitor.try_lock() else { return };
+        if !self.has_run().unwrap_or(false) {
+            return;
+        }
+        // If QEMU does not answer, its last answer stands.
+        let _ = self.talk_on(&mut kept, |monitor| {
+            let is_saving = self.may_be_saving.load(Ordering::Relaxed) && monitor.is_migrating()?;
+            if self.refresh_status(monitor)? == Status::IoError && !is_saving {
+                monitor.call("cont", json!({}))?;
+            }
+            Ok(())
+        });
+    }
+
+    fn stop_reason(&self) -> Option<String> {
+        self.stop_reason.lock().clone()
     }
 
     fn kill(&self) {
@@ -198,27 +272,6 @@ impl Vmm for Qemu {
 fn configure(monitor: &mut Monitor) -> io::Result<()> {
     monitor.enable(&["events", "x-ignore-shared", "late-block-activate"])?;
     monitor.call("migrate-set-parameters", json!({ "max-bandwidth": 1_u64 << 40 })).map(drop)
-}
-
-/// The library as a file in memory, and the variable that makes a child load it while that is open.
-fn offer_preload() -> io::Result<(File, String)> {
-    let mut file = File::from(memfd_create("decant-preload", MemfdFlags::CLOEXEC)?);
-    file.write_all(PRELOAD)?;
-    let variable = format!("LD_PRELOAD=/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
-    Ok((file, variable))
-}
-
-fn new_tap_name() -> String {
-    format!("vm{:012x}", rand::random::<u64>() >> 16)
-}
-
-fn join_bridge(tap: &str, bridge: &str) -> io::Result<()> {
-    let mut ip = std::process::Command::new("ip");
-    let output = ip.args(["link", "set", "dev", tap, "master", bridge, "up"]).output()?;
-    if output.status.success() {
-        return Ok(());
-    }
-    Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim()))
 }
 
 /// The saved state: the console's offset, length and bytes, then QEMU's own stream.

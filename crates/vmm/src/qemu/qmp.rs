@@ -80,12 +80,17 @@ impl Monitor {
     /// Ends any migration of QEMU's own, which would stop a guest that was resumed under it.
     pub(super) fn abandon_migration(&mut self) -> io::Result<()> {
         self.call("migrate_cancel", json!({}))?;
-        while !self.call("query-migrate", json!({}))?["status"].as_str().is_none_or(is_over)
+        while self.is_migrating()?
             || self.call("query-status", json!({}))?["status"] == "finish-migrate"
         {
             std::thread::sleep(Duration::from_micros(200));
         }
         Ok(())
+    }
+
+    /// Whether QEMU's own migration is under way.
+    pub(super) fn is_migrating(&mut self) -> io::Result<bool> {
+        Ok(!self.call("query-migrate", json!({}))?["status"].as_str().is_none_or(is_over))
     }
 
     fn receive_until(&mut self, is_wanted: impl Fn(&Value) -> bool) -> io::Result<Value> {

@@ -5,6 +5,7 @@ mod events;
 mod metrics;
 mod openapi;
 mod page;
+mod stopped;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -1,0 +1,154 @@
+//! Confines a VMM, so that a guest that takes it over gains nothing but what the guest had.
+//!
+//! The process gets a user id of its own, no capabilities, no network, and a root directory that
+//! holds only the system's programs and what was added here. Everything else that it needs, the
+//! agent opens and passes as a descriptor.
+
+use std::ffi::CString;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read};
+use std::os::fd::{OwnedFd, RawFd};
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use command_fds::{CommandFdExt, FdMapping};
+use nix::sched::{CloneFlags, unshare};
+use rustix::fs::Mode;
+use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::mount::{mount, mount_bind, mount_change, mount_remount, unmount};
+use rustix::process::{chdir, pivot_root, umask};
+
+/// Linux's pids are all below this.
+pub(crate) const PID_LIMIT: u32 = 1 << 22;
+
+/// Programs, libraries and firmware. Those that exist are shown read-only.
+const SYSTEM: [&str; 4] = ["/usr", "/bin", "/lib", "/lib64"];
+const DEVICES: [&str; 2] = ["/dev/null", "/dev/urandom"];
+
+/// All that the process can write to its root directory, which is in memory.
+const SCRATCH_BYTES: u64 = 80 << 20;
+
+/// What a process that is yet to be started will be able to reach.
+pub(crate) struct Sandbox {
+    first_uid: u32,
+    /// An existing directory, on which the new root is built in the new namespace alone.
+    mount_point: PathBuf,
+    ram: PathBuf,
+    readable: Vec<PathBuf>,
+    copies: Vec<(PathBuf, Box<dyn Read + Send>)>,
+    copied_bytes: u64,
+    scratch_files: Vec<PathBuf>,
+    descriptors: Vec<FdMapping>,
+}
+
+impl Sandbox {
+    /// The process will own the file `ram`, and find it at the same path.
+    pub fn new(first_uid: u32, mount_point: &Path, ram: &Path, readable: &[PathBuf]) -> Self {
+        let system = SYSTEM.into_iter().map(PathBuf::from).filter(|path| path.exists());
+        Self {
+            first_uid,
+            mount_point: mount_point.into(),
+            ram: ram.into(),
+            readable: system.chain(readable.iter().cloned()).collect(),
+            copies: Vec::new(),
+            copied_bytes: 0,
+            scratch_files: Vec::new(),
+            descriptors: Vec::new(),
+        }
+    }
+
+    /// Gives the process a descriptor, and returns its number there. The first is 3.
+    pub fn pass(&mut self, descriptor: impl Into<OwnedFd>) -> RawFd {
+        let child_fd = 3 + self.descriptors.len() as RawFd;
+        self.descriptors.push(FdMapping { parent_fd: descriptor.into(), child_fd });
+        child_fd
+    }
+
+    /// Puts a read-only copy of the first `bytes` of `contents` at `path`.
+    pub fn copy(&mut self, path: &str, contents: impl Read + Send + 'static, bytes: u64) {
+        self.copies.push((path.into(), Box::new(contents.take(bytes))));
+        self.copied_bytes += bytes;
+    }
+
+    /// Puts an empty file at `path`, which the process can write to but not replace.
+    pub fn add_scratch_file(&mut self, path: PathBuf) {
+        self.scratch_files.push(path);
+    }
+
+    /// Starts `command` inside, still as root, and closes our copies of its descriptors.
+    pub fn spawn(&mut self, mut command: Command) -> io::Result<Child> {
+        command.env_clear().env("PATH", "/usr/local/bin:/usr/bin:/bin");
+        command.fd_mappings(std::mem::take(&mut self.descriptors)).map_err(io::Error::other)?;
+        // Namespaces belong to a thread, and pass to its children. This thread then ends.
+        let spawn = move || {
+            let explain = |error| io::Error::other(format!("cannot make its sandbox: {error}"));
+            self.enter().map_err(explain)?;
+            command.spawn()
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().name("sandbox".into());
+            thread.spawn_scoped(scope, spawn)?.join().expect("making a sandbox does not panic")
+        })
+    }
+
+    /// Gives the RAM file to the user of process `pid`, and returns a command that becomes that
+    /// user. A pid is unique while its process lives, so no record of users is needed.
+    pub fn assign_user(self, pid: u32) -> io::Result<String> {
+        let id = self.first_uid + pid;
+        chown(&self.ram, Some(id), Some(id))?;
+        Ok(format!(
+            "setpriv --reuid {id} --regid {id} --clear-groups --no-new-privs \
+             --inh-caps -all --bounding-set -all"
+        ))
+    }
+
+    /// Moves the calling thread into new namespaces, under a new root directory.
+    fn enter(&mut self) -> io::Result<()> {
+        unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWNET | CloneFlags::CLONE_NEWIPC)?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        umask(Mode::from_raw_mode(0o022));
+
+        // The working directory keeps the RAM file in reach, even if the new root covers it.
+        let (ram_directory, ram_name) =
+            self.ram.parent().zip(self.ram.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
+        chdir(ram_directory)?;
+        let size = self.copied_bytes + SCRATCH_BYTES;
+        let options = CString::new(format!("size={size},nr_inodes=1024,mode=0755"))?;
+        let root = &self.mount_point;
+        mount("decant", root, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)?;
+
+        let inside = |path: &Path| root.join(path.strip_prefix("/").unwrap_or(path));
+        fs::create_dir(root.join("tmp"))?;
+        fs::set_permissions(root.join("tmp"), Permissions::from_mode(0o1777))?;
+        for (path, contents) in &mut self.copies {
+            io::copy(contents, &mut create(&inside(path))?)?;
+        }
+        for path in &self.scratch_files {
+            create(&inside(path))?.set_permissions(Permissions::from_mode(0o666))?;
+        }
+        for device in DEVICES.map(Path::new) {
+            create(&inside(device))?;
+            mount_bind(device, inside(device))?;
+        }
+        create(&inside(&self.ram))?;
+        mount_bind(ram_name, inside(&self.ram))?;
+        for directory in &self.readable {
+            fs::create_dir_all(inside(directory))?;
+            mount_bind(directory, inside(directory))?;
+            let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
+            mount_remount(inside(directory), MountFlags::BIND | flags, "")?;
+        }
+
+        // As pivot_root(2) describes: the old root lands on top of the new, and is taken off.
+        chdir(root)?;
+        pivot_root(".", ".")?;
+        unmount(".", UnmountFlags::DETACH)?;
+        Ok(chdir("/")?)
+    }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    File::create(path)
+}

@@ -1,0 +1,8 @@
+//! The QEMU adapter, with a real QEMU running Linux. `scripts/install-qemu` installs it.
+
+mod fuse;
+mod handover;
+mod sandbox;
+mod stopped;
+mod support;
+mod tracking;
