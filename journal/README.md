@@ -24,12 +24,13 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host that lies](lying-hosts.md), and [saying only what is known](final-answers.md): `unknown` VMs, final outcomes, true causes.
 - [What 400 real agents broke](four-hundred-agents.md).
-- For operators: [the package](packaging.md), [renewing certificates](renewing-certificates.md), [events and metrics](watching-the-fleet.md).
+- For operators: [the package](packaging.md), [renewing](renewing-certificates.md) and [revoking](revoking-certificates.md) certificates, [events and metrics](watching-the-fleet.md).
 
 ## Proof, and what it broke
 
 - The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
+- [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
 - [Separate machines](separate-machines.md): a checker with no common clock, and what wrong clocks broke.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.

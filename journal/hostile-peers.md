@@ -21,7 +21,7 @@ No impostor got a page or changed anything. The faults were elsewhere; we saw ea
 - **A cap for each address.** One source rightly opens 18 connections for each of a dozen migrations at once, so any safe cap is near the whole lobby.
 - **Push out the oldest of the busiest address.** Chosen: nothing to tune, and it costs nothing until the lobby is full. The whole test takes about 2 s.
 
-We did not measure how fast a crowd must return to beat the old rule. A crowd with hundreds of addresses still beats the new one.
+We did not measure how fast a crowd must return to beat the old rule. A crowd with hundreds of addresses still beats the new one. (It took only 64: see [floods](floods.md).)
 
 ## A wrong guess
 

@@ -14,7 +14,7 @@ use decant_api::agent::{
 };
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec, VmState, openapi};
 use decant_engine::Move;
-use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines};
+use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines, revocation_routes};
 use decant_trust::{Identity, Principal};
 use futures_util::{Stream, StreamExt};
 
@@ -27,6 +27,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(900);
 
 pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
     let gate = agent.gate.clone();
+    let revocations = revocation_routes(identity.clone());
     let routes = Router::new()
         .route("/v1/report", get(report))
         .route("/v1/watch", get(watch))
@@ -43,7 +44,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .route("/v1/openapi.json", get(async |_: Reader| Json(openapi::agent())))
         .route("/metrics", get(move |caller, agent| scrape(caller, agent, identity.clone())))
         .with_state(agent);
-    audited(gate.guard(routes), drop)
+    audited(gate.guard(routes).merge(revocations), drop)
 }
 
 /// The agent, for a caller who may read.

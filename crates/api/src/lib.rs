@@ -9,6 +9,7 @@ mod migration;
 pub mod openapi;
 pub mod overview;
 mod problem;
+mod revocation;
 pub mod rollout;
 mod vm;
 
@@ -16,6 +17,7 @@ pub use bandwidth::Bandwidth;
 pub use migration::{Channels, Failure, FailureKind, Fate, Latency, Round};
 pub use migration::{Figures, Goals, Mark, Migration, MigrationId, Milestone, Phase, Postcopy};
 pub use problem::{Problem, ProblemKind};
+pub use revocation::RevocationList;
 pub use vm::{Console, Vm, VmSpec, VmState};
 
 /// A state, spelt as in the API, and without the details that some states carry.

@@ -60,7 +60,7 @@ enum Command {
     Events(events::Args),
     /// Check this machine and the fleet, and say how to mend what is wrong
     Doctor(doctor::Args),
-    /// Make a certificate authority and its certificates, or renew them
+    /// Make a certificate authority and its certificates, or renew or revoke them
     Certs(certs::Args),
     /// Run a host's agent
     #[command(after_help = "Example:\n  sudo decant agent --config /etc/decant/agent.toml")]
@@ -120,7 +120,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Man { dir } => manual::write_pages(&dir),
         Command::Events(args) => args.run(&session.open()?).await,
-        Command::Certs(args) => args.run(session.output()),
+        Command::Certs(args) => args.run(&session).await,
         Command::Agent { config } => {
             logs::start()?;
             Ok(decant_agent::run(&config).await?)

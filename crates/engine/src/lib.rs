@@ -21,8 +21,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{JoinHandle, Scope};
 
-use decant_api::MigrationId;
 use decant_api::agent::{Attempt, Outgoing};
+use decant_api::{MigrationId, Phase};
+use decant_protocol::handover;
 use decant_protocol::handshake::Format;
 pub use decant_protocol::handshake::ZeroPages;
 use decant_trust::Identity;
@@ -176,6 +177,22 @@ impl Host {
             return Err(Error::Duplicate(attempt.id));
         }
         Ok(())
+    }
+
+    /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then on
+    /// that could kill the VM, and would take nothing from a peer that has its memory already.
+    fn close_if_revoked(&self, connection: &net::Connection, this: &Move) {
+        let Some(identity) = &self.settings.identity else { return };
+        let this = this.clone();
+        connection.close_if_revoked(identity, move || {
+            // A source tells of its handover by its phase, and a destination first by its step.
+            let is_first_step = matches!(
+                this.standing().0,
+                Step::Source(handover::source::Step::Precopy)
+                    | Step::Destination(handover::destination::Step::Receiving)
+            );
+            !(is_first_step && matches!(this.migration().phase, Phase::Setup | Phase::Active))
+        });
     }
 
     /// Records a new attempt.

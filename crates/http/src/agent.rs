@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Delta, Fence, Outgoing, Release, Report, Stamp};
-use decant_api::{Console, Migration, MigrationId, Vm, VmSpec};
+use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
 
@@ -42,6 +42,16 @@ impl AgentClient {
     /// The host's stamp now. Every watch then gets a later one.
     pub async fn stamp(&self) -> Result<Stamp, Error> {
         self.0.get(&["stamp"]).await
+    }
+
+    /// The revocation list that it enforces.
+    pub async fn revocations(&self) -> Result<RevocationList, Error> {
+        self.0.get(&["revocations"]).await
+    }
+
+    /// Offers a revocation list, and gives the one that it then enforces.
+    pub async fn offer_revocations(&self, list: &RevocationList) -> Result<RevocationList, Error> {
+        self.0.call(Method::PUT, &["revocations"], list).await
     }
 
     /// Boots a VM.

@@ -1,5 +1,9 @@
 //! The audit trail: who asked for what, and what the answer was.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
@@ -7,6 +11,7 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use decant_api::events::Command;
 use decant_trust::Principal;
+use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::handler::invalid;
@@ -17,6 +22,27 @@ pub const AUDIT: &str = "audit";
 /// A ticket lets its holder take a VM, and settings may hold anything.
 const SECRETS: [&str; 2] = ["ticket", "settings"];
 const MAX_CHARS: usize = 1000;
+/// Hosts and monitors may change nothing. Only this many of each one's tries are recorded in a
+/// period, so that it can neither fill a disk nor push operators' commands out of the events.
+const MAX_REFUSALS: u32 = 20;
+const PERIOD: Duration = Duration::from_secs(3600);
+
+/// For each host or monitor, when its period began and how many tries it has made since.
+#[derive(Clone, Default)]
+struct Refusals(Arc<Mutex<HashMap<Principal, (Instant, u32)>>>);
+
+impl Refusals {
+    /// Counts a try, and gives its number in the period.
+    fn count(&self, principal: &Principal) -> u32 {
+        let (mut all, fresh) = (self.0.lock(), (Instant::now(), 0));
+        let period = all.entry(principal.clone()).or_insert(fresh);
+        if period.0.elapsed() > PERIOD {
+            *period = fresh;
+        }
+        period.1 = period.1.saturating_add(1);
+        period.1
+    }
+}
 
 /// Logs every request that may change something, and tells `answered` of it.
 ///
@@ -26,10 +52,18 @@ pub fn audited(
     router: Router,
     answered: impl Fn(Command) + Clone + Send + Sync + 'static,
 ) -> Router {
-    router.layer(from_fn(move |request, next| audit(request, next, answered.clone())))
+    let refusals = Refusals::default();
+    router.layer(from_fn(move |request, next| {
+        audit(request, next, refusals.clone(), answered.clone())
+    }))
 }
 
-async fn audit(request: Request, next: Next, answered: impl Fn(Command)) -> Response {
+async fn audit(
+    request: Request,
+    next: Next,
+    refusals: Refusals,
+    answered: impl Fn(Command),
+) -> Response {
     if request.method().is_safe() {
         return next.run(request).await;
     }
@@ -41,7 +75,16 @@ async fn audit(request: Request, next: Next, answered: impl Fn(Command)) -> Resp
     let asked = shorten(&format!("{} {}", request.method(), request.uri().path()));
     let (body, request) = match principal {
         // These are about to be refused, and must not be able to fill our memory first.
-        Some(Principal::Host(_) | Principal::Monitor(_)) => (None, Ok(request)),
+        Some(it @ (Principal::Host(_) | Principal::Monitor(_))) => {
+            let tries = refusals.count(it);
+            if tries == MAX_REFUSALS + 1 {
+                tracing::warn!(target: AUDIT, who, "audit: leaving out this caller's further refusals for up to an hour");
+            }
+            if tries > MAX_REFUSALS {
+                return next.run(request).await;
+            }
+            (None, Ok(request))
+        }
         _ => read_body(request).await,
     };
     let shown = body.as_ref().map(tracing::field::display);

@@ -5,7 +5,7 @@
 
 use std::marker::PhantomData;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::agent::{FEATURES_HEADER, Fence, PAUSED_FEATURE};
 use decant_api::{Problem, ProblemKind};
@@ -26,6 +26,10 @@ use crate::{PING_INTERVAL, PING_TIMEOUT};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+/// A server's words are logged and kept, and it may be hostile.
+const MAX_MESSAGE_CHARS: usize = 4096;
+/// A connection that closes this soon may have been refused for its certificate.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
 /// Why a call gave no result.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -58,21 +62,21 @@ impl From<Error> for Problem {
 #[derive(Clone, Debug)]
 pub(crate) struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
-    address: SocketAddr,
-    server: Principal,
+    connector: Connector,
     fence: Option<String>,
 }
 
 impl Client {
     pub fn new(address: SocketAddr, server: Principal, identity: Option<&Identity>) -> Self {
+        let connector = Connector { address, server, identity: identity.cloned() };
         let http = legacy::Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .pool_idle_timeout(None)
             .http2_only(true)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
-            .build(Connector { address, server: server.clone(), identity: identity.cloned() });
-        Self { http, address, server, fence: None }
+            .build(connector.clone());
+        Self { http, connector, fence: None }
     }
 
     pub fn fenced(self, fence: &Fence) -> Self {
@@ -125,18 +129,32 @@ impl Client {
         }
         let request = request
             .method(method)
-            .uri(format!("http://{}/v1{path}", self.address))
+            .uri(format!("http://{}/v1{path}", self.connector.address))
             .header(CONTENT_TYPE, "application/json")
             .body(body.into())
             .map_err(|error| self.unanswered(&error))?;
-        let response = tokio::time::timeout(REQUEST_TIMEOUT, self.http.request(request))
+        let started = Instant::now();
+        let outcome = tokio::time::timeout(REQUEST_TIMEOUT, self.http.request(request))
             .await
-            .map_err(|error| self.unanswered(&error))?
-            .map_err(|error| self.failure(innermost(&error), !error.is_connect()))?;
+            .map_err(|error| self.unanswered(&error))?;
+        let response = match outcome {
+            Ok(response) => response,
+            Err(error) if error.is_connect() => return Err(self.failure(innermost(&error), false)),
+            Err(error) => {
+                if started.elapsed() < REFUSAL_TIME
+                    && let Ok(Some(cause)) =
+                        tokio::time::timeout(REFUSAL_TIME, self.connector.refusal()).await
+                {
+                    return Err(self.unanswered(&cause));
+                }
+                return Err(self.unanswered(&error));
+            }
+        };
         if response.status().is_success() {
             Ok(response.into_body())
         } else {
-            Err(Error::Refused(self.read(response.into_body()).await?))
+            let problem: Problem = self.read(response.into_body()).await?;
+            Err(Error::Refused(Problem { message: shorten(&problem.message), ..problem }))
         }
     }
 
@@ -155,11 +173,12 @@ impl Client {
     }
 
     fn failure(&self, cause: impl ToString, sent: bool) -> Error {
-        let server = match &self.server {
-            Principal::Controller(_) => format!("the controller at {}", self.address),
-            other => format!("{other} at {}", self.address),
+        let Connector { address, server, .. } = &self.connector;
+        let server = match server {
+            Principal::Controller(_) => format!("the controller at {address}"),
+            other => format!("{other} at {address}"),
         };
-        let mut cause = cause.to_string();
+        let mut cause = shorten(&cause.to_string());
         // rustls explains this with a link to its manual, and HTTP/2 passes on only the text.
         if cause.contains("close_notify") {
             cause = "the connection was closed without warning; it may have been killed".into();
@@ -171,6 +190,10 @@ impl Client {
 /// The cause that is worth showing: the layers round it say only that a request failed.
 pub fn innermost(error: &dyn std::error::Error) -> &dyn std::error::Error {
     error.source().map_or(error, |source| innermost(source))
+}
+
+fn shorten(message: &str) -> String {
+    message.chars().take(MAX_MESSAGE_CHARS).collect()
 }
 
 fn json(value: &impl Serialize) -> String {

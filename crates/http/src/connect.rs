@@ -2,15 +2,18 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use decant_trust::{Flaw, Identity, Principal};
-use futures_util::future::BoxFuture;
+use futures_util::{future::BoxFuture, task::AtomicWaker};
 use hyper::Uri;
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls};
 
@@ -39,7 +42,74 @@ impl Connector {
         let socket = TcpStream::connect(self.address).await?;
         socket.set_nodelay(true)?;
         let Some(identity) = self.identity else { return Ok(Box::new(socket)) };
-        Ok(Box::new(secure(socket, &self.server, &identity).await?))
+        let stream = secure(socket, &self.server, &identity).await?;
+        Ok(Box::new(Revocable::new(stream, &identity)))
+    }
+
+    /// Why the server refuses our certificate, if it does. In TLS 1.3 it says so only after our
+    /// side of the handshake is over, and the HTTP client takes that for a closed connection.
+    pub async fn refusal(&self) -> Option<io::Error> {
+        let outcome = certificate_expiry(self.address, &self.server, self.identity.as_ref()?).await;
+        outcome.err().filter(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    }
+}
+
+/// A connection that fails once its server's certificate is revoked.
+struct Revocable {
+    stream: TlsStream<TcpStream>,
+    revoked: Arc<Revoked>,
+}
+
+#[derive(Default)]
+struct Revoked {
+    flag: AtomicBool,
+    reader: AtomicWaker,
+}
+
+impl Revocable {
+    fn new(stream: TlsStream<TcpStream>, identity: &Identity) -> Self {
+        let chain = stream.get_ref().1.peer_certificates().expect("the server has been verified");
+        let revoked = Arc::<Revoked>::default();
+        identity.on_revocation(chain[0].clone(), &revoked, |revoked| {
+            revoked.flag.store(true, SeqCst);
+            revoked.reader.wake();
+        });
+        Self { stream, revoked }
+    }
+}
+
+impl AsyncRead for Revocable {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.revoked.reader.register(context.waker());
+        if self.revoked.flag.load(SeqCst) {
+            return Poll::Ready(Err(io::Error::other(format!(
+                "its certificate {}",
+                Flaw::Revoked
+            ))));
+        }
+        Pin::new(&mut self.stream).poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Revocable {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 
@@ -86,9 +156,17 @@ fn explain(error: io::Error) -> io::Error {
         (None, rustls::Error::InvalidMessage(_)) => {
             io::Error::other("it does not speak TLS; if it has `plaintext = true`, so must callers")
         }
-        (None, rustls::Error::AlertReceived(alert)) => io::Error::other(format!(
-            "it does not trust our certificate ({alert:?}); check its `ca.pem` and its clock"
-        )),
+        (None, rustls::Error::AlertReceived(alert)) => {
+            let cause = match alert {
+                rustls::AlertDescription::CertificateRevoked => {
+                    format!("it says that our certificate {}", Flaw::Revoked)
+                }
+                _ => format!(
+                    "it does not trust our certificate ({alert:?}); check its `ca.pem` and its clock"
+                ),
+            };
+            io::Error::new(io::ErrorKind::PermissionDenied, cause)
+        }
         (None, _) => error,
     }
 }

@@ -7,7 +7,7 @@ use decant_api::controller::{
 };
 use decant_api::events::Event;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
-use decant_api::{Console, Migration, MigrationId, Vm};
+use decant_api::{Console, Migration, MigrationId, RevocationList, Vm};
 use decant_trust::{Identity, Principal};
 use hyper::Method;
 
@@ -34,6 +34,16 @@ impl ControllerClient {
     /// The index of the address that it will ask first: after a call that worked, the leader's.
     pub fn leader(&self) -> usize {
         self.0.current()
+    }
+
+    /// The revocation list that it enforces.
+    pub async fn revocations(&self) -> Result<RevocationList, Error> {
+        self.0.get(&["revocations"]).await
+    }
+
+    /// Offers a revocation list, and gives the one that it then enforces.
+    pub async fn offer_revocations(&self, list: &RevocationList) -> Result<RevocationList, Error> {
+        self.0.call(Method::PUT, &["revocations"], list).await
     }
 
     /// Every host.

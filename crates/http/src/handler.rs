@@ -6,9 +6,10 @@ use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
 use decant_api::{Problem, ProblemKind};
-use decant_trust::Principal;
+use decant_trust::{Flaw, Identity, Principal};
 use futures_util::{Stream, StreamExt};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
 /// What most handlers return.
 pub type Reply<T> = Result<Json<T>, Refusal>;
@@ -53,6 +54,14 @@ pub enum Caller {
     Verified(Principal),
 }
 
+/// What a verified caller showed. It is judged at each request, since connections outlast
+/// revocations by a moment.
+#[derive(Clone)]
+pub(crate) struct PeerCertificate {
+    pub certificate: CertificateDer<'static>,
+    pub identity: Identity,
+}
+
 impl Caller {
     /// Refuses a caller whose certificate is not `allowed`.
     pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), Refusal> {
@@ -77,6 +86,12 @@ impl<S: Sync> FromRequestParts<S> for Caller {
         // which site.
         if !parts.method.is_safe() && parts.headers.contains_key(ORIGIN) {
             return Err(Refusal::new(ProblemKind::Forbidden, "a web page may not give commands"));
+        }
+        if let Some(PeerCertificate { certificate, identity }) = parts.extensions.get()
+            && identity.is_revoked(certificate)
+        {
+            let cause = format!("your certificate {}", Flaw::Revoked);
+            return Err(Refusal::new(ProblemKind::Forbidden, cause));
         }
         let unknown = || Refusal::new(ProblemKind::Forbidden, "the caller is unknown");
         parts.extensions.get().cloned().ok_or_else(unknown)

@@ -11,6 +11,7 @@ mod failover;
 mod gate;
 mod handler;
 mod metrics;
+mod revocations;
 mod server;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use controller::ControllerClient;
 pub use gate::Gate;
 pub use handler::{Caller, Json, Path, Refusal, Reply, lines};
 pub use metrics::Scrape;
+pub use revocations::{revocation_list, revocation_routes};
 pub use server::serve;
 
 /// Both ends of a quiet connection ping this often.

@@ -1,19 +1,24 @@
 //! The fleet's certificate authority.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{CertificateRevocationListParams, KeyIdMethod, RevokedCertParams};
 use rcgen::{ExtendedKeyUsagePurpose as Purpose, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
-use crate::credentials::Credentials;
-use crate::{CA, CERT, Error, KEY, Principal};
+use crate::credentials::{self, Credentials};
+use crate::crl::{Serial, serial, to_pem};
+use crate::{CA, CERT, CRL, Crl, Error, KEY, Principal, write_durably};
 
 const CA_KEY: &str = "ca-key.pem";
+/// Every certificate that was issued, since a renewal leaves the old one valid, and so revocable.
+const ISSUED: &str = "issued.pem";
 const PEM_START: &str = "-----BEGIN CERTIFICATE-----";
 const AUTHORITY_LIFE: Duration = Duration::days(3650);
 const CERTIFICATE_LIFE: Duration = Duration::days(730);
@@ -24,6 +29,7 @@ const SECRET: u32 = 0o600;
 
 /// Signs certificates. Whoever can read its directory can speak as anyone.
 pub struct Authority {
+    dir: PathBuf,
     issuer: Issuer<'static, KeyPair>,
     /// The certificates of the authorities that the fleet trusts, in PEM. This one's is the last.
     trusted: String,
@@ -41,6 +47,7 @@ impl Authority {
         let key =
             KeyPair::from_pem(&read(&key_path)?).map_err(|e| Error::unusable(&key_path, e))?;
         Ok(Self {
+            dir: dir.into(),
             issuer: Issuer::new(authority_params(), key),
             trusted: read(&dir.join(CA))?,
             life: CERTIFICATE_LIFE,
@@ -51,7 +58,12 @@ impl Authority {
     /// it is trusted until [`Self::retire_predecessors`].
     pub fn replace(dir: &Path) -> Result<Self, Error> {
         create(dir, &read(&dir.join(CA))?)?;
-        Self::open_or_create(dir)
+        let this = Self::open_or_create(dir)?;
+        // Signed again, so that the list outlives the old authority.
+        if let Some(crl) = this.crl()? {
+            this.sign(crl.number() + 1, crl.revoked)?;
+        }
+        Ok(this)
     }
 
     /// Stops trusting earlier authorities, unless one of `holders` has its certificate from one.
@@ -61,15 +73,88 @@ impl Authority {
         let own = CertificateDer::from_pem_slice(this.trusted.as_bytes())
             .map_err(|cause| Error::unusable(&dir.join(CA), cause))?;
         for &holder in holders {
-            let alone = Credentials::trusting(vec![own.clone()], holder)?;
+            let alone = Credentials::trusting(vec![own.clone()], holder, &Default::default())?;
             alone.judge(&alone.certificate).or(Err(Error::NotRenewed(holder.into())))?;
         }
         write(dir, CA, &this.trusted, PUBLIC).map(|()| this)
     }
 
-    /// Tells a holder's directory which authorities to trust.
+    /// Tells a holder's directory which authorities to trust, and which certificates not to.
     pub fn introduce(&self, dir: &Path) -> Result<(), Error> {
-        write(dir, CA, &self.trusted, PUBLIC)
+        write(dir, CA, &self.trusted, PUBLIC)?;
+        self.crl()?.map_or(Ok(()), |crl| write(dir, CRL, crl.pem(), PUBLIC))
+    }
+
+    /// Notes a certificate, so that [`Self::revoke`] finds it, and says who holds it. `path` is a
+    /// holder's directory, or a copy of its `cert.pem`.
+    pub fn record(&self, path: &Path) -> Result<Principal, Error> {
+        let path = if path.is_dir() { path.join(CERT) } else { path.into() };
+        let certificate: CertificateDer = credentials::read(&path)?;
+        let principal = Principal::of(&certificate)?;
+        let pem = to_pem("CERTIFICATE", &certificate);
+        let path = self.dir.join(ISSUED);
+        let issued = OpenOptions::new().append(true).create(true).open(&path);
+        issued
+            .and_then(|mut file| file.write_all(pem.as_bytes()))
+            .map_err(|cause| Error::Write { path, cause })?;
+        Ok(principal)
+    }
+
+    /// Adds every recorded certificate of `holders` to the revocation list, and gives the list.
+    ///
+    /// `in_use` are the lists that daemons have. Those that a trusted authority signed are merged
+    /// in, so that a directory that was restored from a backup makes no certificate valid again.
+    pub fn revoke(&self, holders: &[Principal], in_use: &[Crl]) -> Result<Crl, Error> {
+        let trusted = credentials::certificates(&self.dir.join(CA))?;
+        let own = self.crl()?;
+        let lists: Vec<_> =
+            own.iter().chain(in_use.iter().filter(|it| it.is_signed_by(&trusted))).collect();
+        let mut revoked: BTreeMap<_, _> = lists.iter().flat_map(|it| it.revoked.clone()).collect();
+        for serial in self.serials_of(holders)? {
+            revoked.entry(serial).or_insert_with(OffsetDateTime::now_utc);
+        }
+        let highest = lists.iter().map(|it| it.number()).max().unwrap_or_default();
+        // A daemon that has our list's number with fewer entries would not take ours.
+        let agrees = |it: &&Crl| it.number() < highest || it.count() == revoked.len();
+        match &own {
+            Some(own) if own.number() == highest && lists.iter().all(agrees) => Ok(own.clone()),
+            _ if revoked.is_empty() => Err(Error::NothingRevoked),
+            _ => self.sign(highest.saturating_add(1), revoked),
+        }
+    }
+
+    fn serials_of(&self, holders: &[Principal]) -> Result<Vec<Serial>, Error> {
+        if holders.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut issued = credentials::certificates(&self.dir.join(ISSUED))?;
+        issued.retain(|it| Principal::of(it).is_ok_and(|holder| holders.contains(&holder)));
+        Ok(issued.iter().filter_map(serial).collect())
+    }
+
+    fn crl(&self) -> Result<Option<Crl>, Error> {
+        Crl::read(&self.dir.join(CRL))
+    }
+
+    fn sign(&self, number: u64, revoked: BTreeMap<Serial, OffsetDateTime>) -> Result<Crl, Error> {
+        let entry = |(serial, revocation_time): (Serial, _)| RevokedCertParams {
+            serial_number: serial.into(),
+            revocation_time,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let now = OffsetDateTime::now_utc();
+        let params = CertificateRevocationListParams {
+            this_update: now - BACKDATING,
+            // A list that expired would stop the fleet with nobody having done anything.
+            next_update: now + AUTHORITY_LIFE,
+            crl_number: number.into(),
+            issuing_distribution_point: None,
+            revoked_certs: revoked.into_iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let crl = Crl::parse(&params.signed_by(&self.issuer)?.pem()?)?;
+        write_durably(&self.dir, CRL, crl.pem()).map(|()| crl)
     }
 
     /// Makes its certificates valid for this long instead of two years, but for ten at most.
@@ -91,9 +176,14 @@ impl Authority {
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
 
+        // The first release recorded nothing, so the certificate that is being replaced may be news.
+        if dir.as_ref().join(CERT).exists() {
+            self.record(dir.as_ref())?;
+        }
         self.introduce(dir.as_ref())?;
         write(dir.as_ref(), KEY, &key.serialize_pem(), SECRET)?;
-        write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)
+        write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)?;
+        self.record(dir.as_ref()).map(drop)
     }
 }
 
@@ -108,7 +198,7 @@ fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
 fn authority_params() -> CertificateParams {
     let mut params = params("decant authority", AUTHORITY_LIFE);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
 }
 

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls::{client::Resumption, version::TLS13};
 
+use crate::revocations::{Revocations, Unrevoked};
 use crate::{CA, CERT, Error, Flaw, KEY, Principal};
 
 /// The last second that a certificate can name, in the year 9999.
@@ -19,21 +21,26 @@ const END_OF_TIME: Duration = Duration::from_secs(253_402_300_799);
 pub struct Credentials {
     pub principal: Principal,
     pub certificate: CertificateDer<'static>,
+    pub authorities: Vec<CertificateDer<'static>>,
     pub server: Arc<ServerConfig>,
     pub client: Arc<ClientConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Credentials {
-    pub fn load(dir: &Path) -> Result<Self, Error> {
-        Self::trusting(authorities(&dir.join(CA))?, dir)
+    pub fn load(dir: &Path, revocations: &Arc<Revocations>) -> Result<Self, Error> {
+        Self::trusting(certificates(&dir.join(CA))?, dir, revocations)
     }
 
     /// Loads a directory as if its `ca.pem` held `authorities`.
-    pub fn trusting(authorities: Vec<CertificateDer<'static>>, dir: &Path) -> Result<Self, Error> {
+    pub fn trusting(
+        authorities: Vec<CertificateDer<'static>>,
+        dir: &Path,
+        revocations: &Arc<Revocations>,
+    ) -> Result<Self, Error> {
         let certificate = read(&dir.join(CERT))?;
         let principal = Principal::of(&certificate)?;
-        Self::new(principal, authorities, certificate, read(&dir.join(KEY))?)
+        Self::new(principal, authorities, certificate, read(&dir.join(KEY))?, revocations)
             .map_err(|cause| Error::unusable(dir, cause))
     }
 
@@ -42,14 +49,16 @@ impl Credentials {
         authorities: Vec<CertificateDer<'static>>,
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
+        revocations: &Arc<Revocations>,
     ) -> Result<Self, rustls::Error> {
         let mut roots = RootCertStore::empty();
-        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .expect("there is a root, and no revocation list to parse");
+        let verifier = Arc::new(Unrevoked { verifier, revocations: revocations.clone() });
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.clone())
@@ -57,15 +66,22 @@ impl Credentials {
         // Without resumption, every connection shows a certificate that is valid now.
         server.send_tls13_tickets = 0;
 
+        let of_servers: Arc<dyn ServerCertVerifier> =
+            WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+                .build()
+                .expect("there is a root, and no revocation list to parse");
+        let of_servers = Unrevoked { verifier: of_servers, revocations: revocations.clone() };
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(of_servers))
             .with_client_auth_cert(vec![certificate.clone()], key)?;
         client.resumption = Resumption::disabled();
         // The engine encrypts pages where they lie, with the keys that rustls agrees.
         (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
 
-        Ok(Self { principal, certificate, server: server.into(), client: client.into(), verifier })
+        let (server, client) = (server.into(), client.into());
+        Ok(Self { principal, certificate, authorities, server, client, verifier })
     }
 
     /// Judges a certificate as a handshake would now, and says when it expires.
@@ -90,13 +106,13 @@ fn provider() -> CryptoProvider {
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
-/// There are several while one authority takes over from another, and never none.
-fn authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+/// All that a file holds, and never none. `ca.pem` has several while an authority is being replaced.
+pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
         .map_err(|cause| Error::unusable(path, cause))
 }
 
-fn read<T: PemObject>(path: &Path) -> Result<T, Error> {
+pub fn read<T: PemObject>(path: &Path) -> Result<T, Error> {
     T::from_pem_file(path).map_err(|cause| Error::unusable(path, cause))
 }

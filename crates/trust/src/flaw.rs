@@ -19,6 +19,9 @@ pub enum Flaw {
     /// Our authority did not sign it.
     #[error("is from another authority; make all of a fleet's in one `decant certs` directory")]
     Foreign,
+    /// It is on the revocation list.
+    #[error("was revoked; replace it with the fresh one that `decant certs DIR --revoke` made")]
+    Revoked,
     /// It names someone else.
     #[error("is that of {0}; check the address, and which directory was copied where")]
     Misnamed(Principal),
@@ -41,6 +44,7 @@ impl Flaw {
                 names.filter_map(Principal::from_dns_name).map(Self::Misnamed).next()
             }
             CertificateError::UnknownIssuer | CertificateError::BadSignature => Some(Self::Foreign),
+            CertificateError::Revoked => Some(Self::Revoked),
             _ => None,
         }
     }

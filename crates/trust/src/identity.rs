@@ -1,5 +1,6 @@
 //! A certificate directory, followed through its renewals.
 
+use std::any::Any;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,12 +12,13 @@ use rustls::{ClientConfig, ServerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::credentials::Credentials;
-use crate::{CA, CERT, Error, Flaw, KEY, Principal};
+use crate::revocations::{OpenConnection, Revocations};
+use crate::{CA, CERT, CRL, Crl, CrlFlaw, Error, Flaw, KEY, Principal, SAVED_CRL, write_durably};
 
 /// A certificate with its key, and the authorities that peers must come from. Cheap to clone.
 ///
 /// Ask it for settings anew for each connection: if the files have been renewed, it takes them up. Connections that
-/// are open carry on as they are.
+/// are open carry on as they are, unless they ask to hear of a revocation.
 #[derive(Clone, Debug)]
 pub struct Identity(Arc<Directory>);
 
@@ -24,19 +26,33 @@ pub struct Identity(Arc<Directory>);
 struct Directory {
     path: PathBuf,
     principal: Principal,
-    /// The files as last seen, and the last that were any good.
-    latest: Mutex<(Fingerprint, Arc<Credentials>)>,
+    revocations: Arc<Revocations>,
+    latest: Mutex<Latest>,
 }
 
-type Fingerprint = [Option<u64>; 3];
+#[derive(Debug)]
+struct Latest {
+    /// The certificate's files as last seen, and the last that were any good.
+    seen: Fingerprint<3>,
+    credentials: Arc<Credentials>,
+    /// The revocation lists' files as last seen.
+    crls_seen: Fingerprint<2>,
+}
+
+type Fingerprint<const FILES: usize> = [Option<u64>; FILES];
 
 impl Identity {
-    /// Loads `ca.pem`, `cert.pem` and `key.pem` from a directory. They may have expired: see [`Self::expiry`].
+    /// Loads `ca.pem`, `cert.pem` and `key.pem` from a directory, and any revocation list. The certificate may have
+    /// expired or been revoked: see [`Self::expiry`].
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let path = dir.as_ref().to_owned();
-        let (seen, credentials) = (fingerprint(&path), Credentials::load(&path)?);
+        let (seen, revocations) = (fingerprint(&path, [CA, CERT, KEY]), Arc::default());
+        let credentials = Arc::new(Credentials::load(&path, &revocations)?);
         let principal = credentials.principal.clone();
-        Ok(Self(Directory { path, principal, latest: (seen, credentials.into()).into() }.into()))
+        let latest = Latest { seen, credentials, crls_seen: [None; 2] }.into();
+        let this = Self(Directory { path, principal, revocations, latest }.into());
+        this.refresh();
+        Ok(this)
     }
 
     /// Whom the certificate names.
@@ -74,26 +90,126 @@ impl Identity {
         self.current().client.clone()
     }
 
+    /// The revocation list in force.
+    pub fn crl(&self) -> Option<Arc<Crl>> {
+        self.0.revocations.crl()
+    }
+
+    /// Whether a trusted authority signed `crl`.
+    pub fn trusts(&self, crl: &Crl) -> bool {
+        crl.is_signed_by(&self.current().authorities)
+    }
+
+    /// Whether the list in force names a certificate.
+    pub fn is_revoked(&self, certificate: &CertificateDer<'_>) -> bool {
+        self.0.revocations.is_revoked(certificate)
+    }
+
+    /// Enforces `crl` unless the list in force is as new, and then saves the one in force. If only
+    /// the saving fails, the list is enforced all the same.
+    pub fn accept_crl(&self, crl: Crl) -> Result<(), Error> {
+        self.refresh();
+        let latest = self.0.latest.lock();
+        self.0.enforce(crl, &latest.credentials)?;
+        self.0.save_crl()
+    }
+
+    /// Takes up files that have changed, and saves a new revocation list among them. Daemons call
+    /// this every second, so that a list takes effect without waiting for a new connection.
+    pub fn reload(&self) -> Result<(), Error> {
+        self.refresh();
+        let _latest = self.0.latest.lock();
+        self.0.save_crl()
+    }
+
+    /// What is wrong with the revocation lists in the directory. A bad one is otherwise ignored.
+    pub fn check_crl_files(&self) -> Result<(), Error> {
+        let latest = self.0.latest.lock();
+        [SAVED_CRL, CRL].into_iter().try_for_each(|name| self.0.read_crl(name, &latest.credentials))
+    }
+
+    /// Calls `on_revoked` if `peer` is revoked while `connection` lives. It must not block.
+    pub fn on_revocation<T: Any + Send + Sync>(
+        &self,
+        peer: CertificateDer<'static>,
+        connection: &Arc<T>,
+        on_revoked: impl FnOnce(&T) + Send + 'static,
+    ) {
+        let (owner, connection) = (Arc::downgrade(connection), Arc::downgrade(connection));
+        let on_revoked = Box::new(move || _ = connection.upgrade().map(|it| on_revoked(&it)));
+        self.0.revocations.track(OpenConnection { peer, owner, on_revoked });
+    }
+
     fn current(&self) -> Arc<Credentials> {
-        let (seen, credentials) = &mut *self.0.latest.lock();
-        let now = fingerprint(&self.0.path);
-        if std::mem::replace(seen, now) != now {
-            match self.0.renewal() {
+        self.refresh();
+        self.0.latest.lock().credentials.clone()
+    }
+
+    fn refresh(&self) {
+        let (this, Latest { seen, credentials, crls_seen }) = (&self.0, &mut *self.0.latest.lock());
+        let now = fingerprint(&this.path, [CA, CERT, KEY]);
+        let is_renewed = std::mem::replace(seen, now) != now;
+        if is_renewed {
+            match this.renewal() {
                 Ok(renewed) => {
-                    tracing::info!(dir = %self.0.path.display(), "took up a new certificate");
+                    tracing::info!(dir = %this.path.display(), "took up a new certificate");
                     *credentials = renewed.into();
                 }
                 // The files may be half copied. They are tried again when they next change.
                 Err(error) => tracing::warn!(%error, "keeping the certificate in use"),
             }
+            // A retired authority's key may be stolen, so its list must not outrank its successor's.
+            if self.crl().is_some_and(|crl| !crl.is_signed_by(&credentials.authorities)) {
+                this.revocations.replace(None);
+            }
         }
-        credentials.clone()
+        let now = fingerprint(&this.path, [SAVED_CRL, CRL]);
+        if std::mem::replace(crls_seen, now) != now || is_renewed {
+            for name in [SAVED_CRL, CRL] {
+                if let Err(error) = this.read_crl(name, credentials) {
+                    tracing::warn!(%error, "keeping the revocation list in use");
+                }
+            }
+        }
     }
 }
 
 impl Directory {
+    fn read_crl(&self, name: &str, credentials: &Credentials) -> Result<(), Error> {
+        let path = self.path.join(name);
+        let Some(crl) = Crl::read(&path)? else { return Ok(()) };
+        match self.enforce(crl, credentials) {
+            // It was good when it was saved, so its authority has been retired since.
+            Err(CrlFlaw::Foreign) if name == SAVED_CRL => Ok(()),
+            outcome => outcome.map_err(|flaw| Error::CrlFile { path, flaw }),
+        }
+    }
+
+    fn enforce(&self, crl: Crl, credentials: &Credentials) -> Result<(), CrlFlaw> {
+        if !crl.is_signed_by(&credentials.authorities) {
+            return Err(CrlFlaw::Foreign);
+        }
+        match self.revocations.crl() {
+            Some(ours) if ours.number() >= crl.number() => {}
+            Some(ours) if !crl.includes(&ours) => return Err(CrlFlaw::Incomplete(ours.number())),
+            _ => {
+                tracing::info!(number = crl.number(), "took up a revocation list");
+                self.revocations.replace(Some(crl));
+            }
+        }
+        Ok(())
+    }
+
+    fn save_crl(&self) -> Result<(), Error> {
+        let Some(crl) = self.revocations.crl() else { return Ok(()) };
+        if fs::read(self.path.join(SAVED_CRL)).is_ok_and(|saved| saved == crl.pem().as_bytes()) {
+            return Ok(());
+        }
+        write_durably(&self.path, SAVED_CRL, crl.pem())
+    }
+
     fn renewal(&self) -> Result<Credentials, Error> {
-        let renewed = Credentials::load(&self.path)?;
+        let renewed = Credentials::load(&self.path, &self.revocations)?;
         if renewed.principal != self.principal {
             let (found, wanted) = (renewed.principal, self.principal.clone());
             return Err(Error::Holder { dir: self.path.clone(), found, wanted });
@@ -108,6 +224,6 @@ impl Directory {
 }
 
 /// Of the contents, since a copy may keep its dates, and a file may become readable without changing.
-fn fingerprint(dir: &Path) -> Fingerprint {
-    [CA, CERT, KEY].map(|name| fs::read(dir.join(name)).ok().map(|bytes| xxh3_64(&bytes)))
+fn fingerprint<const FILES: usize>(dir: &Path, names: [&str; FILES]) -> Fingerprint<FILES> {
+    names.map(|name| fs::read(dir.join(name)).ok().map(|bytes| xxh3_64(&bytes)))
 }

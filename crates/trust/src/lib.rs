@@ -5,14 +5,19 @@
 
 mod authority;
 mod credentials;
+mod crl;
 mod flaw;
 mod identity;
 mod lobby;
 mod principal;
+mod revocations;
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
+pub use crl::{Crl, CrlFlaw};
 pub use flaw::Flaw;
 pub use identity::Identity;
 pub use lobby::Lobby;
@@ -21,6 +26,11 @@ pub use principal::Principal;
 const CA: &str = "ca.pem";
 const CERT: &str = "cert.pem";
 const KEY: &str = "key.pem";
+/// The revocation list as `decant certs` wrote it.
+const CRL: &str = "crl.pem";
+/// The newest list that a daemon has seen. It is a file of its own, so that copying an old
+/// directory over the daemon's cannot put an older list in its place.
+const SAVED_CRL: &str = "crl-saved.pem";
 
 /// Why a certificate could not be made, loaded or understood.
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +69,20 @@ pub enum Error {
          run `decant certs DIR --renew`, and copy the files out, before you retire the old"
     )]
     NotRenewed(PathBuf),
+    /// A revocation list that was offered is no good.
+    #[error("the revocation list {0}")]
+    Crl(#[from] CrlFlaw),
+    /// One in a file is no good.
+    #[error("the revocation list in {path} {flaw}")]
+    CrlFile {
+        /// The file.
+        path: PathBuf,
+        /// Why.
+        flaw: CrlFlaw,
+    },
+    /// There is no list to publish.
+    #[error("no certificate has been revoked; `decant certs DIR --revoke` makes the first list")]
+    NothingRevoked,
     /// A file could not be written.
     #[error("cannot write {path}: {cause}; choose a directory that this user may write to")]
     Write {
@@ -82,4 +106,17 @@ impl Error {
     fn unusable(path: &Path, cause: impl ToString) -> Self {
         Self::Unusable { path: path.into(), cause: cause.to_string() }
     }
+}
+
+/// Replaces a file whole or not at all, even if the power fails.
+fn write_durably(dir: &Path, name: &str, text: &str) -> Result<(), Error> {
+    let (path, draft) = (dir.join(name), dir.join(format!(".{name}.draft")));
+    let replace = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)?;
+        File::open(dir)?.sync_all()
+    };
+    replace().map_err(|cause| Error::Write { path, cause })
 }

@@ -1,46 +1,96 @@
-//! Where callers wait until they have shown who they are.
+//! Bounds the connections that have not authenticated yet, without letting them crowd out real
+//! peers.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
-/// A bounded set of unproven connections, each known by a handle `T`.
+use crate::Principal;
+
+/// Controllers share a name, and a host may have several interfaces.
+const ADDRESSES_PER_PEER: usize = 8;
+/// The counts of attempts start afresh at this many addresses, or after this long.
+const MAX_COUNTED: usize = 1 << 16;
+const COUNTING_PERIOD: Duration = Duration::from_secs(600);
+
+/// A bounded set of unauthenticated connections, each known by a handle `T`.
 ///
-/// When it is full, the address with the most connections loses its oldest. So callers who say
-/// nothing cannot fill it, and those who come straight back push out only each other.
+/// When it is full, a connection from an address that has never authenticated is evicted: the
+/// oldest from the address that has made the most attempts. A flood must keep reconnecting to
+/// evict anyone, so it soon evicts only itself. Addresses that have authenticated before are spared,
+/// unless they hold three quarters of the room. Then the peer with the most loses its oldest.
 #[derive(Debug)]
 pub struct Lobby<T> {
     room: usize,
     waiting: VecDeque<(IpAddr, T)>,
+    /// Who last authenticated from each address.
+    known: HashMap<IpAddr, Principal>,
+    /// Connections made by each address since `counting_since`.
+    attempts: HashMap<IpAddr, u64>,
+    counting_since: Instant,
 }
 
 impl<T> Lobby<T> {
     /// A lobby for `room` connections.
     pub fn new(room: usize) -> Self {
-        Self { room, waiting: VecDeque::new() }
+        let (waiting, known, attempts) = Default::default();
+        Self { room, waiting, known, attempts, counting_since: Instant::now() }
     }
 
-    /// Forgets the connections that have proved themselves, or gone.
+    /// Forgets the connections that have authenticated, or gone.
     pub fn retain(&mut self, is_waiting: impl Fn(&T) -> bool) {
         self.waiting.retain(|(_, handle)| is_waiting(handle));
     }
 
-    /// Lets a connection in, and gives the one to hang up on if there are now too many.
+    /// Notes that `peer` has authenticated from an address, whose connections are spared from now on.
+    pub fn authenticated(&mut self, from: IpAddr, peer: &Principal) {
+        if self.known.insert(from, peer.clone()).as_ref() == Some(peer) {
+            return;
+        }
+        let others = self.known.iter().filter(|&(&address, it)| it == peer && address != from);
+        if let Some(surplus) = others.map(|(&address, _)| address).nth(ADDRESSES_PER_PEER - 1) {
+            self.known.remove(&surplus);
+        }
+    }
+
+    /// Lets a connection in, and gives the one to close if there are now too many. That may be the
+    /// new one.
     pub fn enter(&mut self, from: IpAddr, handle: T) -> Option<T> {
+        if self.attempts.len() >= MAX_COUNTED || self.counting_since.elapsed() > COUNTING_PERIOD {
+            (self.attempts, self.counting_since) = (HashMap::new(), Instant::now());
+        }
+        *self.attempts.entry(from).or_default() += 1;
         self.waiting.push_back((from, handle));
         if self.waiting.len() <= self.room {
             return None;
         }
-        let mut counts = HashMap::<_, usize>::new();
-        self.waiting.iter().for_each(|(from, _)| *counts.entry(*from).or_default() += 1);
-        let most = counts.values().max()?;
-        let oldest = self.waiting.iter().position(|(from, _)| counts[from] == *most)?;
-        self.waiting.remove(oldest).map(|(_, handle)| handle)
+        self.waiting.remove(self.choose_victim()?).map(|(_, handle)| handle)
+    }
+
+    fn choose_victim(&self) -> Option<usize> {
+        let mut held = HashMap::<&Principal, u64>::new();
+        for peer in self.waiting.iter().filter_map(|(from, _)| self.known.get(from)) {
+            *held.entry(peer).or_default() += 1;
+        }
+        let spare_known = held.values().sum::<u64>() <= self.room as u64 * 3 / 4;
+        let score = |from: &IpAddr| match (self.known.get(from), spare_known) {
+            (None, true) => Some(self.attempts.get(from).copied().unwrap_or_default()),
+            (Some(peer), false) => Some(held[peer]),
+            _ => None,
+        };
+        // Of equal scores `max_by_key` takes the last, which in reverse is the oldest.
+        let newest_first = self.waiting.iter().enumerate().rev();
+        newest_first.max_by_key(|(_, (from, _))| score(from)).map(|(index, _)| index)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn address(number: u32) -> IpAddr {
+        std::net::Ipv4Addr::from_bits(0x7f00_0000 + number).into()
+    }
 
     #[test]
     fn a_crowd_pushes_out_only_its_own() {
@@ -52,5 +102,25 @@ mod tests {
         assert_eq!(lobby.enter(host, 101), Some(4));
         lobby.retain(|&number| number != 100);
         assert_eq!(lobby.enter(crowd, 8), None);
+    }
+
+    #[test]
+    fn a_known_peer_outlasts_a_flood_that_never_uses_an_address_twice() {
+        let mut lobby = Lobby::new(64);
+        lobby.authenticated(address(0), &Principal::Host("a".into()));
+        (0..16).for_each(|_| assert_eq!(lobby.enter(address(0), "honest"), None));
+        assert!((1..70_000).all(|it| lobby.enter(address(it), "flood") != Some("honest")));
+    }
+
+    #[test]
+    fn a_hostile_peer_with_many_addresses_evicts_no_other_peer() {
+        let mut lobby = Lobby::new(64);
+        lobby.authenticated(address(0), &Principal::Host("a".into()));
+        (0..16).for_each(|_| assert_eq!(lobby.enter(address(0), "honest"), None));
+        for from in (1..1000).map(address) {
+            lobby.authenticated(from, &Principal::Host("hostile".into()));
+            assert!((0..20).all(|_| lobby.enter(from, "flood") != Some("honest")));
+        }
+        assert_eq!(lobby.known.len(), 1 + ADDRESSES_PER_PEER);
     }
 }

@@ -5,7 +5,7 @@ use rustls::pki_types::{CertificateDer, DnsName, ServerName};
 use crate::Error;
 
 /// The holder of a certificate.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Principal {
     /// A person or script that commands the controller.
     Operator(String),

@@ -13,7 +13,7 @@ use crate::controller::{AddHost, DrainPlan, Host, MigrateVm, ProposedMove, Relea
 use crate::events::Event;
 use crate::overview::{Overview, Sample};
 use crate::rollout::{DryRun, Forecast, Rollout, StartRollout};
-use crate::{Console, Migration, Vm, VmSpec};
+use crate::{Console, Migration, RevocationList, Vm, VmSpec};
 
 /// The controller's API.
 #[rustfmt::skip]
@@ -62,6 +62,9 @@ pub fn controller() -> Value {
     api.get("/v1/overview", "Show the fleet at a glance").gives::<Overview>();
     api.get("/v1/events", "List the latest events").lists::<Event>();
     api.get("/v1/events/watch", "Watch events, from the oldest that is kept").streams::<Event>();
+    api.get("/v1/revocations", "Show the revocation list in force").gives::<RevocationList>();
+    api.put("/v1/revocations", "Offer a newer revocation list")
+        .takes::<RevocationList>().gives::<RevocationList>();
     api.finish()
 }
 
@@ -84,5 +87,8 @@ pub fn agent() -> Value {
     api.post("/v1/outgoing", "Send a VM").takes::<Outgoing>().gives::<Migration>();
     api.post("/v1/migrations/{id}/cancel", "Cancel before the commit").gives::<Migration>();
     api.post("/v1/migrations/{id}/postcopy", "End precopy now").gives::<Migration>();
+    api.get("/v1/revocations", "Show the revocation list in force").gives::<RevocationList>();
+    api.put("/v1/revocations", "Offer a newer revocation list")
+        .takes::<RevocationList>().gives::<RevocationList>();
     api.finish()
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use decant_trust::{Authority, Identity, Principal};
 
+use super::revoke::revoke_and_publish;
+use crate::session::SessionArgs;
 use crate::show::Output;
 use crate::{Error, units};
 
@@ -12,6 +14,7 @@ use crate::{Error, units};
 #[command(after_help = "Examples:
   decant certs ./certs --host a --host b --operator ann
   decant certs ./certs --renew
+  decant certs ./certs --revoke ./certs/hosts/a
 
 To replace the authority, run these in turn. After each, copy the subdirectories to every machine.
   decant certs ./certs --new-authority
@@ -30,6 +33,12 @@ pub struct Args {
     /// Replace every certificate in DIR; agents and controllers take up their new files as they run
     #[arg(long, group = "change")]
     renew: bool,
+    /// Revoke every certificate of the holder of this directory or cert.pem, tell every daemon, and make the holder a fresh one in DIR
+    #[arg(long, group = "change", value_name = "PATH", num_args = 1..)]
+    revoke: Vec<PathBuf>,
+    /// Give the revocation list to every daemon again
+    #[arg(long, group = "change", conflicts_with = "valid_for")]
+    publish_revocations: bool,
     /// Sign with a new authority from now on, and have every subdirectory trust both
     #[arg(long, group = "change", conflicts_with = "valid_for")]
     new_authority: bool,
@@ -44,12 +53,44 @@ pub struct Args {
 type Holders = Vec<(PathBuf, Principal)>;
 
 impl Args {
-    pub fn run(self, output: Output) -> Result<(), Error> {
-        if self.new_authority || self.retire_old_authority {
+    pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
+        let output = session.output();
+        if self.publish_revocations || !self.revoke.is_empty() {
+            self.revoke(session).await
+        } else if self.new_authority || self.retire_old_authority {
             self.change_trust(output)
         } else {
             self.issue(output)
         }
+    }
+
+    async fn revoke(&self, session: &SessionArgs) -> Result<(), Error> {
+        let (holders, authority) = (self.existing()?, self.authority()?);
+        let revoked = self.revoke.iter().map(|path| authority.record(path));
+        let revoked = revoked.collect::<Result<Vec<_>, _>>()?;
+        let (replaced, kept): (Holders, Holders) =
+            holders.into_iter().partition(|(_, holder)| revoked.contains(holder));
+        replaced.iter().try_for_each(|(dir, _)| authority.record(dir).map(drop))?;
+
+        let publication = revoke_and_publish(&authority, &revoked, session).await?;
+        // Only now, or the operator's directory would have had it refuse the daemons to be told.
+        kept.iter().try_for_each(|(dir, _)| authority.introduce(dir))?;
+        replaced.iter().try_for_each(|(dir, holder)| authority.issue(holder, dir))?;
+        session.output().result(&publication, |publication| {
+            let made = replaced.iter().map(|(dir, holder)| {
+                format!("\nmade a fresh {}; copy it to {holder}", dir.display())
+            });
+            publication.summary() + &made.collect::<String>()
+        });
+        publication.check()
+    }
+
+    fn authority(&self) -> Result<Authority, Error> {
+        let authority = Authority::open_or_create(&self.dir)?;
+        Ok(match self.valid_for {
+            Some(life) => authority.lasting(life),
+            None => authority,
+        })
     }
 
     fn change_trust(&self, output: Output) -> Result<(), Error> {
@@ -73,10 +114,7 @@ impl Args {
 
     fn issue(&self, output: Output) -> Result<(), Error> {
         let holders = if self.renew { self.existing()? } else { self.missing()? };
-        let mut authority = Authority::open_or_create(&self.dir)?;
-        if let Some(life) = self.valid_for {
-            authority = authority.lasting(life);
-        }
+        let authority = self.authority()?;
         let mut made = Vec::new();
         for (dir, principal) in holders {
             authority.issue(&principal, &dir)?;

@@ -4,5 +4,6 @@ pub mod certs;
 pub mod events;
 pub mod host;
 pub mod migration;
+mod revoke;
 pub mod rollout;
 pub mod vm;

@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 
+use decant_api::RevocationList;
 use decant_api::agent::Report;
 use decant_api::controller::Host;
 use decant_http::{AgentClient, ControllerClient, certificate_expiry};
-use decant_trust::{Identity, Principal};
+use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
 
 use super::{Finding, Outcome, Verdict, failed, knock, lasts_until, ok, warning};
@@ -35,7 +36,12 @@ pub async fn examine(session: &SessionArgs) -> Vec<Finding> {
         findings.push(outcome.of(format!("controller {address}")));
     }
     match ControllerClient::any_of(&session.controller, identity).hosts().await {
-        Ok(all) => findings.extend(hosts(&all, identity).await),
+        Ok(all) => {
+            findings.extend(hosts(&all, identity).await);
+            if let Some(identity) = identity {
+                findings.extend(revocations(&session.controller, &all, identity).await);
+            }
+        }
         Err(error) => findings.push(failed(Error::from(error)).of("hosts")),
     }
     findings
@@ -65,6 +71,49 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         findings.push(warning(format!("{one} and {other}: {advice}")).of("stream features"));
     }
     findings
+}
+
+/// Names the daemons that lack the newest revocation list, if there is a list.
+async fn revocations(
+    controllers: &[SocketAddr],
+    hosts: &[Host],
+    identity: &Identity,
+) -> Option<Finding> {
+    let of_controller = async |&address| {
+        let list = ControllerClient::new(address, Some(identity)).revocations().await;
+        (format!("controller {address}"), list)
+    };
+    let of_host = async |host: &Host| {
+        let list = AgentClient::new(&host.name, host.address, Some(identity)).revocations().await;
+        (format!("host `{}`", host.name), list)
+    };
+    let of_hosts = stream::iter(hosts).map(of_host).buffered(HOSTS_AT_ONCE);
+    let answers: Vec<_> =
+        stream::iter(controllers).then(of_controller).chain(of_hosts).collect().await;
+    let signed_number = |list: &RevocationList| {
+        Crl::parse(&list.pem).ok().filter(|crl| identity.trusts(crl)).map(|crl| crl.number())
+    };
+    let theirs = answers.iter().filter_map(|(_, list)| signed_number(list.as_ref().ok()?));
+    let newest = theirs.chain(identity.crl().map(|crl| crl.number())).max()?;
+    let (mut behind, mut silent) = (Vec::new(), Vec::new());
+    for (name, answer) in answers {
+        match answer {
+            Ok(list) if signed_number(&list) == Some(newest) => {}
+            Err(decant_http::Error::Unanswered { .. }) => silent.push(name),
+            // A daemon of the first release refuses the question.
+            Ok(_) | Err(decant_http::Error::Refused(_)) => behind.push(name),
+        }
+    }
+    let outcome = match (behind.join(", "), silent.join(", ")) {
+        (behind, _) if !behind.is_empty() => failed(format!(
+            "list {newest} has not reached {behind}; run `decant certs DIR --publish-revocations`"
+        )),
+        (_, silent) if !silent.is_empty() => {
+            warning(format!("cannot tell whether list {newest} has reached {silent}"))
+        }
+        _ => ok(format!("every daemon enforces list {newest}")),
+    };
+    Some(outcome.of("revocations"))
 }
 
 async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcome> {

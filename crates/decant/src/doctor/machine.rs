@@ -122,7 +122,7 @@ fn certificate(loaded: Result<Option<Identity>, impl Display>, dir: Option<&Path
         }
         (Err(error), _) => return failed(error),
     };
-    match identity.expiry() {
+    match identity.check_crl_files().and(identity.expiry()) {
         Err(error) => failed(error),
         Ok(_) if mode(&key) & 0o007 != 0 => {
             warning(format!("anyone may read its key; run `chmod o= {}`", key.display()))

@@ -1,6 +1,7 @@
 //! The real binary, used as an operator would, rightly and wrongly. It needs root.
 
 mod mistakes;
+mod revocation;
 mod site;
 
 use site::Site;

@@ -84,7 +84,7 @@ impl Site {
     }
 
     /// `decant`, with a huge-page tmpfs that ends with it. A line that starts with `nobody` is run without root.
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut script = "mount -t tmpfs -o huge=always,size=80M tmpfs memory;".to_owned();
         let line = match line.strip_prefix("nobody ") {
             Some(line) => {

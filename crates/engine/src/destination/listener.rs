@@ -1,23 +1,31 @@
 //! The stream port: who may come in, and for which attempt.
 
-use std::net::{Shutdown, TcpStream};
+use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
 
 use decant_api::MigrationId;
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::ToDestination;
 use decant_trust::{Lobby, Principal};
+use parking_lot::Mutex;
 
 use super::session::{Session, standing};
 use crate::net::{Connection, Error};
 use crate::silence::{self, TICK};
 use crate::{Host, Move, record};
 
-/// Callers that may be in their handshake at once.
+/// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
 const MAX_STRANGERS: usize = 512;
 
+/// A connection's place in the lobby, which it leaves when this is dropped.
+struct Place {
+    lobby: Arc<Mutex<Lobby<Weak<TcpStream>>>>,
+    from: IpAddr,
+    socket: Arc<TcpStream>,
+}
+
 pub fn listen(host: &Arc<Host>) {
-    let mut strangers = Lobby::<Weak<TcpStream>>::new(MAX_STRANGERS);
+    let lobby = Arc::new(Mutex::new(Lobby::new(MAX_STRANGERS)));
     loop {
         let accepted = host
             .listener
@@ -28,18 +36,16 @@ pub fn listen(host: &Arc<Host>) {
             std::thread::sleep(TICK);
             continue;
         };
-        strangers.retain(|stranger| stranger.strong_count() > 0);
-        let (host, stranger) = (host.clone(), Arc::new(handle));
-        let crowded_out = strangers.enter(from.ip(), Arc::downgrade(&stranger));
-        if let Some(socket) = crowded_out.and_then(|it| it.upgrade()) {
-            _ = socket.shutdown(Shutdown::Both);
+        let place = Place { lobby: lobby.clone(), from: from.ip(), socket: Arc::new(handle) };
+        if !place.enter() {
+            continue;
         }
+        let host = host.clone();
         // A stranger who finds the host out of threads is hung up on.
         _ = std::thread::Builder::new().name("receive".into()).spawn(move || {
             let greeted = Connection::answer(socket, host.settings.identity.as_ref());
-            drop(stranger);
             if let Err(error) =
-                greeted.and_then(|(connection, hello)| welcome(&host, connection, &hello))
+                greeted.and_then(|(connection, hello)| welcome(&host, place, connection, &hello))
             {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
@@ -47,7 +53,19 @@ pub fn listen(host: &Arc<Host>) {
     }
 }
 
-fn welcome(host: &Host, connection: Connection, hello: &Hello) -> Result<(), Error> {
+impl Place {
+    /// Closes a connection if the lobby is full. Returns false if that is this one.
+    fn enter(&self) -> bool {
+        let mut lobby = self.lobby.lock();
+        lobby.retain(|socket| socket.strong_count() > 0);
+        let evicted = lobby.enter(self.from, Arc::downgrade(&self.socket));
+        let Some(evicted) = evicted.and_then(|it| it.upgrade()) else { return true };
+        _ = evicted.shutdown(Shutdown::Both);
+        !Arc::ptr_eq(&evicted, &self.socket)
+    }
+}
+
+fn welcome(host: &Host, place: Place, connection: Connection, hello: &Hello) -> Result<(), Error> {
     let connection = connection.with_patience(Some(silence::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
     let this = match identify(host, &connection, hello) {
@@ -55,11 +73,15 @@ fn welcome(host: &Host, connection: Connection, hello: &Hello) -> Result<(), Err
         Err(refusal) => return refuse(refusal),
     };
     let _span = this.span().entered();
+    place.lobby.lock().authenticated(place.from, &Principal::Host(this.attempt().source.clone()));
+    host.close_if_revoked(&connection, &this);
     let arrival = host.arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format.clone());
     match arrival {
         Some(arrival) => match Session::join(&arrival, hello, &connection.sender) {
             Ok(session) => {
+                // The session bounds its connections from here on.
+                drop(place);
                 // A failure closes the connection, and serving it then frees its place.
                 _ = connection.sender.greet(&accept);
                 session.serve(&arrival, hello.lane, connection);
@@ -83,7 +105,7 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     let attempt = this.attempt();
     let is_incoming = matches!(this.standing().0, record::Step::Destination(_));
     let is_source = host.settings.identity.is_none()
-        || connection.peer == Some(Principal::Host(attempt.source.clone()));
+        || connection.peer() == Some(Principal::Host(attempt.source.clone()));
     if !(is_incoming && is_source && label == this.label()) {
         return Err(Refusal::Unknown);
     }

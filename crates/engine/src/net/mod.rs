@@ -17,6 +17,7 @@ use decant_protocol::handshake::{self, Hello, Reply};
 use decant_protocol::{Buffer, message};
 use decant_trust::{Identity, Principal};
 use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -62,8 +63,8 @@ pub struct Receiver {
 pub struct Connection {
     pub sender: Sender,
     pub receiver: Receiver,
-    /// Whose certificate the peer showed, if the connection has TLS.
-    pub peer: Option<Principal>,
+    /// The certificate that the peer showed, if the connection has TLS.
+    peer: Option<CertificateDer<'static>>,
 }
 
 impl Connection {
@@ -118,6 +119,25 @@ impl Connection {
         let sender = Sender { socket, key: Arc::new(key.into()), porters: None, label, wait };
         let receiver = Receiver { reader, label, wait, body: Buffer::default() };
         Ok(Self { sender, receiver, peer })
+    }
+
+    /// Whose certificate the peer showed, if the connection has TLS.
+    pub fn peer(&self) -> Option<Principal> {
+        Principal::of(self.peer.as_ref()?).ok()
+    }
+
+    /// Closes the connection if the peer's certificate is revoked, unless `is_spared` then says so.
+    pub fn close_if_revoked(
+        &self,
+        identity: &Identity,
+        is_spared: impl FnOnce() -> bool + Send + 'static,
+    ) {
+        let Some(peer) = self.peer.clone() else { return };
+        identity.on_revocation(peer, &self.sender.socket, |socket| {
+            if !is_spared() {
+                socket.close();
+            }
+        });
     }
 
     /// From now on, gives up only after this long without progress. `None` is never.

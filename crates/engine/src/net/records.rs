@@ -8,6 +8,7 @@
 //! lock. It hands over its keys for kernel TLS, which does just what this does.
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use decant_trust::Flaw;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::{AlertDescription, ConnectionTrafficSecrets};
 
@@ -35,6 +36,8 @@ pub enum Error {
     Forged,
     #[error("the peer ended TLS with the alert {0:?}")]
     Alert(AlertDescription),
+    #[error("the peer says that this host's certificate {}", Flaw::Revoked)]
+    Revoked,
     #[error("the peer sent a TLS message that has no place after the handshake")]
     Unexpected,
     /// Connections are replaced when they break, so there is no need to replace keys as well.
@@ -100,7 +103,10 @@ impl Key {
         let end = opened.iter().rposition(|&byte| byte != 0).ok_or(Error::Unexpected)?;
         match (opened[end], &opened[..end]) {
             (DATA, _) => Ok(end),
-            (ALERT, &[_level, description]) => Err(Error::Alert(description.into())),
+            (ALERT, &[_level, description]) => Err(match description.into() {
+                AlertDescription::CertificateRevoked => Error::Revoked,
+                other => Error::Alert(other),
+            }),
             _ => Err(Error::Unexpected),
         }
     }

@@ -3,7 +3,8 @@
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use decant_trust::Principal;
+use decant_trust::Flaw;
+use rustls::pki_types::CertificateDer;
 
 use super::reader::{Intake, Reader};
 use super::records::Key;
@@ -16,7 +17,7 @@ const INTAKE_BYTES: usize = 128 << 10;
 pub struct Agreed {
     pub sending_key: Key,
     pub reader: Reader,
-    pub peer: Option<Principal>,
+    pub peer: Option<CertificateDer<'static>>,
 }
 
 pub fn shake_hands(
@@ -30,11 +31,14 @@ pub fn shake_hands(
         // One record at a time, so that rustls swallows nothing that follows the handshake.
         let mut record = intake.record(1, wait)?;
         while !record.is_empty() && tls.read_tls(&mut record)? > 0 {}
-        let outcome = tls.process_new_packets().map_err(io::Error::other);
+        let outcome = tls.process_new_packets().map_err(|error| match Flaw::of(&error) {
+            Some(flaw @ Flaw::Revoked) => io::Error::other(format!("its certificate {flaw}")),
+            _ => io::Error::other(error),
+        });
         // After a failure, this is the alert that tells the peer why.
         outcome.and(send_flight(socket, &mut tls, wait))?;
     }
-    let peer = tls.peer_certificates().and_then(|chain| Principal::of(chain.first()?).ok());
+    let peer = tls.peer_certificates().and_then(|chain| chain.first().cloned());
     let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
     let reader = Reader::decrypting(intake, Key::new(secrets.rx));
     Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer })

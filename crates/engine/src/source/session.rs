@@ -112,6 +112,7 @@ impl Dialer {
             self.this.label(),
             &hello,
         )?;
+        self.host.close_if_revoked(&connection, &self.this);
         let features = format.agree(&reply?)?;
         let local = connection.sender.local_address().map_err(net::Error::from)?;
         self.this.add_connection(lane, local);

@@ -30,6 +30,8 @@ pub struct Puppet {
     pub on_pause: Mutex<Option<Hook>>,
     /// What loading its device state does.
     pub on_load: Mutex<Option<Hook>>,
+    /// What resuming does first.
+    pub on_resume: Mutex<Option<Hook>>,
     /// While this is set, it cannot resume.
     pub disk_locked: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
@@ -50,6 +52,7 @@ impl Puppet {
             killed: false.into(),
             on_pause: None.into(),
             on_load: None.into(),
+            on_resume: None.into(),
             disk_locked: false.into(),
             on_protect: None.into(),
         })
@@ -112,6 +115,7 @@ impl Vmm for Puppet {
         if self.disk_locked.load(SeqCst) {
             return Err(Error::Failed { action: "resume", reason: "the disk is locked".into() });
         }
+        self.run(&self.on_resume)?;
         self.has_run.store(true, SeqCst);
         self.running.store(true, SeqCst);
         Ok(())

@@ -1,6 +1,7 @@
 //! Two real engines, real memory and real sockets in one process, with a tap on the wire between
 //! them that can hold any frame. Creating a userfaultfd needs root.
 
+mod crowds;
 mod guest;
 mod handover;
 mod holes;
@@ -9,4 +10,5 @@ mod nonsense;
 mod ordering;
 mod pair;
 mod peer;
+mod revocation;
 mod wiretap;

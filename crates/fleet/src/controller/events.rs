@@ -98,7 +98,13 @@ fn log(news: &News) {
         News::Migration(it) => {
             let _span = tracing::error_span!("migration", id = %it.migration, vm = it.vm).entered();
             let (outcome, reason) = (it.outcome(), it.failure.as_ref().map(|it| &it.message));
-            tracing::info!(outcome, reason, "the migration is {}", word(it.phase));
+            tracing::info!(
+                source = it.source,
+                outcome,
+                reason,
+                "the migration is {}",
+                word(it.phase)
+            );
         }
         News::Rollout(state) => tracing::info!("the rollout is {}", word(state)),
     }

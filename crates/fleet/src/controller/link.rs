@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::leader::Leader;
+use super::revocations::CrlSync;
 
 /// An agent reports every second. After this long without a report, its host is unreachable.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -94,6 +95,10 @@ impl Link {
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
+                // First, so that nothing is taken from a host or done for an operator that is revoked.
+                let mut crl_sync =
+                    CrlSync::new(&self.host, &self.client, leader.setup.identity.as_ref());
+                timeout(SILENCE, crl_sync.run()).await??;
                 if store_unchecked {
                     self.check_store(leader).await?;
                     store_unchecked = false;
@@ -102,6 +107,7 @@ impl Link {
                 let mut whole = true;
                 loop {
                     self.deliver(leader, &contact, timeout(SILENCE, deltas.next()).await??, whole)?;
+                    timeout(SILENCE, crl_sync.run()).await??;
                     whole = false;
                     retry = FIRST_RETRY;
                 }
@@ -162,7 +168,7 @@ impl Link {
         let report = &delta.report;
         let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
         if let Some(other) = named.find(|&name| *name != self.host) {
-            return Err(Silence::Impostor(other.clone()));
+            return Err(Silence::Impostor(other.chars().take(253).collect()));
         }
         let stamp = report.stamp;
         if stamp.term > leader.tenure.term() {

@@ -6,6 +6,7 @@ mod hook;
 mod leader;
 mod link;
 mod orders;
+mod revocations;
 mod routes;
 
 use std::collections::BTreeSet;

@@ -17,7 +17,9 @@ use decant_api::controller::{
 };
 use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
-use decant_http::{AgentClient, Caller, Json, Path, Refusal, Reply, audited, lines};
+use decant_http::{
+    AgentClient, Caller, Json, Path, Refusal, Reply, audited, lines, revocation_routes,
+};
 use decant_trust::Principal;
 use futures_util::stream;
 use serde::Serialize;
@@ -55,7 +57,8 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
         .route("/v1/migrations/{id}/postcopy", post(postcopy))
         .merge(rollout::router())
         .merge(insight::router(setup.clone()))
-        .with_state(seat);
+        .with_state(seat)
+        .merge(revocation_routes(setup.identity.clone()));
     audited(routes, move |command| setup.events.publish(News::Command(command)))
 }
 
@@ -86,7 +89,8 @@ impl FromRequestParts<Seat> for Leading {
             && leader.until(Duration::ZERO, caught_up).await.is_ok()
             && !leader.tenure.certain_for().is_zero()
         {
-            return Ok(Self(leader));
+            // A new leader may have learnt from the agents meanwhile that the caller is revoked.
+            return Operator::from_request_parts(parts, seat).await.map(|_| Self(leader));
         }
         let advice =
             "this controller does not lead; ask the others too, and check that etcd has a quorum";

@@ -32,6 +32,8 @@ impl Checker {
         let mut this = Self { server, file, document, tried: BTreeSet::new() };
         assert_eq!(this.call("GET /v1/openapi.json", NONE), this.document);
         this.call("GET /metrics", NONE);
+        this.call("GET /v1/revocations", NONE);
+        this.exchange("PUT /v1/revocations", json!({ "pem": "nonsense" }), 400);
         this
     }
 

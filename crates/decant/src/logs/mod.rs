@@ -1,9 +1,13 @@
 //! The daemons' logs, which go to standard error.
 
+mod limit;
+
 use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use tracing_subscriber::{layer::SubscriberExt, util::SubscriberInitExt};
 
+use self::limit::RateLimit;
 use crate::Error;
 
 /// `DECANT_LOG` sets the level, but never silences the audit trail. `DECANT_LOG_FORMAT` sets the form.
@@ -12,9 +16,13 @@ pub fn start() -> Result<(), Error> {
     let audit = format!("{}=info", decant_http::AUDIT).parse().expect("it is a directive");
     let filter = filter.with_env_var("DECANT_LOG").from_env_lossy().add_directive(audit);
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let limit = RateLimit::default();
+    tokio::spawn(limit.clone().report_drops());
     match std::env::var("DECANT_LOG_FORMAT").as_deref().unwrap_or("text") {
-        "text" => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
-        "json" => logs.json().flatten_event(true).with_span_list(false).init(),
+        "text" => {
+            logs.with_ansi(stderr().is_terminal()).with_target(false).finish().with(limit).init()
+        }
+        "json" => logs.json().flatten_event(true).with_span_list(false).finish().with(limit).init(),
         _ => return Err(Error::Usage("DECANT_LOG_FORMAT must be `text` or `json`")),
     }
     Ok(())

@@ -1,0 +1,119 @@
+//! `decant certs --revoke` and `--publish-revocations`: brings the revocation list to every daemon.
+
+use decant_api::RevocationList;
+use decant_http::{AgentClient, ControllerClient};
+use decant_trust::{Authority, Crl, Principal};
+use futures_util::{StreamExt, future::join_all, stream};
+use serde::Serialize;
+
+use crate::Error;
+use crate::session::SessionArgs;
+
+const DAEMONS_AT_ONCE: usize = 64;
+
+/// How far a list has come.
+#[derive(Serialize)]
+pub struct Publication {
+    number: u64,
+    revoked_certificates: usize,
+    /// The daemons that have saved the list, and enforce it.
+    reached: Vec<String>,
+    /// The others, each with its cause.
+    missed: Vec<String>,
+}
+
+enum Daemon {
+    Agent(Box<AgentClient>),
+    Controller(ControllerClient),
+}
+
+/// Revokes every certificate that `holders` have had, and gives the list to each daemon that answers.
+pub async fn revoke_and_publish(
+    authority: &Authority,
+    holders: &[Principal],
+    session: &SessionArgs,
+) -> Result<Publication, Error> {
+    let (daemons, mut missed) = find_daemons(session).await;
+    let fetching = stream::iter(&daemons).map(|(_, daemon)| daemon.revocations());
+    let lists: Vec<_> = fetching.buffered(DAEMONS_AT_ONCE).collect().await;
+    let known: Vec<_> = lists.iter().flatten().filter_map(|it| Crl::parse(&it.pem).ok()).collect();
+    let crl = authority.revoke(holders, &known)?;
+
+    let list = RevocationList { number: crl.number(), pem: crl.pem().into() };
+    let offer = async |(daemon, answer): (&Daemon, Result<_, _>)| match answer {
+        Ok(_) => daemon.offer(&list).await,
+        Err(error) => Err(error),
+    };
+    // All at once: the leader passes the list on, and it may revoke the certificate in use here.
+    let outcomes = join_all(daemons.iter().map(|(_, daemon)| daemon).zip(lists).map(offer)).await;
+    let mut reached = Vec::new();
+    for ((name, _), outcome) in daemons.into_iter().zip(outcomes) {
+        match outcome {
+            Ok(theirs) if theirs.number == list.number => reached.push(name),
+            Ok(theirs) => missed.push(format!("{name}: it keeps list {}", theirs.number)),
+            Err(error) => missed.push(format!("{name}: {error}")),
+        }
+    }
+    Ok(Publication { number: crl.number(), revoked_certificates: crl.count(), reached, missed })
+}
+
+/// Agents are told directly, since the certificate that is revoked may be the controller's. Also
+/// gives why some cannot be found.
+async fn find_daemons(session: &SessionArgs) -> (Vec<(String, Daemon)>, Vec<String>) {
+    let (controller, identity) = match session.open().and_then(|it| Ok((it, session.identity()?))) {
+        Ok((session, identity)) => (session.controller, identity),
+        Err(error) => return (Vec::new(), vec![format!("any daemon: {error}")]),
+    };
+    let (hosts, missed) = match controller.hosts().await {
+        Ok(hosts) => (hosts, Vec::new()),
+        Err(error) => (Vec::new(), vec![format!("any host: {error}")]),
+    };
+    let agents = hosts.iter().map(|host| {
+        let client = AgentClient::new(&host.name, host.address, identity.as_ref());
+        (format!("host `{}`", host.name), Daemon::Agent(client.into()))
+    });
+    let controllers = session.controller.iter().map(|&address| {
+        let client = ControllerClient::new(address, identity.as_ref());
+        (format!("controller {address}"), Daemon::Controller(client))
+    });
+    (agents.chain(controllers).collect(), missed)
+}
+
+impl Daemon {
+    async fn revocations(&self) -> Result<RevocationList, decant_http::Error> {
+        match self {
+            Self::Agent(client) => client.revocations().await,
+            Self::Controller(client) => client.revocations().await,
+        }
+    }
+
+    async fn offer(&self, list: &RevocationList) -> Result<RevocationList, decant_http::Error> {
+        match self {
+            Self::Agent(client) => client.offer_revocations(list).await,
+            Self::Controller(client) => client.offer_revocations(list).await,
+        }
+    }
+}
+
+impl Publication {
+    pub fn summary(&self) -> String {
+        let Self { number, revoked_certificates: count, reached, .. } = self;
+        let reached = reached.len();
+        format!(
+            "revocation list {number}: certificates revoked: {count}; daemons reached: {reached}"
+        )
+    }
+
+    /// Fails unless every daemon has the list.
+    pub fn check(&self) -> Result<(), Error> {
+        if self.missed.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Silent(format!(
+            "the list has not reached\n  {}\n\
+             A leader that has it passes it to each host that comes back. \
+             `decant certs DIR --publish-revocations` tries again, and `decant doctor` checks.",
+            self.missed.join("\n  ")
+        )))
+    }
+}

@@ -1,0 +1,104 @@
+//! A certificate is stolen, and revoked under running daemons.
+
+use std::io::{BufRead, BufReader, Read};
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::site::Site;
+
+/// The authority is in `authority/`, and the daemons have their copies in `certs/`.
+fn site() -> Site {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    site.copy("certs", "authority");
+    site
+}
+
+#[test]
+fn a_revoked_operator_is_cut_off_at_once_and_for_good() {
+    let mut site = site();
+    site.copy("certs/operator", "stolen");
+    let mut command = site.command("events --follow --certs stolen");
+    let mut thief = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut events = BufReader::new(thief.stdout.take().unwrap());
+    assert!(events.read_line(&mut String::new()).unwrap() > 0);
+
+    // With the very certificate that it revokes.
+    let revoke = "certs authority --revoke authority/operator --certs authority/operator";
+    site.expect(revoke, 0, "certificates revoked: 1; daemons reached: 2");
+    // An open connection ends within a second.
+    sleep(Duration::from_secs(1));
+    site.expect("host cordon a --certs authority/operator", 0, "");
+    site.expect_soon("events --certs authority/operator", "/cordon");
+    thief.kill().and(thief.wait()).unwrap();
+    let mut overheard = String::new();
+    events.read_to_string(&mut overheard).unwrap();
+    assert!(!overheard.contains("/cordon"), "{overheard}");
+
+    site.kill("agent");
+    site.kill("controller");
+    site.launch("controller");
+    site.expect("host list --certs stolen", 4, "our certificate was revoked");
+    site.expect("host list --certs authority/operator", 0, "unreachable");
+}
+
+#[test]
+fn a_revoked_host_is_unreachable_until_it_has_its_fresh_certificate() {
+    let site = site();
+    // A renewal leaves the stolen certificate valid, and no longer in the authority's directory.
+    site.expect("certs authority --renew", 0, "made");
+    site.expect("certs authority --revoke authority/hosts/a", 0, "made a fresh authority/hosts/a");
+    site.expect_soon("host list", "its certificate was revoked");
+    site.expect("doctor --agent-config agent.toml", 1, "certs/hosts/a was revoked");
+    site.copy("authority/hosts/a", "certs/hosts/a");
+    site.expect_soon("host list --json", r#""reachable": true"#);
+    site.expect("doctor", 0, "every daemon enforces list 1");
+}
+
+#[test]
+fn a_revoked_controller_commands_no_agent() {
+    let site = site();
+    site.expect("certs authority --revoke authority/controller", 0, "daemons reached: 2");
+    site.expect_soon("host list --json", r#""reachable": false"#);
+    site.expect("host list --certs authority/operator", 4, "its certificate was revoked");
+    site.copy("authority/controller", "certs/controller");
+    site.expect_soon("host list --json --certs authority/operator", r#""reachable": true"#);
+}
+
+#[test]
+fn a_daemon_that_was_down_gets_the_list_from_the_other() {
+    let mut site = site();
+    site.kill("agent");
+    site.expect("certs authority --revoke authority/monitor", 4, "has not reached\n  host `a`");
+    site.expect("doctor", 1, "cannot tell whether list 1 has reached host `a`");
+    site.launch("agent");
+    site.expect_soon("doctor", "every daemon enforces list 1");
+
+    site.kill("controller");
+    site.expect("certs authority --revoke authority/hosts/b", 4, "has not reached\n  any host");
+    site.copy("authority/crl.pem", "certs/hosts/a/crl.pem");
+    site.launch("controller");
+    site.expect_soon("doctor", "every daemon enforces list 2");
+}
+
+#[test]
+fn the_doctor_finds_a_missing_or_bad_list_and_neither_stops_a_daemon() {
+    let mut site = site();
+    site.expect("certs authority --publish-revocations", 2, "no certificate has been revoked");
+    site.expect("certs authority --revoke authority/nobody", 2, "cannot use authority/nobody");
+    site.expect("certs authority --revoke authority/monitor --controller IP:1", 4, "not reached");
+    let doctor = "doctor --certs authority/operator";
+    site.expect(doctor, 1, ":7400, host `a`; run `decant certs DIR --publish-revocations`");
+    site.expect("certs authority --publish-revocations", 0, "list 1: certificates revoked: 1");
+    site.expect(doctor, 0, "every daemon enforces list 1");
+
+    site.expect("certs foreign", 0, "made");
+    site.expect("certs foreign --revoke foreign/monitor", 4, "not signed by an authority");
+    site.write("certs/hosts/a/crl.pem", "nonsense");
+    site.kill("agent");
+    site.launch("agent");
+    site.expect("doctor --agent-config agent.toml", 1, "hosts/a/crl.pem is not a numbered X.509");
+    site.expect_soon(doctor, "every daemon enforces list 1");
+}

@@ -1,0 +1,109 @@
+//! Many callers at the stream port at once, and the true source among them.
+
+use std::io::{ErrorKind, Read};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+
+use decant_api::Postcopy;
+use decant_engine::Custody;
+use decant_protocol::StreamId;
+use decant_protocol::handshake::Lane;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::net::{AddressFamily, SocketType};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::pair::{Pair, loopback, until};
+use crate::peer::{Peer, hello, label};
+
+/// How many callers the stream port keeps before it hangs up on one.
+const LOBBY: usize = 512;
+
+/// Keeps these tests from running side by side: a caller has only seconds for its greeting, and
+/// their thousands of threads would slow each other.
+fn allow_many_sockets() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    TURN.lock()
+}
+
+/// Opens 1,000 silent connections from `addresses` addresses, and returns once the port has
+/// closed those that it has no room for.
+fn flood(port: u16, addresses: u32) -> Vec<TcpStream> {
+    let connect = |number: u32| {
+        let from = Ipv4Addr::from_bits(0x7f_42_00_01 + number % addresses);
+        let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        rustix::net::bind(&socket, &SocketAddr::from((from, 0))).unwrap();
+        rustix::net::connect(&socket, &loopback(port)).unwrap();
+        let socket = TcpStream::from(socket);
+        socket.set_nonblocking(true).map(|()| socket).unwrap()
+    };
+    let crowd: Vec<_> = (0..1000).map(connect).collect();
+    until("the port has accepted the flood", || count_open(&crowd) <= LOBBY);
+    crowd
+}
+
+fn count_open(sockets: &[TcpStream]) -> usize {
+    let is_open = |mut socket: &TcpStream| loop {
+        match socket.read(&mut [0; 4096]) {
+            Ok(1..) => {}
+            outcome => return outcome.is_err_and(|it| it.kind() == ErrorKind::WouldBlock),
+        }
+    };
+    sockets.iter().filter(|socket| is_open(socket)).count()
+}
+
+/// The source is as far away as can be: a whole flood arrives between its connecting and its
+/// greeting.
+fn the_source_gets_in_despite(addresses: u32) {
+    let _turn = allow_many_sockets();
+    let pair = Pair::new(Postcopy::Auto);
+    let (_arrival, port) = (pair.receive(), pair.destination.port());
+    let dial = |lanes: Vec<Lane>| {
+        let _before = flood(port, addresses);
+        let connect = |lane| (lane, Peer::connect(port, None, label(&pair.attempt)));
+        let mut peers: Vec<_> = lanes.into_iter().map(connect).collect();
+        let _after = flood(port, addresses);
+        for (lane, peer) in &mut peers {
+            peer.greet(&hello(&pair.attempt, *lane));
+            // A stream may be refused, since this session is not kept alive. But it was heard.
+            assert!(peer.reply().is_some(), "{lane:?} was kept out");
+        }
+        peers
+    };
+    let _control = dial(vec![Lane::Control]);
+    dial((0..16).map(|number| Lane::Bulk(StreamId(number))).collect());
+}
+
+#[test]
+fn strangers_from_64_addresses_keep_no_stream_out() {
+    the_source_gets_in_despite(64);
+}
+
+#[test]
+fn strangers_from_100_addresses_keep_no_stream_out() {
+    the_source_gets_in_despite(100);
+}
+
+#[test]
+fn strangers_from_1000_addresses_keep_no_stream_out() {
+    the_source_gets_in_despite(1000);
+}
+
+/// The ticket of an ended attempt still opens a connection, on which the outcome is told.
+#[test]
+fn a_past_source_cannot_hold_more_connections_than_the_lobby_has_room_for() {
+    let _turn = allow_many_sockets();
+    let pair = Pair::new(Postcopy::Auto);
+    let ended = pair.receive();
+    ended.cancel().unwrap();
+    until("the attempt has ended", || ended.custody() == Custody::Gone);
+    let connect = |_| {
+        let socket = TcpStream::connect(loopback(pair.destination.port())).unwrap();
+        let mut peer = Peer::on(socket.try_clone().unwrap(), None, label(&pair.attempt));
+        peer.greet(&hello(&pair.attempt, Lane::Control));
+        peer.reply();
+        socket.set_nonblocking(true).map(|()| socket).unwrap()
+    };
+    let held: Vec<_> = (0..LOBBY + 100).map(connect).collect();
+    assert!(count_open(&held) <= LOBBY);
+}

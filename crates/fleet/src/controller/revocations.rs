@@ -1,0 +1,57 @@
+//! Keeps the leader and each agent on the newer of their two revocation lists.
+
+use std::time::{Duration, Instant};
+
+use decant_api::ProblemKind;
+use decant_http::{AgentClient, Error, revocation_list};
+use decant_trust::{Crl, Identity};
+
+/// How often an agent is asked whether it has a list that the leader missed.
+const INTERVAL: Duration = Duration::from_secs(30);
+
+/// The exchanges of lists over one connection to an agent.
+pub(super) struct CrlSync<'a> {
+    host: &'a str,
+    agent: &'a AgentClient,
+    identity: Option<&'a Identity>,
+    /// When the last exchange was, and the number of our list then.
+    last: Option<(Instant, u64)>,
+}
+
+impl<'a> CrlSync<'a> {
+    pub fn new(host: &'a str, agent: &'a AgentClient, identity: Option<&'a Identity>) -> Self {
+        Self { host, agent, identity, last: None }
+    }
+
+    /// Exchanges lists if that is due. Fails only if the agent does not answer.
+    pub async fn run(&mut self) -> Result<(), Error> {
+        let Some(identity) = self.identity else { return Ok(()) };
+        let number = identity.crl().map_or(0, |crl| crl.number());
+        if self.last.is_some_and(|(at, then)| then == number && at.elapsed() < INTERVAL) {
+            return Ok(());
+        }
+        self.last = Some((Instant::now(), number));
+        match self.exchange(identity).await {
+            // An agent of the first release has no such route. `decant doctor` tells of it.
+            Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {}
+            Err(Error::Refused(problem)) => {
+                tracing::warn!(host = self.host, %problem, "an agent refused the revocation list");
+            }
+            outcome => outcome?,
+        }
+        Ok(())
+    }
+
+    async fn exchange(&self, identity: &Identity) -> Result<(), Error> {
+        let (theirs, ours) = (self.agent.revocations().await?, revocation_list(identity));
+        if theirs.number < ours.number {
+            self.agent.offer_revocations(&ours).await?;
+        } else if theirs.number > ours.number {
+            let offered = Crl::parse(&theirs.pem).map_err(Into::into);
+            if let Err(error) = offered.and_then(|crl| identity.accept_crl(crl)) {
+                tracing::warn!(host = self.host, %error, "cannot take an agent's revocation list");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! `/v1/revocations`, by which every daemon shows its revocation list and takes a newer one.
+
+use axum::Router;
+use axum::extract::{FromRequest, Request, State};
+use axum::routing::get;
+use decant_api::{ProblemKind, RevocationList};
+use decant_trust::{Crl, Identity, Principal};
+
+use crate::{Caller, Json, Refusal, Reply};
+
+/// The routes. A list carries the authority's signature, so a controller need not lead to take one.
+pub fn revocation_routes(identity: Option<Identity>) -> Router {
+    Router::new().route("/v1/revocations", get(show).put(accept)).with_state(identity)
+}
+
+/// The list that `identity` enforces, as the API gives it.
+pub fn revocation_list(identity: &Identity) -> RevocationList {
+    identity.crl().map_or_else(RevocationList::default, |crl| RevocationList {
+        number: crl.number(),
+        pem: crl.pem().into(),
+    })
+}
+
+async fn show(caller: Caller, State(identity): State<Option<Identity>>) -> Reply<RevocationList> {
+    Ok(Json(revocation_list(&authorise(&caller, identity)?)))
+}
+
+async fn accept(
+    caller: Caller,
+    State(identity): State<Option<Identity>>,
+    request: Request,
+) -> Reply<RevocationList> {
+    // The body is read only for a caller who is allowed.
+    let identity = authorise(&caller, identity)?;
+    let Json::<RevocationList>(offered) = Json::from_request(request, &()).await?;
+    let accepting = tokio::task::spawn_blocking(move || {
+        identity.accept_crl(Crl::parse(&offered.pem)?).map(|()| revocation_list(&identity))
+    });
+    accepting.await.expect("it does not panic").map(Json).map_err(|error| match error {
+        decant_trust::Error::Crl(_) => Refusal::new(ProblemKind::Invalid, error),
+        _ => Refusal::new(
+            ProblemKind::Internal,
+            format!("the list is enforced, but a restart would lose it: {error}"),
+        ),
+    })
+}
+
+fn authorise(caller: &Caller, identity: Option<Identity>) -> Result<Identity, Refusal> {
+    caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
+    let cause = "this daemon has `plaintext = true`, and so no certificates to revoke";
+    identity.ok_or_else(|| Refusal::new(ProblemKind::Invalid, cause))
+}
