@@ -52,31 +52,36 @@ pub fn deal(testbed: &Testbed, mut random: Generator, over: &AtomicBool) -> Resu
             struck.missed.push(format!("the rollout was over before {strike:?} could be killed"));
             continue;
         };
-        let mut tell = |what: String| {
-            progress(format_args!("killed {what}"));
-            struck.dealt.push(what);
+        let mut tell = |what: String, was_alive: bool| {
+            if was_alive {
+                progress(format_args!("killed {what}"));
+                struck.dealt.push(what);
+            } else {
+                struck.missed.push(format!("{what} was dead before it could be killed"));
+            }
         };
         match strike {
             Strike::Agents => {
-                let mut any = || moves.choose(&mut random).expect("there are moves");
+                let source = &moves.choose(&mut random).expect("there are moves").source;
+                let destinations = moves.iter().map(|it| &it.destination);
+                let others: Vec<_> = destinations.filter(|&host| host != source).collect();
                 let mut blows = Vec::new();
-                for name in [&any().source, &any().destination] {
-                    blows.push(testbed.host(name).kill_agent()?);
-                    tell(format!("the agent of {name}"));
+                for name in [source, others.choose(&mut random).expect("that move has one")] {
+                    let blow = testbed.host(name).kill_agent()?;
+                    tell(format!("the agent of {name}"), blow.acted);
+                    blows.push(blow);
                 }
                 clock::sleep_until(clock::now() + AGENT_DOWN);
                 blows.into_iter().try_for_each(|blow| (blow.heal)())?;
             }
             Strike::Leader => {
                 let killed = clock::now();
-                leader.kill()?;
-                tell("the leader".into());
+                tell("the leader".into(), leader.kill()?);
                 testbed.leader()?;
                 struck.takeover = killed..clock::now();
             }
             Strike::EtcdMember => {
-                testbed.control.etcd[member].kill()?;
-                tell("etcd's leading member".into());
+                tell("etcd's leading member".into(), testbed.control.etcd[member].kill()?);
             }
         }
     }
