@@ -45,4 +45,7 @@ The price is two mounts for each VM, which whoever empties `state_dir` has to un
 The lab knew a host's processes by their network namespace. Once QEMU had its own, the lab no longer counted it, and a host that was "powered off" kept its QEMU.
 Four tests failed. The lab now also knows a QEMU by its RAM file.
 
-What a launch now costs was not measured. It comes before the pause.
+## Cost
+
+`decant vm start` of a KVM guest took a median of 93 ms before and 101 ms after: 21 starts each, alternating, on a busy machine, with a release build
+against a development one. A move pays that before its pause. The pause gains one call to the monitor, which was not measured.
