@@ -84,9 +84,7 @@ async fn keep_reloading(identity: Option<&Identity>) -> ! {
     let Some(identity) = identity else { match std::future::pending::<Infallible>().await {} };
     let mut is_failing = false;
     loop {
-        let identity = identity.clone();
-        let reloading = tokio::task::spawn_blocking(move || identity.reload());
-        let failure = reloading.await.ok().and_then(Result::err);
+        let failure = identity.reload().err();
         if let Some(error) = failure.as_ref().filter(|_| !is_failing) {
             tracing::warn!(%error, "a restart would lose the revocation list");
         }
