@@ -13,7 +13,13 @@ groups:
         expr: decant_agent_migrations{phase="postcopy-paused"} > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has lost its peer in postcopy. Unless the link returns within the grace, the VM dies."
+          summary: "{{ $labels.instance }} gets no pages through in postcopy. Unless the link returns within the grace, the VM dies."
+
+      - alert: DecantMigrationStalled
+        expr: increase(decant_agent_stalls_total[5m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A migration on {{ $labels.instance }} made no progress for 2 s or more. Check the link and its MTU; `decant migration list` says which."
 
       - alert: DecantNoLeader
         expr: absent(decant_controller_leading == 1)

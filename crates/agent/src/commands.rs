@@ -118,6 +118,10 @@ impl Agent {
         match (settlement, guest) {
             (Settlement::Resume, Some(guest)) => {
                 let entry = host.inventory.entries[name].clone();
+                let moves = self.engine.moves();
+                if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
+                    held.release();
+                }
                 host.save(Entry { stage: Stage::Resuming, ..entry }).map_err(internal)?;
                 drop(host);
                 guest.vmm.resume().map_err(internal)?;

@@ -16,6 +16,7 @@ pub struct Totals {
     sent_bytes: IntCounter,
     remote_faults: IntCounter,
     streams_replaced: IntCounter,
+    stalls: IntCounter,
     pause: Histogram,
     duration: Histogram,
 }
@@ -55,6 +56,10 @@ impl Totals {
                 "decant_agent_streams_replaced_total",
                 "Bulk streams that broke or stalled.",
             ),
+            stalls: counter(
+                "decant_agent_stalls_total",
+                "Times that a migration made no progress for 2 s.",
+            ),
             pause: histogram(
                 "decant_agent_pause_seconds",
                 "From pausing a guest until hearing that it runs on its destination.",
@@ -83,6 +88,7 @@ impl Totals {
             self.sent_bytes.inc_by(now.sent_bytes - counted.sent_bytes);
             self.remote_faults.inc_by(now.remote_faults - counted.remote_faults);
             self.streams_replaced.inc_by(now.streams_replaced - counted.streams_replaced);
+            self.stalls.inc_by(now.stalls - counted.stalls);
             if migration.phase.is_over() {
                 self.count_end(migration);
             } else {
@@ -110,7 +116,8 @@ impl Totals {
     pub fn show(&mut self, scrape: &Scrape) {
         self.catch_up();
         scrape.add(&self.ended);
-        for counter in [&self.sent_bytes, &self.remote_faults, &self.streams_replaced] {
+        for counter in [&self.sent_bytes, &self.remote_faults, &self.streams_replaced, &self.stalls]
+        {
             scrape.add(counter);
         }
         scrape.add(&self.pause);

@@ -93,6 +93,7 @@ fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) 
         }
         (_, _, None) => host.observe(name, exited(home)),
         (Stage::Resuming, _, Some(guest)) => resume(host, name, &guest),
+        (Stage::Held(_), Some(moving), Some(guest)) => host.engine.serve_held(moving, guest),
         (_, _, Some(_)) => {}
     }
 }

@@ -120,6 +120,7 @@ impl Attempt {
             phase: Phase::Setup,
             failure: None,
             hindrance: None,
+            stalled_s: None,
             timeline: Vec::new(),
             figures,
             streams: Vec::new(),

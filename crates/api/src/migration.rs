@@ -98,6 +98,10 @@ pub struct Migration {
     /// locked, say.
     #[serde(default)]
     pub hindrance: Option<String>,
+    /// For how many seconds it has made no progress, once that is 2 or more. The peer is silent, or
+    /// pages are not getting through.
+    #[serde(default)]
+    pub stalled_s: Option<u64>,
     /// What happened when, in order, by the reporting host's clock.
     pub timeline: Vec<Mark>,
     /// What it measured.
@@ -133,7 +137,7 @@ pub enum Phase {
     Handover,
     /// Committed, with pages still to come.
     PostcopyActive,
-    /// Committed, and the peer is silent.
+    /// Committed, and the peer is silent or no page gets through.
     PostcopyPaused,
     /// The destination holds every page. The source may be switched off.
     Completed,
@@ -235,7 +239,7 @@ pub struct Figures {
     pub remaining_bytes: u64,
     /// Pages sent as zero markers.
     pub zero_pages: u64,
-    /// Bytes a second that reach the destination.
+    /// Bytes a second that reach the destination, as sent: after compression, and without zero pages.
     pub transfer_rate: u64,
     /// Bytes a second that the guest makes stale.
     pub dirty_rate: u64,
@@ -247,6 +251,9 @@ pub struct Figures {
     pub retired_fences: u64,
     /// Bulk streams that were lost or stalled, and replaced.
     pub streams_replaced: u64,
+    /// How many times it made no progress for 2 s.
+    #[serde(default)]
+    pub stalls: u64,
     /// Why precopy ended.
     pub switchover: Option<String>,
     /// From the pause until the source heard that the guest runs.

@@ -55,6 +55,12 @@ pub enum Error {
     /// The peer has been silent for too long.
     #[error("the other host was silent for {0:.0?}{cause}", cause = .1.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
     Silent(Duration, Option<Box<Error>>),
+    /// The peer answers pings, but pages have not got through for too long.
+    #[error(
+        "no page reached the destination for {0:.0?}, though small messages did; check the MTU \
+         of the path"
+    )]
+    Stalled(Duration),
     /// The peer answers, but the pause has gone on for too long.
     #[error("the destination was not ready after a pause of {0:.0?}")]
     PauseTooLong(Duration),
@@ -94,7 +100,9 @@ impl Error {
             Self::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
                 FailureKind::Incompatible
             }
-            Self::Refused(_) | Self::Connection(_) | Self::Silent(..) => FailureKind::PeerLost,
+            Self::Refused(_) | Self::Connection(_) | Self::Silent(..) | Self::Stalled(_) => {
+                FailureKind::PeerLost
+            }
             Self::NotConverging { .. } => FailureKind::NotConverging,
             Self::Vmm(decant_vmm::Error::Exited) => FailureKind::GuestExited,
             _ => FailureKind::Host,

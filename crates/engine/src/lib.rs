@@ -147,6 +147,11 @@ impl Engine {
         destination::start(&self.0, attempt, guest)
     }
 
+    /// Goes on serving the pages of a copy that an earlier agent left [held](Custody::Held).
+    pub fn serve_held(&self, this: &Move, guest: Guest) {
+        source::held::serve(&self.0, this.clone(), guest);
+    }
+
     /// The migrations under way, and the latest that ended.
     pub fn moves(&self) -> Vec<Move> {
         self.0.moves.lock().values().cloned().collect()

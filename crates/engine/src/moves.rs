@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
 
 use decant_api::agent::Attempt;
 use decant_api::{
@@ -14,7 +15,7 @@ use decant_protocol::message::Reason;
 use parking_lot::Mutex;
 
 use crate::record::{Files, Record, Step};
-use crate::{Error, Guest};
+use crate::{Error, Guest, silence};
 
 /// Who has this host's copy of the VM, and in what state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,7 @@ struct Shared {
     state: Mutex<State>,
     /// Keeps two saves from sharing a draft, without making `state` wait for files.
     saving: Mutex<()>,
+    released: AtomicBool,
 }
 
 struct State {
@@ -99,6 +101,18 @@ impl Move {
         Ok(())
     }
 
+    /// Stops serving the pages of a [held](Custody::Held) copy. Call it before that copy is resumed:
+    /// no page that is read after this returns is sent.
+    pub fn release(&self) {
+        self.0.released.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_released(&self) -> bool {
+        // The caller has just read pages, and those loads must not move past this one.
+        std::sync::atomic::fence(Ordering::Acquire);
+        self.0.released.load(Ordering::SeqCst)
+    }
+
     pub(crate) fn new(
         record: Record,
         step: Step,
@@ -111,7 +125,14 @@ impl Move {
         };
         let attempt = record.attempt.clone();
         let state = State { record, step, custody, decision: None, postcopy_requested: false };
-        Self(Arc::new(Shared { attempt, files, on_change, state: state.into(), saving: ().into() }))
+        Self(Arc::new(Shared {
+            attempt,
+            files,
+            on_change,
+            state: state.into(),
+            saving: ().into(),
+            released: false.into(),
+        }))
     }
 
     pub(crate) fn attempt(&self) -> &Attempt {
@@ -175,6 +196,15 @@ impl Move {
         update(&mut self.0.state.lock().record.migration.figures)
     }
 
+    /// Counts a frame. The figures of a migration that has ended are final.
+    pub(crate) fn count_sent(&self, bytes: usize, zero_pages: u32) {
+        let Migration { phase, figures, .. } = &mut self.0.state.lock().record.migration;
+        if !phase.is_over() {
+            figures.sent_bytes += bytes as u64;
+            figures.zero_pages += u64::from(zero_pages);
+        }
+    }
+
     /// Lists the source's end of a new connection in the migration's status.
     pub(crate) fn add_connection(&self, lane: Lane, local: SocketAddr) {
         const MOST_LISTED: usize = 1024;
@@ -206,6 +236,21 @@ impl Move {
         }
     }
 
+    /// Shows in the status for how long there has been no progress, and says if that is a stall.
+    pub(crate) fn show_silence(&self, silence: Duration) -> bool {
+        let stalled_s = (silence >= silence::STALL).then_some(silence.as_secs());
+        if self.0.state.lock().record.migration.stalled_s != stalled_s {
+            self.change(|state| {
+                let migration = &mut state.record.migration;
+                if std::mem::replace(&mut migration.stalled_s, stalled_s).is_none() {
+                    tracing::warn!("the migration has stalled");
+                    migration.figures.stalls += 1;
+                }
+            });
+        }
+        stalled_s.is_some()
+    }
+
     pub(crate) fn set_custody(&self, custody: Custody) {
         self.change(|state| state.custody = custody);
     }
@@ -219,6 +264,7 @@ impl Move {
             if migration.phase.is_over() {
                 return;
             }
+            migration.stalled_s = None;
             migration.phase = match failure {
                 None => Phase::Completed,
                 Some((Fate::Stayed, error)) if error.kind() == FailureKind::Cancelled => {

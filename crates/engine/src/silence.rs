@@ -1,4 +1,5 @@
-//! How long the other host may say nothing.
+//! How long a migration may go without progress. Lack of progress counts as silence, since pings
+//! can pass on a path that drops pages.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,11 +10,14 @@ use decant_api::Goals;
 /// How often a driver looks at its clocks, its guest and the requests made of it.
 pub const TICK: Duration = Duration::from_millis(20);
 
-/// After this a connection is given up, and another is tried.
+/// After this the status shows a migration as stalled.
+pub const STALL: Duration = Duration::from_secs(2);
+
+/// The timeout of a handshake, and of a whole session when a new one can be dialled.
 pub const CONNECTION: Duration = Duration::from_secs(3);
 
 /// After this an attempt that has not been committed is given up.
-const BEFORE_COMMIT: Duration = Duration::from_secs(10);
+pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 
 /// The longest silence that an attempt bears. `None` is for ever.
 pub fn limit(goals: &Goals, committed: bool) -> Option<Duration> {
@@ -33,23 +37,28 @@ impl Ear {
     pub fn hear(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
+
+    /// Whether the peer was heard from since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::Relaxed)
+    }
 }
 
-/// The time for which this host has listened in vain.
+/// The time for which this host has waited in vain for progress.
 pub struct Silence {
-    ear: Ear,
     checked: Instant,
     length: Duration,
 }
 
 impl Silence {
-    pub fn new(ear: Ear) -> Self {
-        Self { ear, checked: Instant::now(), length: Duration::ZERO }
+    pub fn new() -> Self {
+        Self { checked: Instant::now(), length: Duration::ZERO }
     }
 
-    pub fn length(&mut self) -> Duration {
+    /// Gives its length, given whether there was `progress` since the last call.
+    pub fn update(&mut self, progress: bool) -> Duration {
         let since = std::mem::replace(&mut self.checked, Instant::now()).elapsed();
-        self.length = match self.ear.0.swap(false, Ordering::Relaxed) {
+        self.length = match progress {
             true => Duration::ZERO,
             // A host that was frozen was not listening, so that time is not the peer's fault.
             false => self.length + since.min(10 * TICK),

@@ -41,6 +41,11 @@ impl Guest {
         custody
     }
 
+    /// Whether the RAM file itself records that step of that attempt as its latest.
+    pub(crate) fn is_at(&self, epoch: u64, step: Step) -> bool {
+        testimony(&self.ram) == Some((epoch, step))
+    }
+
     /// It takes no room on the tmpfs. If it fails, the record still stands.
     pub(crate) fn witness(&self, epoch: u64, step: Step) {
         if let Err(error) = testify(&self.ram, epoch, step) {

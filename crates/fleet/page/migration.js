@@ -26,7 +26,7 @@ export function showMigrations(migrations, chosen) {
 
 export function showMigration(migration, samples) {
   if (!migration) return show("migration", faint("None to show."));
-  const { id, vm, source, destination, phase, failure, hindrance, figures } = migration;
+  const { id, vm, source, destination, phase, failure, hindrance, stalled_s, figures } = migration;
   const facts = [
     `${bytes(figures.sent_bytes)} sent`,
     figures.rounds.length && count(figures.rounds.length, "round"),
@@ -40,6 +40,7 @@ export function showMigration(migration, samples) {
     make("p", {}, `${facts.filter(Boolean).join(", ")}.`),
     figures.switchover ? make("p", {}, `Switched over: ${figures.switchover}.`) : "",
     hindrance ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${hindrance}.`) : "",
+    stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.`) : "",
     failure ? make("p", {}, word("failed", FATES[failure.fate]), ` Cause: ${failure.message}.`) : "",
     faint(`decant migration show ${id}`),
   );

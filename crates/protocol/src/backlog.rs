@@ -1,7 +1,7 @@
 //! The source's account of what the destination lacks.
 //!
 //! A page is *owed*, or in a batch that is *queued* or *in flight*, or else the destination has
-//! placed its latest copy.
+//! placed its latest copy. Nothing but an acknowledgement takes a page off the account.
 //!
 //! # The hazard
 //!
@@ -72,6 +72,10 @@ pub struct Backlog {
     /// The stretches that the last scan has yet to cover.
     unjudged: usize,
     queued: VecDeque<Batch>,
+    /// Batches that were lost in flight. They go again before any that is queued.
+    retransmissions: VecDeque<Batch>,
+    /// Owed pages that went in answer to a fetch, which is not acknowledged. They go again last.
+    fetched: Vec<Span>,
     in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
     last_batch: BatchId,
     batch_limit: u32,
@@ -87,6 +91,8 @@ impl Backlog {
             hollow,
             unjudged: 0,
             queued: VecDeque::new(),
+            retransmissions: VecDeque::new(),
+            fetched: Vec::new(),
             in_flight: BTreeMap::new(),
             last_batch: BatchId::default(),
             batch_limit: MAX_DATA_PAGES,
@@ -121,14 +127,24 @@ impl Backlog {
         self.queued.iter().map(Batch::data_pages).sum()
     }
 
-    /// The batch that the next `take` will give.
-    pub fn peek(&self) -> Option<&Batch> {
-        self.queued.front()
+    /// How many batches are queued.
+    pub fn queued_batches(&self) -> usize {
+        self.queued.len()
     }
 
-    /// Whether any batch waits for its acknowledgement.
-    pub fn has_in_flight(&self) -> bool {
-        !self.in_flight.is_empty()
+    /// The batch that the next `take` will give.
+    pub fn peek(&self) -> Option<&Batch> {
+        self.retransmission().or(self.queued.front())
+    }
+
+    /// The first batch that was lost and has yet to go again.
+    pub fn retransmission(&self) -> Option<&Batch> {
+        self.retransmissions.front()
+    }
+
+    /// Whether any batch was sent and has not been acknowledged.
+    pub fn has_unacknowledged(&self) -> bool {
+        !(self.in_flight.is_empty() && self.retransmissions.is_empty())
     }
 
     /// Whether the last scan has covered every page.
@@ -138,10 +154,11 @@ impl Backlog {
 
     /// Whether the destination has acknowledged a final copy of every page.
     pub fn is_settled(&self) -> bool {
-        self.is_judged()
-            && self.owed.is_empty()
-            && self.queued.is_empty()
-            && self.in_flight.is_empty()
+        self.is_judged() && self.is_drained()
+    }
+
+    fn is_drained(&self) -> bool {
+        self.owed.is_empty() && self.queued.is_empty() && !self.has_unacknowledged()
     }
 
     /// A scan found these pages written.
@@ -201,26 +218,29 @@ impl Backlog {
 
     /// Takes the next batch off the queue. It must be [launched](Self::launch) at once.
     pub fn take(&mut self) -> Option<Batch> {
-        self.queued.pop_front()
+        self.retransmissions.pop_front().or_else(|| self.queued.pop_front())
     }
 
     /// `batch` is about to be read and sent on `stream`.
     pub fn launch(&mut self, stream: StreamId, batch: Batch) -> BatchId {
-        self.last_batch.0 = self.last_batch.0.wrapping_add(1);
+        // Batch 0 marks the answer to a fetch.
+        self.last_batch.0 = self.last_batch.0.checked_add(1).unwrap_or(1);
         self.in_flight.insert(self.last_batch, (stream, batch));
         self.last_batch
     }
 
-    /// The destination has placed a batch. Gives it back, unless it had been written off.
+    /// The destination has placed a batch. Gives it back, unless it had been given up for lost.
     pub fn placed(&mut self, id: BatchId) -> Option<Batch> {
-        self.in_flight.remove(&id).map(|(_, batch)| batch)
+        let (_, batch) = self.in_flight.remove(&id)?;
+        self.owe_fetched_if_drained();
+        Some(batch)
     }
 
-    /// Owes again whatever is in flight on the streams that are `lost`.
-    pub fn write_off(&mut self, lost: impl Fn(StreamId) -> bool) {
-        for (_, (_, batch)) in self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream)) {
-            batch.runs.iter().for_each(|run| self.owed.insert(run.span));
-        }
+    /// Whatever is in flight on the streams that are `lost` goes again, in its original round. Both
+    /// copies of a page are read after that round protected it, so either may win.
+    pub fn retransmit(&mut self, lost: impl Fn(StreamId) -> bool) {
+        let batches = self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream));
+        self.retransmissions.extend(batches.map(|(_, (_, batch))| batch));
     }
 
     /// Starts the next round of precopy.
@@ -234,8 +254,9 @@ impl Backlog {
     pub fn pause(&mut self) -> Vec<Span> {
         assert!(self.round.is_precopy());
         self.round = Round::FINAL;
-        self.write_off(|_| true);
-        for run in self.queued.drain(..).flat_map(|batch| batch.runs) {
+        self.retransmit(|_| true);
+        let unacknowledged = self.retransmissions.drain(..).chain(self.queued.drain(..));
+        for run in unacknowledged.flat_map(|batch| batch.runs) {
             self.owed.insert(run.span);
         }
         let stretches: Vec<_> = self.owed.bounds().split(MAX_PAGES).collect();
@@ -258,11 +279,20 @@ impl Backlog {
         verdict
     }
 
-    /// These pages went on the urgent connection, whose loss ends the session.
+    /// These pages went in answer to a fetch. If that arrives, the destination completes before
+    /// their turn comes again.
     pub fn fetched(&mut self, span: Span) {
         // Until its verdict, a page that is not owed would pass for clean.
         if self.is_judged() {
+            self.fetched.extend(self.owed.runs(span));
             self.owed.remove(span);
+            self.owe_fetched_if_drained();
+        }
+    }
+
+    fn owe_fetched_if_drained(&mut self) {
+        if self.is_drained() {
+            self.fetched.drain(..).for_each(|span| self.owed.insert(span));
         }
     }
 }
@@ -324,18 +354,30 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_verdict_is_made_good_with_data() {
+    fn a_lost_batch_goes_again_as_it_was_and_nothing_is_settled_until_then() {
         let mut backlog = Backlog::new(PageSet::empty(200));
         launch_all(&mut backlog).into_iter().for_each(|id| drop(backlog.placed(id)));
         backlog.pause();
         let verdict = backlog.judge(ALL, &[]);
-        backlog.launch(STREAM, verdict);
-        backlog.write_off(|stream| stream == STREAM);
-        assert_eq!(backlog.owed().len(), 200);
+        let lost = backlog.launch(STREAM, verdict.clone());
+        backlog.retransmit(|stream| stream == STREAM);
+        assert_eq!((backlog.placed(lost), backlog.peek()), (None, Some(&verdict)));
+        assert!(!backlog.is_settled());
 
         let resent = launch_all(&mut backlog);
         assert!(!backlog.is_settled());
         resent.into_iter().for_each(|id| drop(backlog.placed(id)));
         assert!(backlog.is_settled());
+    }
+
+    #[test]
+    fn a_fetched_page_goes_last_and_is_owed_until_it_is_acknowledged() {
+        let mut backlog = Backlog::missing(&PageSet::empty(200), PageSet::empty(200));
+        backlog.fetched(Span::page(70));
+        let placed = launch_all(&mut backlog).into_iter().flat_map(|id| backlog.placed(id));
+        assert_eq!(placed.map(|batch| batch.pages).sum::<u32>(), 199);
+        assert_eq!(backlog.owed().runs(ALL).collect::<Vec<_>>(), [Span::page(70)]);
+        backlog.fetched(Span::page(70));
+        assert!(!backlog.is_settled());
     }
 }

@@ -51,7 +51,9 @@ impl Format {
             versions: VERSIONS.into(),
             page_bytes: PAGE_BYTES as u32,
             requires: ["crc32c", zero_pages].map(String::from).into(),
-            offers: [compression::FEATURE, message::JOINT_ANSWERS].map(String::from).into(),
+            offers: [compression::FEATURE, message::JOINT_ANSWERS, message::FAILOVER]
+                .map(String::from)
+                .into(),
         }
     }
 
@@ -85,7 +87,7 @@ impl fmt::Display for Format {
 }
 
 /// What a connection is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Lane {
     /// Steps and acknowledgements. It opens a session, which ends the one before.

@@ -16,6 +16,9 @@ pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
 /// The feature that lets one frame answer several [`Fetch`]es.
 pub const JOINT_ANSWERS: &str = "joint-answers";
 
+/// The feature that lets any connection of a session do the work of any other.
+pub const FAILOVER: &str = "failover";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -29,6 +32,8 @@ pub enum ToDestination {
     Retire(StreamId),
     /// The guest is paused, and this is its device state.
     State(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// With [`FAILOVER`]: the connection that carries this is now the control connection.
+    MoveControl,
 }
 
 /// From the destination, on the control connection.
@@ -48,9 +53,14 @@ pub enum ToSource {
     /// The bitmap of final pages. It follows the first `Step` of each control connection if that
     /// is `Loaded` or `Running`.
     Finals(Vec<u64>),
+    /// With [`FAILOVER`]: a [`Fetch`], which is answered on the connection that carries it.
+    Fetch(Page),
+    /// With [`FAILOVER`]: the urgent connection has stopped answering, and should be replaced.
+    UrgentStalled,
 }
 
-/// From the destination, on the urgent connection. The answer is a frame of final pages.
+/// All that the destination sends on the urgent connection, without [`FAILOVER`]. The answer is a
+/// frame of final pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch(pub Page);
 

@@ -74,7 +74,8 @@ fn a_frame() {
 
 #[test]
 fn the_handshake() {
-    let format = Format::ours(ZeroPages::Markers);
+    let offers = ["joint-answers", "lz4"].map(String::from).into();
+    let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
     let ticket = "000102030405060708090a0b0c0d0e0f".into();
     let hello =
         Hello { format: format.clone(), ticket, pages: 1024, session: 1, lane: Lane::Control };
@@ -102,6 +103,7 @@ fn messages() {
         ToDestination::Allocate(vec![Span::new(0, 5), Span::new(512, 812)]),
         ToDestination::Retire(StreamId(17)),
         ToDestination::State(vec![1, 2, 3]),
+        ToDestination::MoveControl,
     ];
     assert_messages("to-destination", &to_destination);
 
@@ -115,6 +117,8 @@ fn messages() {
         ToSource::Placed(BatchId(300)),
         ToSource::StreamLost(StreamId(17)),
         ToSource::Finals(finals),
+        ToSource::Fetch(1000),
+        ToSource::UrgentStalled,
     ];
     assert_messages("to-source", &to_source);
     assert_messages("fetch", &[Fetch(1000)]);

@@ -36,6 +36,10 @@ pub fn headline(migration: &Migration) -> String {
         line += &format!(": {}; {fate}", failure.message);
     } else if let Some(hindrance) = &migration.hindrance {
         line += &format!(": {hindrance}; the VM stays paused, and it is tried again");
+    } else if let Some(stalled_s) = migration.stalled_s {
+        line += &format!(
+            ": no progress for {stalled_s} s; check the link to {destination}, its MTU and its agent"
+        );
     } else if let (Some(took_us), Some(pause_us)) = (duration_us(migration), figures.pause_us) {
         line += &format!(" in {}, paused for {}", micros(took_us), micros(pause_us));
     }

@@ -48,7 +48,7 @@ impl Progress {
             if is_news {
                 self.say(&headline(migration));
             }
-        } else if migration.hindrance.is_some() && is_news {
+        } else if (migration.hindrance.is_some() || migration.stalled_s.is_some()) && is_news {
             self.say(&headline(migration));
         } else if self.screen.is_hidden() && is_news {
             self.say(&format!(

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::frame::Header;
-use decant_protocol::message::Fetch;
 use decant_protocol::pages::Pages;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use parking_lot::Mutex;
@@ -58,14 +57,13 @@ impl Arrival {
         stage: Stage<GuestMemory>,
         link: Link,
         inbox: Inbox,
-        ear: Ear,
     ) -> (Arc<Self>, Vec<JoinHandle<()>>) {
         let (soon, later) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
         let (session, waits, closed) = (None.into(), Waits::new().into(), false.into());
         let arrival = Arc::new(Self {
             this,
             stage,
-            ear,
+            ear: Ear::default(),
             session,
             link,
             waits,
@@ -131,6 +129,13 @@ impl Arrival {
         let echo = std::io::Error::other(error.to_string());
         self.report(Input::Failed(error.into()));
         echo.into()
+    }
+
+    /// Makes every thread that waits for a page fault again.
+    pub fn repeat_faults(&self) {
+        if let Err(error) = self.stage.memory().view.repeat_faults() {
+            self.report(Input::Failed(error.into()));
+        }
     }
 
     /// The source says that these stretches hold data.
@@ -217,8 +222,7 @@ impl Arrival {
                 self.waits.lock().begin(page, Instant::now());
                 // Without a connection the thread waits, and faults again when there is one.
                 let session = self.session.lock().clone();
-                if let Some(urgent) = session.and_then(|session| session.urgent()) {
-                    urgent.tell(&Fetch(page));
+                if session.is_some_and(|session| session.fetch(page)) {
                     self.this.figures(|figures| figures.remote_faults += 1);
                 }
             }

@@ -11,9 +11,10 @@ use decant_protocol::message::Reason;
 
 use super::arrival::Arrival;
 use super::memory::{GuestMemory, finals_path};
+use super::session::Session;
 use super::stage::Stage;
 use crate::link::Hurry;
-use crate::silence::{self, Ear, Silence, TICK};
+use crate::silence::{self, Silence, TICK};
 use crate::{Custody, Error, Guest, Host, Move, record};
 
 /// What the destination's other threads tell the driver.
@@ -46,6 +47,10 @@ pub struct Driver {
     inbox: Inbox,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
+    /// How many pages were missing at the last check.
+    missing: u32,
+    heard_at: Option<Instant>,
+    is_stalled: bool,
     /// From the handover on, the guest's requests must not queue behind this host's own sending.
     hurry: Option<Hurry>,
     released: bool,
@@ -63,10 +68,8 @@ impl Driver {
         stage: Option<Stage<GuestMemory>>,
     ) -> Self {
         let (inbox, inputs) = crossbeam_channel::unbounded();
-        let ear = Ear::default();
-        let started = stage.map(|stage| {
-            Arrival::start(this.clone(), stage, host.link.clone(), inbox.clone(), ear.clone())
-        });
+        let started = stage
+            .map(|stage| Arrival::start(this.clone(), stage, host.link.clone(), inbox.clone()));
         let (arrival, workers) = started.unzip();
         if let Some(arrival) = &arrival {
             host.arrivals.lock().insert(this.id(), arrival.clone());
@@ -80,7 +83,10 @@ impl Driver {
             workers: workers.unwrap_or_default(),
             inbox,
             inputs,
-            silence: Silence::new(ear),
+            silence: Silence::new(),
+            missing: 0,
+            heard_at: None,
+            is_stalled: false,
             hurry: (step == Step::Running).then(|| host.link.hurry()),
             released: false,
             resumed_at: None,
@@ -176,10 +182,10 @@ impl Driver {
             self.this.figures(|figures| figures.postcopy_us = Some(postcopy));
             return self.apply(Event::Whole);
         }
-        let connected = arrival.session.lock().as_ref().is_some_and(|session| !session.is_closed());
+        let connected = self.session().is_some_and(|session| session.is_connected());
         self.this.set_phase(match (self.step, connected) {
-            (Step::Running, true) => Phase::PostcopyActive,
-            (Step::Running, false) => Phase::PostcopyPaused,
+            (Step::Running, true) if !self.is_stalled => Phase::PostcopyActive,
+            (Step::Running, _) => Phase::PostcopyPaused,
             _ if self.hurry.is_some() => Phase::Handover,
             (_, true) => Phase::Active,
             (_, false) => Phase::Setup,
@@ -188,10 +194,27 @@ impl Driver {
 
     /// Looks for what no thread reports: requests, the guest's death, and the passing of time.
     fn check(&mut self) {
-        let (silence, committed) = (self.silence.length(), self.step == Step::Running);
-        let limit = silence::limit(&self.this.attempt().goals, committed);
-        if limit.is_some_and(|limit| silence > limit) && !(committed && self.is_whole()) {
-            self.suffer(Event::Failed, Error::Silent(silence, None));
+        let (session, committed) = (self.session(), self.step == Step::Running);
+        if let Some(session) = &session {
+            session.check_urgent();
+        }
+        let heard = self.arrival.as_ref().is_some_and(|arrival| arrival.ear.take());
+        let missing = self.arrival.as_ref().map_or(0, |arrival| arrival.stage.missing());
+        let has_new_pages = std::mem::replace(&mut self.missing, missing) != missing;
+        // A source of the first release may leave one postcopy waiting until another has ended.
+        let expects_pages = committed && session.is_some_and(|session| session.can_fail_over);
+        let progress = has_new_pages || (heard && !expects_pages) || (committed && self.is_whole());
+        let silence = self.silence.update(progress);
+        self.is_stalled = self.this.show_silence(silence);
+        if heard {
+            self.heard_at = Some(Instant::now());
+        }
+        if silence::limit(&self.this.attempt().goals, committed).is_some_and(|it| silence > it) {
+            let cause = match self.heard_at.is_some_and(|at| at.elapsed() < silence / 2) {
+                true => Error::Stalled(silence),
+                false => Error::Silent(silence, None),
+            };
+            self.suffer(Event::Failed, cause);
         }
         if self.this.is_cancelled() {
             self.suffer(Event::Cancel, Error::Abandoned);
@@ -243,11 +266,13 @@ impl Driver {
 
     fn tell(&self) {
         self.this.publish(record::Step::Destination(self.step));
-        if let Some(session) =
-            self.arrival.as_ref().and_then(|arrival| arrival.session.lock().clone())
-        {
-            session.tell_step(&self.this);
+        if let Some(session) = self.session() {
+            session.tell_step();
         }
+    }
+
+    fn session(&self) -> Option<Arc<Session>> {
+        self.arrival.as_ref()?.session.lock().clone()
     }
 
     fn finish(mut self) {
@@ -264,6 +289,10 @@ impl Driver {
             guest.restore();
             _ = std::fs::remove_file(finals_path(guest));
             self.this.set_custody(Custody::Running);
+        }
+        if let Some(session) = self.session() {
+            drop(self);
+            session.linger(silence::BEFORE_COMMIT);
         }
     }
 

@@ -84,7 +84,8 @@ fn welcome(host: &Host, place: Place, connection: Connection, hello: &Hello) -> 
                 drop(place);
                 // A failure closes the connection, and serving it then frees its place.
                 _ = connection.sender.greet(&accept);
-                session.serve(&arrival, hello.lane, connection);
+                drop(arrival);
+                session.serve(hello.lane, connection);
                 Ok(())
             }
             Err(refusal) => refuse(refusal),

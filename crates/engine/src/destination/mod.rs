@@ -10,6 +10,7 @@
 
 mod arrival;
 mod driver;
+mod fetch_timer;
 mod forecast;
 mod latency;
 mod listener;

@@ -1,35 +1,57 @@
 //! The destination's end of one session's connections.
+//!
+//! Any connection may carry any frame, and losing one ends no other. Acknowledgements and steps go
+//! on the connection that the source names as the control connection. Fetches go on the urgent
+//! connection, or on the control connection while there is no urgent one that answers.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use decant_protocol::compression::Codec;
-use decant_protocol::frame::{Kind, Malformed};
+use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
-use decant_protocol::message::{ToDestination, ToSource};
-use decant_protocol::{Round, StreamId};
-use parking_lot::Mutex;
+use decant_protocol::message::{self, FAILOVER, Fetch, ToDestination, ToSource};
+use decant_protocol::{BatchId, Page, Round};
+use parking_lot::{Condvar, Mutex};
 
 use super::arrival::Arrival;
 use super::driver::Input;
+use super::fetch_timer::FetchTimer;
+use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{MAX_STREAMS, Move, haste, record, silence};
 
 pub struct Session {
     id: u64,
-    control: Sender,
+    this: Move,
+    link: Link,
+    /// Gone once the attempt is over. The session stays to tell the outcome, without the guest's RAM.
+    arrival: Weak<Arrival>,
+    pub can_fail_over: bool,
     /// Held while telling a step, so that steps cannot overtake each other or a session's opening.
     telling: Mutex<bool>,
     lanes: Mutex<Lanes>,
+    emptied: Condvar,
 }
 
 #[derive(Default)]
 struct Lanes {
     closed: bool,
-    urgent: Option<Sender>,
-    bulk: BTreeMap<StreamId, Sender>,
+    open: BTreeMap<Lane, Sender>,
+    control: Option<Sender>,
+    urgent: Urgent,
+}
+
+#[derive(Default)]
+enum Urgent {
+    #[default]
+    Missing,
+    Open(Sender, FetchTimer),
+    /// The source has been asked to replace it.
+    Stalled,
 }
 
 /// The message that tells a source where `this` stands.
@@ -42,160 +64,266 @@ pub fn standing(this: &Move) -> (Step, ToSource) {
 
 impl Session {
     /// Finds a connection its place: a new session for a control connection, or else the current one.
-    pub fn join(arrival: &Arrival, hello: &Hello, sender: &Sender) -> Result<Arc<Self>, Refusal> {
+    pub fn join(
+        arrival: &Arc<Arrival>,
+        hello: &Hello,
+        sender: &Sender,
+    ) -> Result<Arc<Self>, Refusal> {
         let mut current = arrival.session.lock();
+        if arrival.is_closed() {
+            return Err(Refusal::Session);
+        }
         if hello.lane == Lane::Control {
-            let session = Arc::new(Self {
+            let session = Self {
                 id: hello.session,
-                control: sender.clone(),
+                this: arrival.this.clone(),
+                link: arrival.link.clone(),
+                arrival: Arc::downgrade(arrival),
+                can_fail_over: hello.format.features().contains(FAILOVER),
                 telling: false.into(),
                 lanes: Mutex::default(),
-            });
-            current.replace(session.clone()).inspect(|old| old.close());
-            return Ok(session);
+                emptied: Condvar::new(),
+            };
+            if let Some(old) = current.replace(session.into()) {
+                old.close();
+            }
         }
         let session =
             current.clone().filter(|it| it.id == hello.session).ok_or(Refusal::Session)?;
         let mut lanes = session.lanes.lock();
-        // A replacement may come before the stream that it replaces has gone.
-        let has_room = lanes.bulk.len() < 2 * usize::from(MAX_STREAMS);
-        match hello.lane {
-            _ if lanes.closed => return Err(Refusal::Session),
-            Lane::Urgent if lanes.urgent.is_none() => {}
-            Lane::Bulk(stream) if has_room && !lanes.bulk.contains_key(&stream) => {
-                lanes.bulk.insert(stream, sender.clone());
-            }
-            _ => return Err(Refusal::Session),
+        // A replacement may come before the connection that it replaces has gone.
+        if lanes.closed || lanes.open.len() >= 2 + 2 * usize::from(MAX_STREAMS) {
+            return Err(Refusal::Session);
+        }
+        if let Some(replaced) = lanes.open.insert(hello.lane, sender.clone()) {
+            replaced.close();
         }
         drop(lanes);
         Ok(session)
     }
 
     /// Serves a connection that has joined, until it ends.
-    pub fn serve(&self, arrival: &Arrival, lane: Lane, connection: Connection) {
-        let patience = (lane == Lane::Control).then_some(silence::CONNECTION);
-        let connection = connection.with_patience(patience);
-        let Connection { sender, mut receiver, .. } =
-            if lane == Lane::Urgent { connection.eager() } else { connection };
-        let Err(error) = match lane {
-            Lane::Control => self.serve_control(arrival, &mut receiver),
-            Lane::Urgent => self.serve_urgent(arrival, &sender, &mut receiver),
-            Lane::Bulk(_) => self.serve_bulk(arrival, &mut receiver),
+    pub fn serve(&self, lane: Lane, connection: Connection) {
+        let connection = connection.with_patience(Some(silence::CONNECTION));
+        let Connection { sender, mut receiver, .. } = match lane {
+            Lane::Urgent => connection.eager(),
+            Lane::Control | Lane::Bulk(_) => connection.without_read_timeout(),
         };
-        sender.close();
-        if !arrival.is_closed() && !self.is_closed() {
-            tracing::info!(?lane, %error, "a connection ended");
-        }
         match lane {
-            Lane::Bulk(stream) => {
-                self.retire(stream);
-                self.control.tell(&ToSource::StreamLost(stream));
+            Lane::Control => self.open(&sender, &mut receiver),
+            Lane::Urgent => {
+                haste::take_precedence();
+                self.reroute(|lanes| {
+                    lanes.urgent = Urgent::Open(sender.clone(), FetchTimer::default())
+                });
             }
-            // Once the attempt is over, the control connection stays to hear the source's farewell.
-            Lane::Urgent if arrival.is_closed() => {}
-            Lane::Urgent | Lane::Control => self.close(),
+            Lane::Bulk(_) => {}
+        }
+        let Err(error) = self.receive(&sender, &mut receiver);
+        sender.close();
+        self.reroute(|lanes| lanes.remove(&sender));
+        self.emptied.notify_all();
+        if self.arrival().is_some() && !self.lanes.lock().closed {
+            tracing::info!(?lane, %error, "a connection ended");
+            if let Lane::Bulk(stream) = lane {
+                self.tell(&ToSource::StreamLost(stream));
+            }
         }
     }
 
-    pub fn urgent(&self) -> Option<Sender> {
-        self.lanes.lock().urgent.clone()
+    pub fn is_connected(&self) -> bool {
+        self.lanes.lock().control.is_some()
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.lanes.lock().closed
-    }
-
-    /// Tells the source where `this` stands, unless the session's opening is about to.
-    pub fn tell_step(&self, this: &Move) {
+    /// Tells the source where the attempt stands, unless the session's opening is about to.
+    pub fn tell_step(&self) {
         let opened = self.telling.lock();
         if *opened {
-            self.control.tell(&standing(this).1);
+            self.tell(&standing(&self.this).1);
         }
+    }
+
+    /// Asks for a page, and says whether there was a connection to ask on.
+    pub fn fetch(&self, page: Page) -> bool {
+        let sender = match &mut *self.lanes.lock() {
+            Lanes { urgent: Urgent::Open(sender, timer), .. } => {
+                timer.on_fetch(Instant::now());
+                sender.clone()
+            }
+            Lanes { control: Some(control), .. } if self.can_fail_over => control.clone(),
+            _ => return false,
+        };
+        match self.can_fail_over {
+            true => sender.tell(&ToSource::Fetch(page)),
+            false => sender.tell(&Fetch(page)),
+        }
+        true
+    }
+
+    /// Stops using an urgent connection that does not answer.
+    pub fn check_urgent(&self) {
+        let now = Instant::now();
+        if !matches!(&self.lanes.lock().urgent, Urgent::Open(_, timer) if timer.has_expired(now)) {
+            return;
+        }
+        tracing::warn!("the urgent connection has stalled");
+        if self.can_fail_over {
+            self.reroute(|lanes| lanes.urgent = Urgent::Stalled);
+            self.tell(&ToSource::UrgentStalled);
+        } else {
+            self.close();
+        }
+    }
+
+    /// Gives the source up to `timeout` to hear the outcome and hang up.
+    pub fn linger(&self, timeout: Duration) {
+        self.emptied.wait_while_for(&mut self.lanes.lock(), |it| !it.open.is_empty(), timeout);
+        self.close();
     }
 
     fn close(&self) {
-        self.control.close();
         let lanes =
             std::mem::replace(&mut *self.lanes.lock(), Lanes { closed: true, ..Lanes::default() });
-        lanes.urgent.iter().chain(lanes.bulk.values()).for_each(Sender::close);
+        lanes.open.values().for_each(Sender::close);
     }
 
-    fn retire(&self, stream: StreamId) {
-        self.lanes.lock().bulk.remove(&stream).inspect(Sender::close);
+    fn arrival(&self) -> Option<Arc<Arrival>> {
+        self.arrival.upgrade().filter(|arrival| !arrival.is_closed())
     }
 
-    fn serve_control(
-        &self,
-        arrival: &Arrival,
-        control: &mut Receiver,
-    ) -> Result<Infallible, Error> {
-        self.open(arrival);
-        loop {
-            let message = control.message()?;
-            arrival.ear.hear();
-            match message {
-                ToDestination::Ping => {
-                    self.control.tell(&ToSource::Pong { has_arrivals: arrival.link.has_arrivals() })
-                }
-                ToDestination::Allocate(stretches) => arrival.allocate_ahead(&stretches),
-                ToDestination::Retire(stream) => self.retire(stream),
-                ToDestination::State(state) => arrival.report(Input::State(state)),
-                ToDestination::Step(peer, reason) => {
-                    arrival.report(Input::Heard(peer, reason));
-                    if peer.is_over() {
-                        arrival.this.acknowledge();
-                        return Err(std::io::Error::other("the source has finished").into());
-                    }
-                }
-            }
+    fn tell(&self, message: &ToSource) {
+        let control = self.lanes.lock().control.clone();
+        if let Some(control) = control {
+            control.tell(message);
         }
     }
 
-    fn open(&self, arrival: &Arrival) {
+    /// Changes where fetches go. Those that went the old way may never be answered, so every thread
+    /// that waits is made to fault again.
+    fn reroute(&self, change: impl FnOnce(&mut Lanes)) {
+        if let lanes @ Lanes { closed: false, .. } = &mut *self.lanes.lock() {
+            change(lanes);
+        }
+        if let Some(arrival) = self.arrival() {
+            arrival.repeat_faults();
+        }
+    }
+
+    fn open(&self, sender: &Sender, receiver: &mut Receiver) {
+        receiver.allow_large_messages();
         let mut opened = self.telling.lock();
-        let (step, message) = standing(&arrival.this);
-        self.control.tell(&message);
-        if matches!(step, Step::Loaded | Step::Running) {
-            self.control.tell(&ToSource::Finals(arrival.stage.memory().finals.words()));
+        let arrival = self.arrival.upgrade();
+        let (step, message) = standing(&self.this);
+        sender.tell(&message);
+        if let (Step::Loaded | Step::Running, Some(arrival)) = (step, arrival) {
+            sender.tell(&ToSource::Finals(arrival.stage.memory().finals.words()));
         }
+        self.reroute(|lanes| lanes.control = Some(sender.clone()));
         *opened = true;
     }
 
-    fn serve_urgent(
-        &self,
-        arrival: &Arrival,
-        sender: &Sender,
-        urgent: &mut Receiver,
-    ) -> Result<Infallible, Error> {
-        match &mut *self.lanes.lock() {
-            Lanes { closed: false, urgent: urgent @ None, .. } => *urgent = Some(sender.clone()),
-            _ => return Err(Malformed::Invalid("its session has no place for it").into()),
-        }
-        haste::take_precedence();
-        // Fetches that were asked of an earlier session will never be answered.
-        arrival.stage.memory().view.repeat_faults().map_err(|error| arrival.fail(error))?;
-        loop {
-            let (header, body) = urgent.frame(&[Kind::Pages])?;
-            if header.round != Round::FINAL {
-                return Err(Malformed::Invalid("an urgent page is not final").into());
+    fn move_control(&self, sender: &Sender) {
+        self.reroute(|lanes| {
+            if let Some(old) =
+                lanes.control.replace(sender.clone()).filter(|it| !it.is_same(sender))
+            {
+                old.close();
             }
-            let pages = arrival.place(header, body)?;
-            // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
-            for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
-                arrival.answer(page).map_err(|error| arrival.fail(error))?;
+        });
+        // The old connection may have lost these.
+        self.tell_step();
+        if matches!(self.lanes.lock().urgent, Urgent::Stalled) {
+            self.tell(&ToSource::UrgentStalled);
+        }
+    }
+
+    fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
+        let mut codec = Codec::default();
+        loop {
+            let (header, body) =
+                receiver.frame(&[Kind::Message, Kind::Pages, Kind::PackedPages])?;
+            match header.kind {
+                Kind::Pages => self.place(header, body, sender)?,
+                Kind::PackedPages => self.place(header, codec.unpack(body)?, sender)?,
+                _ => {
+                    let message = message::decode(body)?;
+                    if message == ToDestination::MoveControl {
+                        receiver.allow_large_messages();
+                    }
+                    self.handle(message, sender);
+                }
             }
         }
     }
 
-    fn serve_bulk(&self, arrival: &Arrival, bulk: &mut Receiver) -> Result<Infallible, Error> {
-        let mut codec = Codec::default();
-        loop {
-            let (header, body) = bulk.frame(&[Kind::Pages, Kind::PackedPages])?;
-            arrival.place(
-                header,
-                if header.kind == Kind::Pages { body } else { codec.unpack(body)? },
-            )?;
-            self.control.tell(&ToSource::Placed(header.batch));
+    fn handle(&self, message: ToDestination, sender: &Sender) {
+        let arrival = self.arrival();
+        if let Some(arrival) = &arrival {
+            arrival.ear.hear();
+        }
+        match (message, arrival) {
+            (ToDestination::Ping, _) => {
+                sender.tell(&ToSource::Pong { has_arrivals: self.link.has_arrivals() })
+            }
+            (ToDestination::MoveControl, _) => self.move_control(sender),
+            (ToDestination::Retire(stream), _) => {
+                if let Some(retired) = self.lanes.lock().open.get(&Lane::Bulk(stream)) {
+                    retired.close();
+                }
+            }
+            (ToDestination::Step(peer, reason), arrival) => {
+                if let Some(arrival) = arrival {
+                    arrival.report(Input::Heard(peer, reason));
+                }
+                if peer.is_over() {
+                    self.this.acknowledge();
+                    self.close();
+                }
+            }
+            (ToDestination::Allocate(stretches), Some(arrival)) => {
+                arrival.allocate_ahead(&stretches)
+            }
+            (ToDestination::State(state), Some(arrival)) => {
+                arrival.report(Input::State(state));
+                // The source answers no fetch before the pause.
+                arrival.repeat_faults();
+            }
+            (ToDestination::Allocate(_) | ToDestination::State(_), None) => {}
+        }
+    }
+
+    fn place(&self, header: Header, body: &[u8], sender: &Sender) -> Result<(), Error> {
+        let Some(arrival) = self.arrival() else { return Ok(()) };
+        arrival.ear.hear();
+        if header.batch != BatchId::default() {
+            arrival.place(header, body)?;
+            self.tell(&ToSource::Placed(header.batch));
+            return Ok(());
+        }
+        if header.round != Round::FINAL {
+            return Err(Malformed::Invalid("the answer to a fetch is not final").into());
+        }
+        let mut answered = 0;
+        // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
+        for page in arrival.place(header, body)?.runs().flat_map(|(run, _)| run.span.pages()) {
+            arrival.answer(page).map_err(|error| arrival.fail(error))?;
+            answered += 1;
+        }
+        if let Urgent::Open(urgent, timer) = &mut self.lanes.lock().urgent
+            && urgent.is_same(sender)
+        {
+            timer.on_answer(answered, Instant::now());
+        }
+        Ok(())
+    }
+}
+
+impl Lanes {
+    fn remove(&mut self, sender: &Sender) {
+        self.open.retain(|_, other| !other.is_same(sender));
+        self.control.take_if(|control| control.is_same(sender));
+        if matches!(&self.urgent, Urgent::Open(urgent, _) if urgent.is_same(sender)) {
+            self.urgent = Urgent::Missing;
         }
     }
 }

@@ -103,7 +103,12 @@ impl<M: Memory> Stage<M> {
 
     /// Whether every page is final.
     pub fn is_whole(&self) -> bool {
-        self.missing.load(Ordering::Acquire) == 0
+        self.missing() == 0
+    }
+
+    /// How many pages are not final.
+    pub fn missing(&self) -> u32 {
+        self.missing.load(Ordering::Acquire)
     }
 
     /// Places a frame, and publishes the final copies in it.

@@ -180,6 +180,10 @@ impl Drop for Flow {
 }
 
 impl Permit {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The frame came out smaller than expected.
     pub fn shrink_to(&mut self, bytes: usize) {
         let unused = self.bytes.saturating_sub(bytes);

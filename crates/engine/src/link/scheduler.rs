@@ -325,7 +325,12 @@ impl Scheduler {
     fn ahead_of(&self, id: FlowId) -> impl Iterator<Item = &Flow> {
         let rank = |id: FlowId, flow: &Flow| (!flow.urgent, id);
         let own = rank(id, &self.flows[&id]);
-        let ahead = self.flows.iter().filter(move |&(&id, flow)| flow.busy && rank(id, flow) < own);
+        // Guests in postcopy share the link, since one that got no page would be given up for lost.
+        let waits = !self.flows[&id].urgent;
+        let ahead = self
+            .flows
+            .iter()
+            .filter(move |&(&id, flow)| waits && flow.busy && rank(id, flow) < own);
         // A capped flow cannot fill the link, so nobody waits for it.
         ahead.map(|(_, flow)| flow).filter(|flow| flow.cap().is_none())
     }

@@ -29,6 +29,9 @@ pub use self::socket::listen;
 use self::socket::{Socket, Wait};
 use crate::silence;
 
+/// Enough for any frame but the device state and the bitmap of final pages.
+const SMALL_FRAME_BYTES: usize = 1 << 20;
+
 /// Why a connection is of no further use.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -57,6 +60,7 @@ pub struct Receiver {
     label: Label,
     wait: Wait,
     body: Buffer,
+    max_body_bytes: usize,
 }
 
 /// A connection that has been through its handshake.
@@ -117,7 +121,13 @@ impl Connection {
             }
         };
         let sender = Sender { socket, key: Arc::new(key.into()), porters: None, label, wait };
-        let receiver = Receiver { reader, label, wait, body: Buffer::default() };
+        let receiver = Receiver {
+            reader,
+            label,
+            wait,
+            body: Buffer::default(),
+            max_body_bytes: SMALL_FRAME_BYTES,
+        };
         Ok(Self { sender, receiver, peer })
     }
 
@@ -144,6 +154,12 @@ impl Connection {
     pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
         self.sender.wait = Wait::Each(patience);
         self.receiver.wait = Wait::Each(patience);
+        self
+    }
+
+    /// From now on, waits for ever to receive.
+    pub fn without_read_timeout(mut self) -> Self {
+        self.receiver.wait = Wait::Each(None);
         self
     }
 
@@ -197,6 +213,11 @@ impl Sender {
         self.frame(Header::plain(kind, self.label), &mut body.into()).map(drop)
     }
 
+    /// Whether both send on one connection.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.socket, &other.socket)
+    }
+
     /// Ends the connection, and wakes the threads that wait on it.
     pub fn close(&self) {
         self.socket.close();
@@ -215,6 +236,12 @@ impl Receiver {
         Ok(message::decode(self.frame(&[Kind::Message])?.1)?)
     }
 
+    /// Accepts messages of any length from now on. Only a control connection needs to, which bounds
+    /// the memory that a peer can take with its other connections.
+    pub fn allow_large_messages(&mut self) {
+        self.max_body_bytes = usize::MAX;
+    }
+
     /// Whether another frame has begun to arrive, as far as is known without asking the kernel.
     pub fn has_more(&self) -> bool {
         self.reader.has_more()
@@ -224,6 +251,9 @@ impl Receiver {
         let mut header = [0; HEADER_BYTES];
         self.reader.read_exact(&mut header, self.wait)?;
         let expected = Header::open(header, kinds)?;
+        if expected.body_bytes > self.max_body_bytes {
+            return Err(Malformed::Invalid("it is too long for this connection").into());
+        }
         // The buffer grows only as the body really comes, whatever length the header claims.
         self.body.truncate(0);
         while self.body.len() < expected.body_bytes {

@@ -37,6 +37,7 @@ fn echo(identity: Option<Identity>) -> SocketAddr {
         let answered = Connection::answer(socket, identity.as_ref()).unwrap().0;
         let Connection { sender, mut receiver, .. } = answered.with_patience(None);
         let sender = sender.through(Porters::start());
+        receiver.allow_large_messages();
         while let Ok((header, body)) = receiver.frame(&[Kind::Message]) {
             sender.frame(header, &mut body.to_vec().into()).unwrap();
         }

@@ -8,13 +8,14 @@ use decant_api::{Fate, Milestone, Phase, Postcopy};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
-use decant_protocol::message::{MAX_STATE_BYTES, Reason, ToDestination};
+use decant_protocol::message::{MAX_STATE_BYTES, ToDestination};
 
+use super::dialer::{Dialer, Input};
 use super::outbox::Outbox;
-use super::precopy;
-use super::session::Dialer;
-use crate::net::Sender;
-use crate::silence::{self, Ear, Silence, TICK};
+use super::pool::Control;
+use super::transfer_rate::TransferRate;
+use super::{held, precopy, session};
+use crate::silence::{self, Silence, TICK};
 use crate::{Custody, Error, Guest, Host, Move, record};
 
 /// A paused guest that is not committed resumes after this much silence.
@@ -22,24 +23,6 @@ const SILENT_PAUSE: Duration = Duration::from_secs(1);
 
 /// It also resumes after this long, however well the destination answers.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-
-/// What the source's other threads tell the driver.
-pub enum Input {
-    /// The destination has accepted this host, and the other connections are being opened.
-    Accepted(Sender),
-    /// A session has begun, with this control connection.
-    Connected(Sender),
-    /// A session has ended, or could not begin.
-    Disconnected(Error),
-    /// The destination told its step.
-    Heard(Peer, Option<Reason>),
-    /// Precopy is over, for the reason given, or has failed.
-    Precopied(Result<String, Error>),
-    /// The destination has a final copy of every page.
-    Settled,
-}
-
-pub type Inbox = crossbeam_channel::Sender<Input>;
 
 pub struct Driver {
     this: Move,
@@ -49,9 +32,11 @@ pub struct Driver {
     dialer: Arc<Dialer>,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
-    control: Option<Sender>,
+    transfer_rate: TransferRate,
+    control: Option<Control>,
     precopy: Option<JoinHandle<()>>,
     precopied: bool,
+    is_stalled: bool,
     /// What the destination has told.
     loaded: bool,
     running: bool,
@@ -71,18 +56,19 @@ impl Driver {
         outbox: Option<Outbox>,
     ) -> Self {
         let (inbox, inputs) = crossbeam_channel::unbounded();
-        let ear = Ear::default();
         Self {
-            dialer: Arc::new(Dialer::new(host.clone(), this.clone(), inbox, ear.clone())),
+            dialer: Arc::new(Dialer::new(host.clone(), this.clone(), inbox)),
             this,
             step,
             guest,
             outbox: outbox.map(Arc::new),
             inputs,
-            silence: Silence::new(ear),
+            silence: Silence::new(),
+            transfer_rate: TransferRate::new(Instant::now()),
             control: None,
             precopy: None,
             precopied: false,
+            is_stalled: false,
             loaded: false,
             running: false,
             paused_at: None,
@@ -106,7 +92,7 @@ impl Driver {
         if let Some(outbox) = self.outbox.clone().filter(|_| !self.step.is_over()) {
             self.dialer.flow.set_urgent(self.step == Step::Committed);
             let dialer = self.dialer.clone();
-            crate::spawn("control", move || dialer.keep_connected(&outbox));
+            crate::spawn("control", move || session::keep_connected(&dialer, &outbox));
         }
         while !self.step.is_over() {
             if let Ok(input) = self.inputs.recv_timeout(TICK) {
@@ -124,6 +110,7 @@ impl Driver {
                 (self.control, self.last_trouble) = (Some(control), None);
                 self.tell();
                 if self.step == Step::Precopy {
+                    self.transfer_rate.restart(self.dialer.acknowledged_bytes(), Instant::now());
                     self.this.set_phase(Phase::Active);
                     self.this.mark(Milestone::Copying);
                 }
@@ -164,13 +151,22 @@ impl Driver {
 
     /// Looks for what no thread reports: requests, the guest's death, and the passing of time.
     fn check(&mut self) {
-        let silence = self.silence.length();
+        let silence = self.silence.update(self.dialer.progress.take());
+        self.is_stalled = self.this.show_silence(silence);
+        if let Some(rate) =
+            self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now())
+        {
+            self.this.figures(|figures| figures.transfer_rate = rate);
+        }
         let limit = match self.step {
             Step::Pausing => Some(SILENT_PAUSE),
             step => silence::limit(&self.this.attempt().goals, step == Step::Committed),
         };
         if limit.is_some_and(|limit| silence > limit.max(SILENT_PAUSE)) {
-            let error = Error::Silent(silence, self.last_trouble.take().map(Box::new));
+            let error = match self.dialer.was_heard_within(silence / 2) {
+                true => Error::Stalled(silence),
+                false => Error::Silent(silence, self.last_trouble.take().map(Box::new)),
+            };
             self.suffer(Event::TimedOut, error);
         }
         if self.this.is_cancelled() {
@@ -195,7 +191,9 @@ impl Driver {
                 self.this.set_phase(Phase::PostcopyActive);
                 self.this.save();
             }
-            Step::Committed if self.control.is_some() => self.this.set_phase(Phase::PostcopyActive),
+            Step::Committed if self.control.is_some() && !self.is_stalled => {
+                self.this.set_phase(Phase::PostcopyActive)
+            }
             Step::Committed => self.this.set_phase(Phase::PostcopyPaused),
             _ => {}
         }
@@ -218,7 +216,7 @@ impl Driver {
         self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
     }
 
-    fn start_precopy(&mut self, control: Sender) {
+    fn start_precopy(&mut self, control: Control) {
         if self.step == Step::Precopy && self.precopy.is_none() {
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
             self.precopy = Some(crate::spawn("precopy", move || {
@@ -273,7 +271,7 @@ impl Driver {
             return Err(Error::StateTooBig(state.len()));
         }
         self.outbox().pause();
-        self.control.as_ref().expect("checked before pausing").tell(&ToDestination::State(state));
+        self.control.as_ref().expect("checked before pausing").tell(ToDestination::State(state));
         if !self.is_postcopy_allowed() {
             self.outbox().push_missing();
         }
@@ -282,7 +280,7 @@ impl Driver {
 
     fn tell(&self) {
         if let Some(control) = &self.control {
-            control.tell(&ToDestination::Step(self.step, None));
+            control.tell(ToDestination::Step(self.step, None));
         }
     }
 
@@ -296,19 +294,23 @@ impl Driver {
             precopy.join().expect("precopy panicked");
         }
         self.dialer.flow.set_urgent(false);
-        let farewell = ToDestination::Step(self.step, self.this.standing().1);
-        let (dialer, control) = (self.dialer.clone(), self.control.take());
-        crate::spawn("farewell", move || dialer.part(control, &farewell));
+        // Hearing of a source in doubt would make the destination kill its guest.
+        if (self.step, self.guest.is_some()) != (Step::InDoubt, true) {
+            let farewell = ToDestination::Step(self.step, self.this.standing().1);
+            let (dialer, control) = (self.dialer.clone(), self.control.take());
+            crate::spawn("farewell", move || dialer.part(control, farewell));
+        }
 
         match (self.step, &self.guest) {
             (Step::Completed | Step::Lost, Some(guest)) => guest.vmm.kill(),
-            (Step::Stayed | Step::InDoubt, Some(guest)) => {
+            (Step::Stayed, Some(guest)) => {
                 guest.restore();
-                self.this.set_custody(if self.step == Step::Stayed {
-                    Custody::Running
-                } else {
-                    Custody::Held
-                });
+                self.this.set_custody(Custody::Running);
+            }
+            (Step::InDoubt, Some(guest)) => {
+                guest.restore();
+                held::serve(&self.dialer.host, self.this.clone(), guest.clone());
+                self.this.set_custody(Custody::Held);
             }
             _ => {}
         }

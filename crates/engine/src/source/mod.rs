@@ -1,21 +1,29 @@
 //! The side that a guest leaves.
 //!
 //! ```text
-//! precopy ── plans rounds ──> outbox ── batches ──> streams ──┐
-//!    │                          ^                             │ one session
-//!    └─ switchover ─> driver ───┴─ pause        urgent, control ┘ after another
+//! precopy ── rounds ──> scanner ── batches ──> outbox ──> streams ──┐
+//!    │                                           ^                  │ one session
+//!    └─ switchover ─> driver ── pause ───────────┘   acks, fetches ─┘ after another
 //! ```
 //!
-//! The [`driver`] alone changes the handover's step and touches the VMM.
+//! The [`driver`] alone changes the handover's step, and pauses or resumes the VMM.
+//!
+//! Locks are taken in this order: the session's [`pool`], the [`outbox`], the link. None is held
+//! over a scan, a call to the VMM or a write to a socket.
 
+mod dialer;
+mod dirty_log;
 mod driver;
+pub mod held;
 mod outbox;
 mod policy;
+mod pool;
 mod precopy;
 mod reader;
+mod scanner;
 mod session;
 mod streams;
-mod urgent;
+mod transfer_rate;
 mod watchdog;
 
 use std::sync::Arc;
@@ -24,6 +32,7 @@ use decant_api::Milestone;
 use decant_api::agent::Outgoing;
 use decant_protocol::handover::source::Step;
 
+use self::dirty_log::DirtyLog;
 use self::driver::Driver;
 use self::outbox::Outbox;
 use self::reader::Reader;
@@ -34,7 +43,8 @@ pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move,
     // First, so that a successor undoes the tracking even if there is no record yet.
     let step = record::Step::Source(Step::Precopy);
     guest.witness(outgoing.attempt.epoch, step);
-    let outbox = Outbox::new(Reader::new(&guest, host.settings.zero_pages)?);
+    let outbox =
+        Outbox::new(Reader::new(&guest, host.settings.zero_pages)?, DirtyLog::new(&guest)?);
     let record =
         Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
     let this = host.admit(record, step, &guest).inspect_err(|_| guest.restore())?;

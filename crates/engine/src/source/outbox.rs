@@ -1,10 +1,10 @@
 //! The guest's pages on their way out: the backlog, and where its next batch comes from.
 //!
-//! Re-protecting pages and cutting them into batches happen together under one lock, which is what
-//! [`Backlog`] needs to stay right. A chunk is re-protected just before it is sent, not when its
-//! round begins, so that only later writes make it stale.
+//! In precopy the [scanner](super::scanner) queues batches. After the pause they are cut here.
 
 use std::cmp::Reverse;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use decant_protocol::backlog::{Backlog, Batch};
@@ -13,18 +13,24 @@ use decant_protocol::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId}
 use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::dirty_log::DirtyLog;
 use super::reader::Reader;
 use crate::Error;
 use crate::silence::TICK;
 
-/// Batches to cut at a time in precopy. Each time may mean a wait for the guest's devices.
-const REFILL_BATCHES: u32 = 32;
-
 pub struct Outbox {
     pub reader: Reader,
+    /// `None` if an earlier agent paused the guest.
+    dirty_log: Option<DirtyLog>,
+    /// The holes of the paused guest, which take seconds to find in a huge one.
+    final_holes: OnceLock<PageSet>,
+    /// Fetches read this, so as not to wait for the lock.
+    is_paused: AtomicBool,
     state: Mutex<State>,
     /// For the dispatcher: there may be work.
     work: Condvar,
+    /// For the scanner: the queue may need refilling.
+    refill: Condvar,
     /// For everyone else.
     progress: Condvar,
 }
@@ -37,6 +43,10 @@ struct State {
     delivered: u64,
     /// The value of `sent` that precopy waits for.
     due: u64,
+    /// The scanner waits for the queue to fall to this many batches.
+    low_water: usize,
+    /// The scanner has taken chunks off the plan, and has yet to queue them.
+    is_scanning: bool,
     /// Why precopy cannot go on.
     failure: Option<Error>,
 }
@@ -45,7 +55,7 @@ struct State {
 enum Stage {
     /// These chunks, last first.
     Precopy(Vec<Span>),
-    /// Nowhere: the guest is about to be paused.
+    /// Nowhere, but for retransmissions: the guest is about to be paused.
     Held,
     /// Once there is a cursor: the last scan of these stretches, then what is owed from there on.
     Paused {
@@ -61,6 +71,8 @@ pub enum Work {
     Scan,
     /// Send a batch of about this many bytes.
     Send(usize),
+    /// The same, for a batch that was lost. It has had its turn on the link already.
+    Retransmit(usize),
 }
 
 pub struct Progress {
@@ -81,17 +93,33 @@ pub struct Survey {
 }
 
 impl Outbox {
-    pub fn new(reader: Reader) -> Self {
-        let state = State::new(reader.all().end);
-        Self { reader, state: state.into(), work: Condvar::new(), progress: Condvar::new() }
+    pub fn new(reader: Reader, dirty_log: DirtyLog) -> Self {
+        Self::with_log(reader, Some(dirty_log))
     }
 
-    /// The outbox of a guest that an earlier agent paused and committed.
+    /// The outbox of a guest that has been paused and committed already.
     pub fn paused(reader: Reader) -> Self {
-        let this = Self::new(reader);
+        let this = Self::with_log(reader, None);
         this.pause();
         this.push_missing();
         this
+    }
+
+    fn with_log(reader: Reader, dirty_log: Option<DirtyLog>) -> Self {
+        Self {
+            state: State::new(reader.all().end).into(),
+            reader,
+            dirty_log,
+            final_holes: OnceLock::new(),
+            is_paused: false.into(),
+            work: Condvar::new(),
+            refill: Condvar::new(),
+            progress: Condvar::new(),
+        }
+    }
+
+    pub fn dirty_log(&self) -> &DirtyLog {
+        self.dirty_log.as_ref().expect("a recovered outbox starts from the final pages, unscanned")
     }
 
     pub fn all(&self) -> Span {
@@ -114,6 +142,10 @@ impl Outbox {
         self.state.lock().backlog.is_settled()
     }
 
+    pub fn has_unacknowledged(&self) -> bool {
+        self.state.lock().backlog.has_unacknowledged()
+    }
+
     pub fn is_closed(&self) -> bool {
         matches!(self.state.lock().stage, Stage::Closed)
     }
@@ -122,6 +154,7 @@ impl Outbox {
     fn change(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
         self.work.notify_all();
+        self.refill.notify_all();
         self.progress.notify_all();
     }
 }
@@ -130,7 +163,9 @@ impl Outbox {
 impl Outbox {
     /// Starts tracking writes, and gives the stretches that hold data.
     pub fn arm(&self) -> Result<Vec<Span>, Error> {
-        let hollow = self.reader.arm()?;
+        self.dirty_log().arm()?;
+        // After arming, so that a hole that is filled from now on shows as dirty.
+        let hollow = self.reader.holes()?;
         let data = hollow.gaps(self.all()).collect();
         self.state.lock().backlog = Backlog::new(hollow);
         Ok(data)
@@ -151,21 +186,24 @@ impl Outbox {
 
     /// Puts the rest of the round in order of `heat`, and gives the chunk that is now next.
     pub fn reorder(&self, heat: impl Fn(Span) -> u32) -> Option<Span> {
-        let Stage::Precopy(plan) = &mut self.state.lock().stage else { return None };
-        plan.sort_by_cached_key(|&chunk| Reverse((heat(chunk), chunk.start)));
+        let mut chunks: Vec<_> = self.state.lock().plan()?.iter().copied().enumerate().collect();
+        chunks.sort_by_cached_key(|&(_, chunk)| Reverse((heat(chunk), chunk.start)));
+        let mut state = self.state.lock();
+        let plan = state.plan()?;
+        // The scanner may have taken chunks off the end meanwhile.
+        chunks.retain(|&(place, _)| place < plan.len());
+        *plan = chunks.into_iter().map(|(_, chunk)| chunk).collect();
         plan.last().copied()
     }
 
     pub fn survey(&self) -> Result<Survey, Error> {
         let state = self.state.lock();
-        let (mut stale, sent, delivered) =
-            (state.backlog.owed().clone(), state.sent, state.delivered);
-        let holes: u32 =
-            state.backlog.hollow().runs(self.all()).map(|hole| stale.count(hole)).sum();
-        let queued = state.backlog.queued_pages();
+        let (mut stale, hollow) = (state.backlog.owed().clone(), state.backlog.hollow().clone());
+        let (sent, delivered, queued) = (state.sent, state.delivered, state.backlog.queued_pages());
         drop(state);
 
-        let spans = self.reader.written()?;
+        let holes: u32 = hollow.runs(self.all()).map(|hole| stale.count(hole)).sum();
+        let spans = self.dirty_log().dirty()?;
         spans.iter().for_each(|&span| stale.insert(span));
         let missing = u64::from(stale.len() - holes) + u64::from(queued);
         Ok(Survey { written: PageSet::of(self.all().end, spans), stale, missing, sent, delivered })
@@ -185,7 +223,7 @@ impl Outbox {
     pub fn await_placed(&self) -> bool {
         let mut state = self.state.lock();
         let (at_first, mut quiet) = (state.delivered, Duration::ZERO);
-        while state.backlog.has_in_flight() && !matches!(state.stage, Stage::Closed) {
+        while state.backlog.has_unacknowledged() && !matches!(state.stage, Stage::Closed) {
             let before = state.delivered;
             self.progress.wait_for(&mut state, TICK);
             quiet = if state.delivered == before { quiet + TICK } else { Duration::ZERO };
@@ -197,9 +235,53 @@ impl Outbox {
         true
     }
 
-    /// Sends no more of precopy. If this succeeds, nothing but [`close`](Self::close) can close it.
+    /// Sends no more of precopy, and makes the scanner stop. Fails if a scan has failed.
     pub fn hold(&self) -> Result<(), Error> {
-        self.state.lock().hold()
+        let held = self.state.lock().hold();
+        self.refill.notify_all();
+        held
+    }
+}
+
+/// For the scanner.
+impl Outbox {
+    /// Waits until the round has chunks left and at most `low_water` batches are queued. Gives the
+    /// pages in a batch, or `None` if precopy is over.
+    pub fn await_refill(&self, low_water: usize) -> Option<u32> {
+        let mut state = self.state.lock();
+        state.low_water = low_water;
+        while state.plan()?.is_empty() || state.backlog.queued_batches() > low_water {
+            self.refill.wait(&mut state);
+        }
+        Some(state.backlog.batch_limit())
+    }
+
+    /// Takes the round's next chunk, which must go to [`queue`](Self::queue) in the end.
+    pub fn next_chunk(&self) -> Option<Span> {
+        let mut state = self.state.lock();
+        let chunk = state.plan()?.pop()?;
+        state.is_scanning = true;
+        Some(chunk)
+    }
+
+    /// Records what a scan of `chunk` found, and says how many of its pages are now owed.
+    pub fn mark_dirty(&self, chunk: Span, dirty: &[Span]) -> u32 {
+        let backlog = &mut self.state.lock().backlog;
+        dirty.iter().for_each(|&span| backlog.written(span));
+        backlog.owed().count(chunk) - backlog.hollow().count(chunk).min(backlog.owed().count(chunk))
+    }
+
+    /// Queues the pages of `chunks` that are owed.
+    pub fn queue(&self, chunks: &[Span]) {
+        for &chunk in chunks {
+            self.state.lock().backlog.cut(chunk);
+        }
+        self.change(|state| state.is_scanning = false);
+    }
+
+    /// A scan failed, so the account of dirty pages is incomplete.
+    pub fn fail(&self, error: Error) {
+        self.change(|state| (state.failure, state.stage) = (Some(error), Stage::Closed));
     }
 }
 
@@ -210,16 +292,9 @@ impl Outbox {
         self.change(|state| {
             if matches!(state.stage, Stage::Precopy(_) | Stage::Held) {
                 state.stage = Stage::Paused { unscanned: state.backlog.pause(), cursor: None };
+                self.is_paused.store(true, Ordering::Release);
             }
         });
-    }
-
-    /// Waits up to `patience` for the guest to be paused, and says if it is.
-    pub fn await_pause(&self, patience: Duration) -> bool {
-        let mut state = self.state.lock();
-        let running = |state: &mut State| matches!(state.stage, Stage::Precopy(_) | Stage::Held);
-        self.progress.wait_while_for(&mut state, running, patience);
-        matches!(state.stage, Stage::Paused { .. })
     }
 
     /// Starts the streams on the last scan, and then on the pages that it leaves missing.
@@ -232,20 +307,29 @@ impl Outbox {
     }
 
     /// Starts afresh from what the destination has made final. No stream may be running.
-    pub fn resume_from(&self, finals: &PageSet) -> Result<(), Error> {
-        let backlog = Backlog::missing(finals, self.reader.holes()?);
+    pub fn resume_from(&self, finals: &PageSet) {
+        let holes = self.final_holes.get_or_init(|| {
+            self.reader.holes().unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot find the guest's holes, so every page will be read");
+                PageSet::empty(self.all().end)
+            })
+        });
+        let backlog = Backlog::missing(finals, holes.clone());
         self.change(|state| {
             if let Stage::Paused { unscanned, .. } = &mut state.stage {
                 unscanned.clear();
                 state.backlog = backlog;
             }
         });
-        Ok(())
     }
 
-    /// The batch that answers faults on these pages of the paused guest, unless all is over.
+    /// The batch that answers faults on these pages. Only a paused guest's pages are final, so
+    /// there is none before the pause. If the guest is ever resumed here, no commit will follow.
     pub fn fetch(&self, pages: &[Page]) -> Option<Batch> {
-        // Bulk traffic leaves them out and goes on from there, but that is not worth a fault's wait.
+        if !self.is_paused.load(Ordering::Acquire) {
+            return None;
+        }
+        // Bulk traffic leaves them for last and goes on from there, but that is not worth a fault's wait.
         if let Some(mut state) = self.state.try_lock() {
             let Stage::Paused { cursor, .. } = &mut state.stage else { return None };
             *cursor = cursor.and(pages.first().copied());
@@ -256,7 +340,7 @@ impl Outbox {
         Some(batch)
     }
 
-    /// Ends everything. No page is protected after this returns.
+    /// Ends everything.
     pub fn close(&self) {
         self.change(|state| state.stage = Stage::Closed);
     }
@@ -270,53 +354,11 @@ impl Outbox {
         state
             .backlog
             .limit_batches((frame_bytes / PAGE_BYTES).clamp(8, MAX_DATA_PAGES as usize) as u32);
-        self.find_work(&mut state).or_else(|| {
+        state.find_work().or_else(|| {
             self.progress.notify_all();
             self.work.wait_for(&mut state, patience);
-            self.find_work(&mut state)
+            state.find_work()
         })
-    }
-
-    fn find_work(&self, state: &mut State) -> Option<Work> {
-        let backlog = &mut state.backlog;
-        match &mut state.stage {
-            Stage::Held | Stage::Paused { cursor: None, .. } | Stage::Closed => return None,
-            Stage::Paused { unscanned, .. } if !unscanned.is_empty() => return Some(Work::Scan),
-            _ if backlog.peek().is_some() => {}
-            Stage::Paused { cursor: Some(cursor), .. } if backlog.is_judged() => {
-                backlog.cut_onward(cursor)
-            }
-            Stage::Paused { .. } => {}
-            Stage::Precopy(plan) => {
-                if let Err(error) = self.cut_planned(backlog, plan) {
-                    (state.failure, state.stage) = (Some(error), Stage::Closed);
-                    return None;
-                }
-            }
-        }
-        backlog.peek().map(|batch| Work::Send(batch.bytes()))
-    }
-
-    fn cut_planned(&self, backlog: &mut Backlog, plan: &mut Vec<Span>) -> Result<(), Error> {
-        let (mut protected, mut queued) = (false, 0);
-        while queued < REFILL_BATCHES * backlog.batch_limit()
-            && let Some(chunk) = plan.pop()
-        {
-            for span in self.reader.tracker.take_written(chunk)? {
-                backlog.written(span);
-                protected = true;
-            }
-            // A chunk of holes costs a scan, if no bytes.
-            queued += backlog.cut(chunk).max(1);
-        }
-        // A device that was writing to a page when it was protected will not mark it again.
-        if protected {
-            self.reader.vmm.await_device_writes()?;
-        }
-        match backlog.peek() {
-            None if !plan.is_empty() => self.cut_planned(backlog, plan),
-            _ => Ok(()),
-        }
     }
 
     /// Takes the next batch, for `stream` to read and send.
@@ -327,6 +369,9 @@ impl Outbox {
         if state.sent >= state.due {
             self.progress.notify_all();
         }
+        if state.backlog.queued_batches() <= state.low_water {
+            self.refill.notify_all();
+        }
         Some((state.backlog.launch(stream, batch.clone()), batch))
     }
 
@@ -335,7 +380,8 @@ impl Outbox {
         let mut state = self.state.lock();
         let Stage::Paused { unscanned, .. } = &mut state.stage else { return None };
         let stretch = unscanned.pop()?;
-        let written = MutexGuard::unlocked(&mut state, || self.reader.tracker.written(stretch));
+        let written =
+            MutexGuard::unlocked(&mut state, || self.dirty_log().tracker.written(stretch));
         let written = written.unwrap_or_else(|error| {
             tracing::warn!(%error, "the last scan failed, so no page of this stretch is clean");
             vec![stretch]
@@ -362,22 +408,58 @@ impl Outbox {
         let mut state = self.state.lock();
         let Some(batch) = state.backlog.placed(id) else { return false };
         state.delivered += u64::from(batch.data_pages());
-        if !state.backlog.has_in_flight() {
+        if !state.backlog.has_unacknowledged() {
+            self.work.notify_all();
             self.progress.notify_all();
         }
         state.backlog.is_settled()
     }
 
-    /// `stream` has stopped, and what it had in flight is owed again.
-    pub fn write_off(&self, stream: StreamId) {
-        self.change(|state| state.backlog.write_off(|other| other == stream));
+    /// What is in flight on the streams that are `lost` goes again.
+    pub fn retransmit(&self, lost: impl Fn(StreamId) -> bool) {
+        self.change(|state| state.backlog.retransmit(lost));
     }
 }
 
 impl State {
     fn new(pages: u32) -> Self {
         let (backlog, stage) = (Backlog::new(PageSet::empty(pages)), Stage::Precopy(Vec::new()));
-        Self { backlog, stage, sent: 0, delivered: 0, due: 0, failure: None }
+        Self {
+            backlog,
+            stage,
+            sent: 0,
+            delivered: 0,
+            due: 0,
+            low_water: 0,
+            is_scanning: false,
+            failure: None,
+        }
+    }
+
+    fn plan(&mut self) -> Option<&mut Vec<Span>> {
+        match &mut self.stage {
+            Stage::Precopy(plan) => Some(plan),
+            _ => None,
+        }
+    }
+
+    fn find_work(&mut self) -> Option<Work> {
+        let backlog = &mut self.backlog;
+        match &mut self.stage {
+            Stage::Closed => return None,
+            _ if let Some(lost) = backlog.retransmission() => {
+                return Some(Work::Retransmit(lost.bytes()));
+            }
+            Stage::Held | Stage::Paused { cursor: None, .. } => return None,
+            Stage::Paused { unscanned, .. } if !unscanned.is_empty() => return Some(Work::Scan),
+            Stage::Paused { cursor: Some(cursor), .. }
+                if backlog.is_judged() && backlog.peek().is_none() =>
+            {
+                backlog.cut_onward(cursor)
+            }
+            Stage::Paused { .. } | Stage::Precopy(_) => {}
+        }
+        backlog.peek().map(|batch| Work::Send(batch.bytes()))
     }
 
     fn check_open(&mut self) -> Result<(), Error> {
@@ -396,7 +478,8 @@ impl State {
 
     /// Whether a round of precopy has more to send.
     fn has_plan(&self) -> bool {
-        matches!(&self.stage, Stage::Precopy(plan) if !plan.is_empty() || self.backlog.peek().is_some())
+        let is_sending = self.is_scanning || self.backlog.peek().is_some();
+        matches!(&self.stage, Stage::Precopy(plan) if is_sending || !plan.is_empty())
     }
 }
 

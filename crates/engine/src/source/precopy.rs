@@ -11,8 +11,9 @@ use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
 use super::outbox::{Outbox, Survey};
 use super::policy::{Decision, Outlook, Policy};
+use super::pool::Control;
+use super::scanner;
 use crate::link::Flow;
-use crate::net::Sender;
 use crate::silence::TICK;
 use crate::{Error, Move};
 
@@ -38,25 +39,28 @@ pub struct Precopy<'a> {
 }
 
 /// Copies memory while the guest runs, and says why it is time to switch over.
-pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Sender) -> Result<String, Error> {
+pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Control) -> Result<String, Error> {
     let data = outbox.arm()?;
     let policy =
         Policy::new(this.attempt().goals, data.iter().map(|span| u64::from(span.len())).sum());
-    control.tell(&ToDestination::Allocate(data));
+    control.tell(ToDestination::Allocate(data));
 
     let began = Instant::now();
     let mut precopy =
         Precopy { this, outbox, flow, policy, began, round_began: (began, 0), leeway: 0 };
-    let reason = precopy.rounds();
-    precopy.end_round();
-    if reason.is_ok() {
-        outbox.hold()?;
-        flow.set_urgent(true);
-        flow.await_calm(TICK);
-        // A stream that has stalled is about to be retired, and had better not be there in the pause.
-        while !outbox.await_placed() {}
-    }
-    reason
+    let reason = std::thread::scope(|scope| {
+        crate::spawn_scoped(scope, "scanner", || scanner::run(outbox));
+        let reason = precopy.rounds();
+        precopy.end_round();
+        reason.and_then(|reason| outbox.hold().map(|()| reason)).inspect_err(|_| outbox.close())
+    })?;
+    // The scanner has stopped, and its last scan may have failed.
+    outbox.hold()?;
+    flow.set_urgent(true);
+    flow.await_calm(TICK);
+    // The guest is not paused unless pages are known to get through.
+    while !outbox.await_placed() {}
+    Ok(reason)
 }
 
 impl Precopy<'_> {
@@ -110,7 +114,6 @@ impl Precopy<'_> {
         let decision = self.policy.decide(outlook);
         self.this.figures(|figures| {
             figures.remaining_bytes = missing * PAGE_BYTES as u64;
-            figures.transfer_rate = self.policy.rates.transfer as u64 * PAGE_BYTES as u64;
             figures.dirty_rate = self.policy.rates.dirty as u64 * PAGE_BYTES as u64;
         });
         match decision {

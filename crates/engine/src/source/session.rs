@@ -1,239 +1,251 @@
-//! The source's connections to the destination, one session after another.
+//! Keeps the source connected to the destination, one session after another.
 //!
-//! A session is a control connection, an urgent one and the bulk streams. A bulk stream is replaced
-//! by itself. Losing either of the others ends the session, and the next begins only when all its
-//! threads have stopped, so nothing that it heard can be mistaken for news.
+//! A session is a control connection, an urgent one and the bulk streams. A connection that fails
+//! is redialled while the others carry on. When the control connection fails or falls silent, every
+//! other is pinged, and the first to answer takes its place. If none does, a new session is dialled.
+//!
+//! A session is closed only when its successor has been accepted, so a firewall that refuses new
+//! connections costs none of the old. The successor starts when all its threads have stopped, so
+//! nothing that the old session heard can be mistaken for news.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::thread;
+use std::io;
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
-use decant_protocol::frame::Malformed;
-use decant_protocol::handover::destination::Step as Peer;
-use decant_protocol::handshake::{Hello, Lane};
-use decant_protocol::message::{ToDestination, ToSource};
-use decant_protocol::{PageSet, Round, StreamId, compression};
+use crossbeam_channel::{Receiver, Sender};
+use decant_protocol::handshake::Lane;
+use decant_protocol::message::{FAILOVER, ToDestination};
+use decant_protocol::{PageSet, Round, StreamId};
 
-use super::driver::{Inbox, Input};
+use super::dialer::{Dialer, Input, Opening};
 use super::outbox::Outbox;
-use super::streams::Streams;
-use super::urgent::Urgent;
-use crate::link::{Flow, Ping};
-use crate::net::{self, Connection, Receiver, Sender};
-use crate::silence::{self, Ear};
-use crate::{Error, Host, Move};
+use super::pool::Pool;
+use super::streams::{Event, Streams};
+use crate::link::Ping;
+use crate::{net, silence};
 
 /// The wait between two tries to connect.
-pub const REDIAL: Duration = Duration::from_millis(100);
+const REDIAL: Duration = Duration::from_millis(100);
 
-struct Pong {
-    heard: Instant,
-    has_arrivals: bool,
-}
+/// The most that the backoff between two tries to replace one connection grows to.
+const MAX_REDIAL: Duration = Duration::from_millis(800);
 
-/// Opens one attempt's connections.
-pub struct Dialer {
-    pub this: Move,
-    pub flow: Flow,
-    host: Arc<Host>,
-    address: SocketAddr,
-    inbox: Inbox,
-    ear: Ear,
-    session: AtomicU64,
-    streams: AtomicU32,
-}
+/// A session starts when all its connections have been tried once, or after this.
+const FIRST_DIALS: Duration = Duration::from_secs(1);
 
-impl Dialer {
-    pub fn new(host: Arc<Host>, this: Move, inbox: Inbox, ear: Ear) -> Self {
-        // It need only differ from the sessions of this attempt's earlier agents.
-        let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let address = this.address().expect("a source has its destination's address");
-        let flow = host.link.flow(address.ip(), this.attempt().goals.bandwidth);
-        Self { this, flow, host, address, inbox, ear, session: first.into(), streams: 0.into() }
-    }
+/// After this much silence on the control connection, the others are pinged.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 
-    /// Runs sessions until the outbox is closed.
-    pub fn keep_connected(&self, outbox: &Outbox) {
-        while !outbox.is_closed() {
-            if let Err(error) = self.run_session(outbox) {
-                self.report(Input::Disconnected(error));
+/// Runs sessions until the outbox is closed.
+pub fn keep_connected(dialer: &Dialer, outbox: &Outbox) {
+    let mut successor = None;
+    while !outbox.is_closed() {
+        match successor.take().map_or_else(|| dialer.open_session(), Ok) {
+            Ok(opening) => {
+                dialer.report(Input::Heard(opening.peer, opening.reason.clone()));
+                if !opening.peer.is_over() {
+                    successor = run(dialer, outbox, opening);
+                }
             }
+            Err(error) => dialer.report(Input::Disconnected(error)),
+        }
+        if successor.is_none() {
             thread::sleep(REDIAL);
         }
     }
+}
 
-    /// Tells the destination the outcome, if it can be reached at the first try.
-    pub fn part(&self, control: Option<Sender>, farewell: &ToDestination) {
-        match control {
-            // The destination closes the connection, so that nothing unread makes it a reset.
-            Some(control) => control.tell(farewell),
-            None => {
-                if let Ok(mut control) = self.dial_control() {
-                    control.sender.tell(farewell);
-                    while control.receiver.message::<ToSource>().is_ok() {}
-                }
+/// Runs one session. Gives its successor, unless the attempt is over.
+fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Option<Opening> {
+    let Opening { session: id, control, features, finals, .. } = opening;
+    let (control_id, (report, events)) = (dialer.next_stream(), crossbeam_channel::unbounded());
+    let mut pool = Pool::new(control_id, features.contains(FAILOVER));
+    let jobs = pool.add(control_id, Lane::Control, control.sender.clone());
+    dialer.report(Input::Accepted(pool.control().expect("it was just added")));
+    // The guest may be paused while this session runs, and only then is there a last scan.
+    let finals = (outbox.round() == Round::FINAL).then_some(finals);
+
+    let streams = Streams { dialer, outbox, pool: pool.into(), features, events: report };
+    let session = &Session { id, streams, events };
+    thread::scope(|scope| {
+        crate::spawn_scoped(scope, "stream", move || {
+            session.streams.run(control_id, Lane::Control, control, &jobs);
+            // Another connection has taken its place, and so left a place for a stream.
+            if session.streams.features.contains(FAILOVER) {
+                session.keep_open(Lane::Bulk, None);
             }
-        }
-    }
-
-    /// Also says whether its frames may be compressed.
-    pub fn dial_stream(&self) -> Result<(StreamId, Sender, bool), Error> {
-        let stream = StreamId(self.streams.fetch_add(1, Ordering::Relaxed));
-        let (connection, features) = self.dial(Lane::Bulk(stream))?;
-        let sender = connection.with_patience(None).sender.through(self.host.porters.clone());
-        Ok((stream, sender, features.contains(compression::FEATURE)))
-    }
-
-    fn dial_control(&self) -> Result<Connection, Error> {
-        self.session.fetch_add(1, Ordering::Relaxed);
-        Ok(self.dial(Lane::Control)?.0.with_patience(Some(silence::CONNECTION)))
-    }
-
-    /// Also gives the features agreed.
-    fn dial(&self, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
-        let (attempt, format) = (self.this.attempt(), &self.host.format);
-        let session = self.session.load(Ordering::Relaxed);
-        let hello = Hello {
-            format: format.clone(),
-            ticket: attempt.ticket.clone(),
-            pages: self.this.pages(),
-            session,
-            lane,
-        };
-        let identity = self.host.settings.identity.as_ref();
-        let (connection, reply) = Connection::dial(
-            self.address,
-            &attempt.destination,
-            identity,
-            self.this.label(),
-            &hello,
-        )?;
-        self.host.close_if_revoked(&connection, &self.this);
-        let features = format.agree(&reply?)?;
-        let local = connection.sender.local_address().map_err(net::Error::from)?;
-        self.this.add_connection(lane, local);
-        Ok((connection, features))
-    }
-
-    /// Fails if the session could not begin. The end of one that did is reported at once instead.
-    fn run_session(&self, outbox: &Outbox) -> Result<(), Error> {
-        let Connection { sender: control, mut receiver, .. } = self.dial_control()?;
-        if !self.catch_up(&mut receiver, outbox)? {
-            return Ok(());
-        }
-        self.report(Input::Accepted(control.clone()));
-        let (urgent, features) = self.dial(Lane::Urgent)?;
-        let urgent = Urgent::new(urgent, &features);
-        let streams = Streams::new(self, outbox, control.clone());
-        let connections = streams.dial_all()?;
-        self.ear.hear();
-        self.report(Input::Connected(control.clone()));
-
-        thread::scope(|scope| {
-            let (pong, pongs) = crossbeam_channel::bounded(1);
-            let (urgent_sender, streams, control) = (urgent.sender(), &streams, &control);
-            crate::spawn_scoped(scope, "ping", move || {
-                // The first finds the round trip of a path that has none of this session's pages on it.
-                self.ping(control, &pongs);
-                crate::spawn_scoped(scope, "dispatch", || streams.dispatch());
-                while !streams.is_over()
-                    && let Some(took) = self.ping(control, &pongs)
-                {
-                    streams.retire_stalled();
-                    thread::sleep(self.flow.ping_interval().saturating_sub(took));
-                }
-                self.flow.hang_up();
-            });
-            for connection in connections {
-                crate::spawn_scoped(scope, "stream", move || streams.run(connection));
-            }
-            crate::spawn_scoped(scope, "urgent", move || {
-                if let Err(error) = urgent.serve(self, outbox, streams) {
-                    tracing::debug!(%error, "the urgent connection ended");
-                    control.close();
-                }
-            });
-
-            let Err(error) = self.listen(&mut receiver, outbox, streams, pong);
-            self.report(Input::Disconnected(error.into()));
-            control.close();
-            urgent_sender.close();
-            streams.close();
         });
-        Ok(())
+        session.open_connections(scope);
+        let successor = session
+            .supervise(|| crate::spawn_scoped(scope, "dispatch", move || session.dispatch(finals)));
+        session.streams.pool.lock().close();
+        dialer.flow.hang_up();
+        successor
+    })
+}
+
+struct Session<'a> {
+    id: u64,
+    streams: Streams<'a>,
+    events: Receiver<Event>,
+}
+
+/// What came of looking for a new control connection.
+enum Recovery {
+    /// The old one answered after all.
+    Answered,
+    /// Another connection took its place.
+    FailedOver,
+    /// A new session was accepted, or the attempt is over.
+    Ended(Option<Box<Opening>>),
+}
+
+impl Session<'_> {
+    fn open_connections<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) {
+        let (first_try, first_tries) = crossbeam_channel::bounded(0);
+        let bulk = (0..self.streams.dialer.this.attempt().goals.streams).map(|_| Lane::Bulk as _);
+        let urgent: fn(StreamId) -> Lane = |_| Lane::Urgent;
+        for (lane, first_try) in [urgent].into_iter().chain(bulk).zip(std::iter::repeat(first_try))
+        {
+            crate::spawn_scoped(scope, "stream", move || self.keep_open(lane, Some(first_try)));
+        }
+        // Nothing is ever sent, so this returns when every sender has been dropped.
+        _ = first_tries.recv_timeout(FIRST_DIALS);
     }
 
-    /// Measures the path's queue, and gives the round trip. `None` means that the session has ended.
-    fn ping(
-        &self,
-        control: &Sender,
-        pongs: &crossbeam_channel::Receiver<Pong>,
-    ) -> Option<Duration> {
-        let sent = Instant::now();
-        control.tell(&ToDestination::Ping);
-        let Pong { heard, has_arrivals } = pongs.recv().ok()?;
-        let round_trip = heard.saturating_duration_since(sent);
-        self.flow.pinged(Ping { round_trip, backlog: self.host.porters.backlog(), has_arrivals });
-        self.host.porters.follow(self.host.link.quota());
-        Some(round_trip)
-    }
-
-    /// Hears where the destination stands, and says whether there is anything left to send it.
-    fn catch_up(&self, control: &mut Receiver, outbox: &Outbox) -> Result<bool, Error> {
-        let unexpected =
-            || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
-        let ToSource::Step(peer, reason) = control.message()? else {
-            return Err(unexpected().into());
-        };
-        self.report(Input::Heard(peer, reason));
-        let mut finals = PageSet::empty(self.this.pages());
-        if matches!(peer, Peer::Loaded | Peer::Running) {
-            let ToSource::Finals(words) = control.message()? else {
-                return Err(unexpected().into());
+    /// Keeps one connection open for as long as the session lasts.
+    fn keep_open(&self, lane: fn(StreamId) -> Lane, mut first_try: Option<Sender<()>>) {
+        let (Streams { dialer, pool, .. }, mut backoff) = (&self.streams, REDIAL);
+        while !self.streams.is_over() {
+            let id = dialer.next_stream();
+            let opened = dialer.dial(self.id, lane(id)).map(|(connection, _)| {
+                (pool.lock().add(id, lane(id), connection.sender.clone()), connection)
+            });
+            first_try.take();
+            let Ok((jobs, connection)) = opened else {
+                self.sleep(backoff);
+                backoff = (2 * backoff).min(MAX_REDIAL);
+                continue;
             };
-            finals = PageSet::from_words(self.this.pages(), words).ok_or_else(unexpected)?;
-        }
-        if outbox.round() == Round::FINAL {
-            outbox.resume_from(&finals)?;
-        }
-        Ok(!peer.is_over())
-    }
-
-    fn listen(
-        &self,
-        control: &mut Receiver,
-        outbox: &Outbox,
-        streams: &Streams,
-        pong: crossbeam_channel::Sender<Pong>,
-    ) -> Result<Infallible, net::Error> {
-        loop {
-            let message = control.message()?;
-            self.ear.hear();
-            match message {
-                ToSource::Pong { has_arrivals } => {
-                    _ = pong.try_send(Pong { heard: Instant::now(), has_arrivals })
-                }
-                ToSource::Step(peer, reason) => self.report(Input::Heard(peer, reason)),
-                ToSource::Placed(batch) => {
-                    streams.placed(batch);
-                    if outbox.placed(batch) {
-                        self.report(Input::Settled);
-                    }
-                }
-                ToSource::StreamLost(stream) => streams.retire(stream),
-                ToSource::Finals(_) => {
-                    return Err(Malformed::Invalid("final pages out of turn").into());
+            self.streams.run(id, lane(id), connection, &jobs);
+            backoff = REDIAL;
+            if !self.streams.is_over() {
+                tracing::info!(lane = ?lane(id), "replacing a connection");
+                dialer.this.figures(|figures| figures.streams_replaced += 1);
+                if let Some(control) = pool.lock().control() {
+                    control.tell(ToDestination::Retire(id));
                 }
             }
         }
     }
 
-    pub fn report(&self, input: Input) {
-        // The driver may have finished.
-        _ = self.inbox.send(input);
+    /// Sleeps, but not past the session's end.
+    fn sleep(&self, time: Duration) {
+        let until = Instant::now() + time;
+        while Instant::now() < until && !self.streams.is_over() {
+            thread::sleep(silence::TICK);
+        }
+    }
+
+    /// `finals` is what the destination has, if the session began after the pause. Finding the
+    /// holes can then take seconds, in which pings and fetches are already answered.
+    fn dispatch(&self, finals: Option<PageSet>) {
+        if let Some(finals) = finals {
+            self.streams.outbox.resume_from(&finals);
+        }
+        self.streams.dispatch();
+    }
+
+    /// Pings the control connection, and replaces it when it fails. Gives the session's successor.
+    fn supervise(&self, start_sending: impl FnOnce()) -> Option<Opening> {
+        let Streams { dialer, outbox, pool, .. } = &self.streams;
+        let (mut start_sending, mut may_have_lost_acks) = (Some(start_sending), false);
+        self.report_connected();
+        while !outbox.is_closed() {
+            match self.ping() {
+                Ok(rtt) => {
+                    // The first ping finds the RTT of a path with none of this session's pages on it.
+                    if let Some(start) = start_sending.take() {
+                        start();
+                    }
+                    // This pong shows that the destination has moved its acknowledgements over.
+                    if std::mem::take(&mut may_have_lost_acks) {
+                        self.streams.retransmit(|_| true);
+                    }
+                    pool.lock().remove_stalled();
+                    thread::sleep(dialer.flow.ping_interval().saturating_sub(rtt));
+                }
+                Err(error) => {
+                    dialer.report(Input::Disconnected(error.into()));
+                    match self.recover() {
+                        Recovery::Answered => {}
+                        Recovery::FailedOver => may_have_lost_acks = true,
+                        Recovery::Ended(successor) => return successor.map(|opening| *opening),
+                    }
+                    self.report_connected();
+                }
+            }
+        }
+        // The driver's last message is still to go. The destination hangs up when it has that.
+        let deadline = Instant::now() + silence::CONNECTION;
+        while pool.lock().control().is_some() && self.events.recv_deadline(deadline).is_ok() {}
+        None
+    }
+
+    fn report_connected(&self) {
+        if let Some(control) = self.streams.pool.lock().control() {
+            self.streams.dialer.report(Input::Connected(control));
+        }
+    }
+
+    /// Gives the control connection's RTT, or fails if it is closed or silent.
+    fn ping(&self) -> Result<Duration, net::Error> {
+        let Streams { dialer, pool, .. } = &self.streams;
+        let (control, sent) = (pool.lock().control_id(), Instant::now());
+        if !pool.lock().ping(false) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it was closed").into());
+        }
+        let deadline = || pool.lock().control_heard_at.max(sent) + CONTROL_TIMEOUT;
+        loop {
+            match self.events.recv_deadline(deadline()) {
+                Ok(Event::Pong { from, rtt, has_arrivals }) if from == control => {
+                    let backlog = dialer.host.porters.backlog();
+                    dialer.flow.pinged(Ping { round_trip: rtt, backlog, has_arrivals });
+                    dialer.host.porters.follow(dialer.host.link.quota());
+                    return Ok(rtt);
+                }
+                Ok(Event::Closed(id, error)) if id == control => return Err(error),
+                Err(_) if Instant::now() >= deadline() => {
+                    return Err(io::Error::from(io::ErrorKind::TimedOut).into());
+                }
+                Ok(_) | Err(_) => {}
+            }
+        }
+    }
+
+    fn recover(&self) -> Recovery {
+        let Streams { dialer, outbox, pool, .. } = &self.streams;
+        // After a long cut TCP has backed off, and a new connection is quicker than the old ones.
+        let redial_at = Instant::now() + silence::CONNECTION - CONTROL_TIMEOUT;
+        while !outbox.is_closed() {
+            let is_pong_due = pool.lock().ping(true);
+            if self.events.is_empty() && (!is_pong_due || Instant::now() >= redial_at) {
+                match dialer.open_session() {
+                    Ok(opening) => return Recovery::Ended(Some(opening.into())),
+                    Err(error) => dialer.report(Input::Disconnected(error)),
+                }
+            }
+            let Ok(Event::Pong { from, .. }) = self.events.recv_timeout(REDIAL) else { continue };
+            if from == pool.lock().control_id() {
+                return Recovery::Answered;
+            }
+            let moved = pool.lock().move_control(from);
+            if let Some(address) = moved.and_then(|sender| sender.local_address().ok()) {
+                tracing::info!(%address, "another connection took over as the control connection");
+                dialer.this.add_connection(Lane::Control, address);
+                return Recovery::FailedOver;
+            }
+        }
+        Recovery::Ended(None)
     }
 }

@@ -1,131 +1,59 @@
-//! One session's bulk streams: sharing the work among them, and replacing those that fail.
+//! The threads that move one session's pages.
 //!
-//! One dispatcher waits for room on the link, and gives each batch to the stream with the fewest in
-//! flight, so a slow stream gets few. Each stream's own thread reads, compresses and encrypts.
+//! One dispatcher waits for room on the link, and gives each batch to the idlest connection. That
+//! connection's writer reads, compresses and encrypts it. Its reader takes acknowledgements, and
+//! answers fetches itself.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::Receiver as Jobs;
 use decant_protocol::backlog::Batch;
-use decant_protocol::compression::Codec;
-use decant_protocol::frame::{Header, Kind};
-use decant_protocol::message::ToDestination;
+use decant_protocol::compression::{self, Codec};
+use decant_protocol::frame::{Header, Kind, Malformed};
+use decant_protocol::handshake::Lane;
+use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{BatchId, StreamId};
+use decant_protocol::{BatchId, Page, Round, StreamId};
 use parking_lot::Mutex;
 
+use super::dialer::{Dialer, Input};
 use super::outbox::{Outbox, Work};
-use super::session::{Dialer, REDIAL};
-use super::watchdog::Watchdog;
-use crate::Error;
+use super::pool::{Job, Pool};
+use crate::haste;
 use crate::link::Permit;
-use crate::net::{self, Sender};
+use crate::net::{Connection, Error, Receiver, Sender};
 use crate::silence::TICK;
 
-/// Failures to replace a stream after which the whole session is given up.
-const REDIALS: u32 = 3;
+/// More fetches in one answer would keep the first of them waiting.
+const FETCHES_PER_ANSWER: usize = 8;
 
-/// One bulk connection, as its own thread has it.
-pub struct Stream {
-    id: StreamId,
-    sender: Sender,
-    jobs: Receiver<Job>,
-    may_compress: bool,
-    builder: Builder,
-    codec: Codec,
-}
-
-enum Job {
-    Send(BatchId, Batch),
-    /// Give verdicts until there are none left to give.
-    Scan,
+/// What a connection's threads tell the session.
+pub enum Event {
+    Pong { from: StreamId, rtt: Duration, has_arrivals: bool },
+    Closed(StreamId, Error),
 }
 
 pub struct Streams<'a> {
-    dialer: &'a Dialer,
-    outbox: &'a Outbox,
-    control: Sender,
-    state: Mutex<State>,
+    pub dialer: &'a Dialer,
+    pub outbox: &'a Outbox,
+    pub pool: Mutex<Pool>,
+    pub features: BTreeSet<String>,
+    pub events: crossbeam_channel::Sender<Event>,
 }
 
-struct State {
-    closed: bool,
-    live: BTreeMap<StreamId, Live>,
-    in_flight: BTreeMap<BatchId, (StreamId, Permit)>,
-    watchdog: Watchdog,
-}
-
-/// One bulk connection, as the others have it. Dropping this stops its thread.
-struct Live {
+/// What a connection's writer keeps from frame to frame.
+struct Writer {
     sender: Sender,
-    jobs: crossbeam_channel::Sender<Job>,
-    in_flight: usize,
-    last_batch: BatchId,
-    /// It was slow, so until then it gets work only if all the others are slow too.
-    resting_until: Instant,
-    /// When it last had a batch acknowledged, or nothing in flight.
-    moved_at: Instant,
+    builder: Builder,
+    codec: Option<Codec>,
 }
 
-impl Live {
-    fn load(&self, now: Instant) -> (bool, usize) {
-        // One that is stuck earns no rest, and must not pass for the only quick one.
-        let is_stuck = self.in_flight > 0 && now > self.moved_at + TICK;
-        (is_stuck || now < self.resting_until, self.in_flight)
-    }
-}
-
-impl Drop for Live {
-    fn drop(&mut self) {
-        self.sender.close();
-    }
-}
-
-impl<'a> Streams<'a> {
-    pub fn new(dialer: &'a Dialer, outbox: &'a Outbox, control: Sender) -> Self {
-        let state = State {
-            closed: false,
-            live: BTreeMap::new(),
-            in_flight: BTreeMap::new(),
-            watchdog: Watchdog::new(),
-        };
-        Self { dialer, outbox, control, state: state.into() }
-    }
-
-    /// Opens as many streams as were asked for, side by side.
-    pub fn dial_all(&self) -> Result<Vec<Stream>, Error> {
-        let count = self.dialer.this.attempt().goals.streams;
-        thread::scope(|scope| {
-            let dials: Vec<_> = (0..count).map(|_| scope.spawn(|| self.dial())).collect();
-            dials.into_iter().map(|dial| dial.join().expect("dialling panicked")).collect()
-        })
-    }
-
-    fn dial(&self) -> Result<Stream, Error> {
-        let (id, sender, may_compress) = self.dialer.dial_stream()?;
-        let (give, jobs) = crossbeam_channel::unbounded();
-        let live = Live {
-            sender: sender.clone(),
-            jobs: give,
-            in_flight: 0,
-            last_batch: BatchId::default(),
-            resting_until: Instant::now(),
-            moved_at: Instant::now(),
-        };
-        let mut state = self.state.lock();
-        if !state.closed {
-            state.live.insert(id, live);
-        }
-        Ok(Stream {
-            id,
-            sender,
-            jobs,
-            may_compress,
-            builder: Builder::default(),
-            codec: Codec::default(),
-        })
+impl Streams<'_> {
+    pub fn is_over(&self) -> bool {
+        self.outbox.is_closed() || self.pool.lock().is_closed()
     }
 
     /// Hands out work for as long as the session lasts.
@@ -140,156 +68,184 @@ impl<'a> Streams<'a> {
             });
             match work {
                 Some(Work::Send(bytes)) => {
-                    flow.admit(bytes, TICK).into_iter().for_each(|it| self.launch(it))
+                    if let Some(permit) = flow.admit(bytes, TICK) {
+                        self.launch(permit, false);
+                    }
                 }
-                Some(Work::Scan) => self.start_scan(),
+                Some(Work::Retransmit(bytes)) => self.launch(flow.charge(bytes), true),
+                Some(Work::Scan) => {
+                    self.pool.lock().start_scan();
+                    self.outbox.await_scan(TICK);
+                }
                 None => {}
             }
         }
         flow.rest();
     }
 
-    fn launch(&self, permit: Permit) {
-        let mut state = self.state.lock();
-        let now = Instant::now();
-        let idlest = state.live.iter().min_by_key(|(_, live)| (live.load(now), live.last_batch));
-        let Some((&stream, live)) = idlest else {
-            drop((state, permit));
+    fn launch(&self, permit: Permit, is_retransmission: bool) {
+        let mut pool = self.pool.lock();
+        let Some(stream) = pool.idlest(is_retransmission) else {
+            drop((pool, permit));
             return thread::sleep(TICK);
         };
         if let Some((id, batch)) = self.outbox.launch(stream) {
-            _ = live.jobs.send(Job::Send(id, batch));
-            state.depart(stream, id, permit);
+            pool.send(stream, id, batch, permit);
         }
     }
 
-    fn start_scan(&self) {
-        let (state, now) = (self.state.lock(), Instant::now());
-        let least = state.live.values().map(|live| live.load(now)).min();
-        for live in state.live.values().filter(|live| Some(live.load(now)) == least) {
-            _ = live.jobs.send(Job::Scan);
-        }
-        drop(state);
-        self.outbox.await_scan(TICK);
+    /// Sends again whatever is in flight on the connections that are `lost`.
+    pub fn retransmit(&self, lost: impl Fn(StreamId) -> bool) {
+        let mut pool = self.pool.lock();
+        pool.forget_batches(&lost);
+        self.outbox.retransmit(&lost);
     }
 
-    /// Works for `stream`, and for its replacements, for as long as the session lasts.
-    pub fn run(&self, stream: Stream) {
-        let mut next = Some(stream);
-        while let Some(mut stream) = next {
-            let error = self.work(&mut stream).err().map(|error| error.to_string());
-            let wanted = !self.is_over();
-            if wanted {
-                tracing::info!(stream = stream.id.0, error, "replacing a stream");
-                self.control.tell(&ToDestination::Retire(stream.id));
-                self.dialer.this.figures(|figures| figures.streams_replaced += 1);
-            }
-            self.retire(stream.id);
-            self.state.lock().in_flight.retain(|_, (on, _)| *on != stream.id);
-            self.outbox.write_off(stream.id);
-            next = if wanted { self.redial() } else { None };
-        }
+    /// Runs a connection of the pool until it fails or is closed. Silence alone never closes it.
+    pub fn run(&self, id: StreamId, lane: Lane, connection: Connection, jobs: &Jobs<Job>) {
+        let connection = connection.with_patience(None);
+        let Connection { sender, mut receiver, .. } =
+            if lane == Lane::Urgent { connection.eager() } else { connection };
+        thread::scope(|scope| {
+            crate::spawn_scoped(
+                scope,
+                if lane == Lane::Urgent { "urgent" } else { "acks" },
+                || {
+                    let Err(error) = self.read(id, lane, &mut receiver, &sender);
+                    tracing::debug!(?lane, %error, "a connection ended");
+                    self.pool.lock().remove(id);
+                    _ = self.events.send(Event::Closed(id, error));
+                },
+            );
+            // A write that fails closes the connection, and the reader reports that.
+            _ = self.write(id, &sender, jobs);
+        });
+        self.retransmit(|stream| stream == id);
     }
 
-    fn work(&self, stream: &mut Stream) -> Result<(), net::Error> {
-        while let Ok(job) = stream.jobs.recv() {
+    fn write(&self, stream: StreamId, sender: &Sender, jobs: &Jobs<Job>) -> Result<(), Error> {
+        let mut writer = Writer {
+            sender: sender.clone().through(self.dialer.host.porters.clone()),
+            builder: Builder::default(),
+            codec: self.features.contains(compression::FEATURE).then(Codec::default),
+        };
+        while let Ok(job) = jobs.recv() {
             match job {
-                Job::Send(id, batch) => self.send(stream, id, &batch)?,
+                Job::Send(id, batch) => self.send(&mut writer, id, &batch)?,
                 Job::Scan => {
-                    while let Some((id, verdict)) = self.outbox.verdict(stream.id) {
+                    while let Some((id, verdict)) = self.outbox.verdict(stream) {
                         let permit = self.dialer.flow.charge(verdict.bytes());
-                        self.state.lock().depart(stream.id, id, permit);
-                        self.send(stream, id, &verdict)?;
+                        self.pool.lock().on_launched(stream, id, permit);
+                        self.send(&mut writer, id, &verdict)?;
                     }
                 }
+                Job::Tell(message) => sender.tell(&message),
+                Job::Stop => break,
             }
         }
         Ok(())
     }
 
-    fn send(&self, stream: &mut Stream, id: BatchId, batch: &Batch) -> Result<(), net::Error> {
-        self.outbox.reader.read(batch, &mut stream.builder);
-        let zero_pages = stream.builder.zero_pages();
-        let plain = stream.builder.finish();
-        let may_pay = stream.may_compress && self.dialer.flow.is_link_bound();
-        let (kind, body) = match may_pay.then(|| stream.codec.pack(plain)).flatten() {
+    fn send(&self, writer: &mut Writer, id: BatchId, batch: &Batch) -> Result<(), Error> {
+        if !self.read_pages(batch, &mut writer.builder) {
+            return Ok(());
+        }
+        let zero_pages = writer.builder.zero_pages();
+        let plain = writer.builder.finish();
+        let codec = writer.codec.as_mut().filter(|_| self.dialer.flow.is_link_bound());
+        let (kind, body) = match codec.and_then(|codec| codec.pack(plain)) {
             Some(packed) => (Kind::PackedPages, packed),
             None => (Kind::Pages, plain),
         };
         if body.len() < batch.bytes()
-            && let Some((_, permit)) = self.state.lock().in_flight.get_mut(&id)
+            && let Some(permit) = self.pool.lock().permit(id)
         {
             permit.shrink_to(body.len());
         }
-        let header = Header { kind, label: stream.sender.label(), round: batch.round, batch: id };
-        let sent = stream.sender.frame(header, body)?;
-        self.dialer.this.figures(|figures| {
-            figures.sent_bytes += sent as u64;
-            figures.zero_pages += u64::from(zero_pages);
-        });
+        let header = Header { kind, label: writer.sender.label(), round: batch.round, batch: id };
+        let sent = writer.sender.frame(header, body)?;
+        self.dialer.this.count_sent(sent, zero_pages);
         Ok(())
     }
 
-    fn redial(&self) -> Option<Stream> {
-        for _ in 0..REDIALS {
-            match self.dial() {
-                Ok(stream) => return Some(stream),
-                Err(_) if self.is_over() => return None,
-                Err(_) => thread::sleep(REDIAL),
+    /// Says whether the pages may be sent. A held copy may have been resumed while they were read.
+    fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
+        self.outbox.reader.read(batch, body);
+        !self.dialer.this.is_released()
+    }
+
+    fn read(
+        &self,
+        id: StreamId,
+        lane: Lane,
+        receiver: &mut Receiver,
+        sender: &Sender,
+    ) -> Result<Infallible, Error> {
+        if lane == Lane::Urgent {
+            haste::take_precedence();
+        }
+        let has_only_fetches = lane == Lane::Urgent && !self.features.contains(FAILOVER);
+        let most = if self.features.contains(JOINT_ANSWERS) { FETCHES_PER_ANSWER } else { 1 };
+        let (mut fetches, mut body) = (Vec::new(), Builder::default());
+        loop {
+            let message = match has_only_fetches {
+                true => receiver.message().map(|Fetch(page)| ToSource::Fetch(page))?,
+                false => receiver.message()?,
+            };
+            match message {
+                ToSource::Fetch(page) if page < self.outbox.all().end => fetches.push(page),
+                message => self.handle(id, message)?,
+            }
+            // One answer to all the fetches that are waiting costs little more than an answer to one.
+            if fetches.len() == most || !(fetches.is_empty() || receiver.has_more()) {
+                self.answer(&fetches, &mut body, sender)?;
+                fetches.clear();
             }
         }
-        self.control.close();
-        None
     }
 
-    /// The destination has acknowledged a batch.
-    pub fn placed(&self, id: BatchId) {
-        let mut state = self.state.lock();
-        let Some((stream, permit)) = state.in_flight.remove(&id) else { return };
-        let rest = state.watchdog.rest_after(permit.delivered());
-        if let Some(live) = state.live.get_mut(&stream) {
-            live.in_flight -= 1;
-            live.moved_at = Instant::now();
-            live.resting_until = live.resting_until.max(Instant::now() + rest);
+    fn handle(&self, from: StreamId, message: ToSource) -> Result<(), Error> {
+        let mut pool = self.pool.lock();
+        if from == pool.control_id() {
+            pool.control_heard_at = std::time::Instant::now();
         }
-    }
-
-    /// Makes a stream stop. Its thread then replaces it.
-    pub fn retire(&self, id: StreamId) {
-        self.state.lock().live.remove(&id);
-    }
-
-    pub fn retire_stalled(&self) {
-        let mut state = self.state.lock();
-        let oldest =
-            state.in_flight.first_key_value().map(|(&batch, &(stream, _))| (batch, stream));
-        let stalled = state.watchdog.is_stalled(oldest.map(|(batch, _)| batch), Instant::now());
-        if let Some((_, stream)) = oldest.filter(|_| stalled) {
-            state.live.remove(&stream);
-        }
-    }
-
-    /// Makes every stream stop for good.
-    pub fn close(&self) {
-        let mut state = self.state.lock();
-        state.closed = true;
-        state.live.clear();
-    }
-
-    pub fn is_over(&self) -> bool {
-        // In this order, so that the streams' lock is not held while waiting for the outbox's.
-        self.outbox.is_closed() || self.state.lock().closed
-    }
-}
-
-impl State {
-    fn depart(&mut self, stream: StreamId, id: BatchId, permit: Permit) {
-        self.in_flight.insert(id, (stream, permit));
-        if let Some(live) = self.live.get_mut(&stream) {
-            if live.in_flight == 0 {
-                live.moved_at = Instant::now();
+        match message {
+            ToSource::Pong { has_arrivals } => {
+                if let Some(rtt) = pool.on_pong(from) {
+                    _ = self.events.send(Event::Pong { from, rtt, has_arrivals });
+                }
+                self.dialer.on_pong();
+                if !self.outbox.has_unacknowledged() {
+                    self.dialer.progress.hear();
+                }
             }
-            (live.in_flight, live.last_batch) = (live.in_flight + 1, id);
+            ToSource::Placed(batch) => {
+                if let Some(bytes) = pool.on_placed(batch) {
+                    self.dialer.on_acknowledged(bytes);
+                }
+                if self.outbox.placed(batch) {
+                    self.dialer.report(Input::Settled);
+                }
+            }
+            ToSource::Step(peer, reason) => self.dialer.report(Input::Heard(peer, reason)),
+            ToSource::StreamLost(stream) => pool.remove(stream),
+            ToSource::UrgentStalled => pool.remove_urgent(),
+            ToSource::Finals(_) => return Err(Malformed::Invalid("final pages out of turn").into()),
+            ToSource::Fetch(_) => {
+                return Err(Malformed::Invalid("it asks for a page outside the guest").into());
+            }
         }
+        Ok(())
+    }
+
+    fn answer(&self, pages: &[Page], body: &mut Builder, sender: &Sender) -> Result<(), Error> {
+        let Dialer { this, flow, .. } = self.dialer;
+        if self.outbox.fetch(pages).is_some_and(|batch| self.read_pages(&batch, body)) {
+            let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, this.label()) };
+            let sent = sender.frame(header, body.finish())?;
+            flow.sent_urgently(sent);
+            this.count_sent(sent, 0);
+        }
+        Ok(())
     }
 }

@@ -28,10 +28,17 @@ impl Watchdog {
     /// How long to spare a stream whose batch `took` this long. A slow stream that kept getting
     /// work would hold up the end of every round.
     pub fn rest_after(&mut self, took: Duration) -> Duration {
+        // A prompt acknowledgement shows that the last stall was one stream's, not the link's.
+        self.patience = self.patience.min(LEAST_PATIENCE.max(4 * took));
         let is_slow = took > PROMPT.max(4 * self.usual);
         // Steps of one size up and down find the median, whatever the stragglers take.
         self.usual = self.usual.mul_f64(if took > self.usual { 1.1 } else { 1.0 / 1.1 });
         if is_slow && !Sabotage::FenceRemoved.is_on() { 20 * took } else { Duration::ZERO }
+    }
+
+    /// Whether two streams in a row have stalled, with no prompt acknowledgement since.
+    pub fn has_backed_off(&self) -> bool {
+        self.patience > 3 * LEAST_PATIENCE
     }
 
     /// Whether `oldest` has been the oldest for too long.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
-use decant_engine::{Custody, Engine, Settings, ZeroPages};
+use decant_engine::Custody;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Lane;
@@ -183,15 +183,7 @@ fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
 fn a_source_that_restarts_without_its_guest_does_not_claim_to_cancel() {
     let pair = Pair::new(Postcopy::Auto);
     pair.send(loopback(1));
-    let successor = Engine::start(Settings {
-        listen: loopback(0),
-        identity: None,
-        bandwidth: None,
-        zero_pages: ZeroPages::Markers,
-        records: pair.old.path.with_file_name("a"),
-        on_change: Arc::new(|| {}),
-    });
-    let recovered = successor.unwrap().recover(|_| None).unwrap();
+    let recovered = pair.restarted_source().recover(|_| None).unwrap();
     assert!(recovered[0].cancel().is_err());
     until("it is in doubt", || recovered[0].migration().phase.is_over());
 }

@@ -1,8 +1,15 @@
 //! While Linux migrates a page, `lseek` reports it as a hole. That window is too short to hit on
 //! demand, so these tests hold it open with a seccomp filter.
 
-use decant_api::Postcopy;
-use decant_protocol::handshake::Lane;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use decant_api::{Phase, Postcopy};
+use decant_protocol::frame::Kind;
+use decant_protocol::handover::source::Step;
+use decant_protocol::handshake::{self, Hello, Lane};
+use decant_protocol::message::ToDestination;
 use decant_protocol::{Page, Span};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
@@ -19,19 +26,61 @@ fn with_false_hole_at(page: Page, test: fn()) {
     };
     let offset = Span::page(page).bytes().start as u64;
     let rule = SeccompRule::new(vec![is(1, offset), is(2, libc::SEEK_DATA as u64)]).unwrap();
-    let filter = SeccompFilter::new(
-        [(libc::SYS_lseek, vec![rule])].into(),
-        SeccompAction::Allow,
-        SeccompAction::Errno(libc::ENXIO as u32),
-        std::env::consts::ARCH.try_into().unwrap(),
-    );
+    with_filter([(libc::SYS_lseek, vec![rule])], SeccompAction::Errno(libc::ENXIO as u32), test);
+}
+
+/// Runs `work` on a thread where those system calls meet `action`. An engine that it starts
+/// inherits the filter, and other tests do not.
+fn with_filter<const N: usize>(
+    calls: [(i64, Vec<SeccompRule>); N],
+    action: SeccompAction,
+    work: impl FnOnce() + Send,
+) {
+    let arch = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(calls.into(), SeccompAction::Allow, action, arch);
     let filter = BpfProgram::try_from(filter.unwrap()).unwrap();
-    // The engines' threads inherit the filter, and other tests do not.
-    let filtered = std::thread::spawn(move || {
-        seccompiler::apply_filter(&filter).unwrap();
-        test();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            seccompiler::apply_filter(&filter).unwrap();
+            work();
+        });
     });
-    filtered.join().unwrap();
+}
+
+/// Finding the holes of a huge guest takes seconds. Here it never ends.
+#[test]
+fn a_new_session_pings_without_waiting_for_the_holes_to_be_found() {
+    const SYS_CACHESTAT: i64 = 451;
+    let pair = Pair::new(Postcopy::Force);
+    let (restarted_us, pings) = (Arc::new(AtomicU64::new(u64::MAX)), Arc::new(AtomicU64::new(0)));
+    let (cut, since, count) = (Flag::default(), restarted_us.clone(), pings.clone());
+    let moves = pair.start(move |frame| {
+        if matches!(frame.message(), Some(ToDestination::Step(Step::Committed, _))) {
+            cut.raise();
+        }
+        // Sessions are numbered by the clock, so only the second agent's get through.
+        let session = || handshake::decode::<Hello>(&frame.body).unwrap().session;
+        let is_old = frame.header.kind == Kind::Handshake && session() < since.load(SeqCst);
+        if cut.is_raised() && (is_old || since.load(SeqCst) == u64::MAX) {
+            return Fate::Reset;
+        }
+        count.fetch_add(u64::from(frame.message() == Some(ToDestination::Ping)), SeqCst);
+        Fate::Pass
+    });
+    until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
+    std::thread::sleep(Duration::from_millis(200));
+    pings.store(0, SeqCst);
+    restarted_us.store(std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64, SeqCst);
+    let seek_data = (SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::SEEK_DATA as u64);
+    let seek_data = SeccompCondition::new(2, seek_data.0, seek_data.1, seek_data.2).unwrap();
+    let calls = [
+        (libc::SYS_lseek, vec![SeccompRule::new(vec![seek_data]).unwrap()]),
+        (SYS_CACHESTAT, Vec::new()),
+    ];
+    with_filter(calls, SeccompAction::KillThread, || {
+        pair.restarted_source().recover(|_| Some(pair.old.guest())).unwrap();
+    });
+    until("the new agent pings", || pings.load(SeqCst) > 20);
 }
 
 #[test]

@@ -10,5 +10,6 @@ mod nonsense;
 mod ordering;
 mod pair;
 mod peer;
+mod progress;
 mod revocation;
 mod wiretap;

@@ -8,7 +8,7 @@ use decant_engine::{Custody, Move};
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
-use decant_protocol::message::{self, Fetch, ToDestination, ToSource};
+use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Round, Span, StreamId};
 
@@ -128,7 +128,8 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
     ];
     let steps = Step::ALL.map(|step| ToSource::Step(step, None));
     let control = control.iter().chain(&steps).map(|it| (Lane::Control, message::encode(it)));
-    let urgent = [1, PAGES, u32::MAX].map(|page| (Lane::Urgent, message::encode(&Fetch(page))));
+    let urgent =
+        [1, PAGES, u32::MAX].map(|page| (Lane::Urgent, message::encode(&ToSource::Fetch(page))));
     for (lane, body) in control.chain(urgent) {
         let pair = Pair::new(Postcopy::Auto);
         let (out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));

@@ -90,7 +90,25 @@ impl Pair {
 
     pub fn start(&self, tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) -> Moves {
         let into = self.receive();
-        Moves { out: self.send(wiretap::start(loopback(self.destination.port()), tap)), into }
+        Moves { out: self.send(self.tapped(tap)), into }
+    }
+
+    /// The address that leads through `tap` to the destination.
+    pub fn tapped(&self, tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) -> SocketAddr {
+        wiretap::start(loopback(self.destination.port()), tap)
+    }
+
+    /// A second engine on the source's records, as after a restart of its agent.
+    pub fn restarted_source(&self) -> Engine {
+        let successor = Engine::start(Settings {
+            listen: loopback(0),
+            identity: None,
+            bandwidth: None,
+            zero_pages: ZeroPages::Markers,
+            records: self.old.path.with_file_name("a"),
+            on_change: Arc::new(|| {}),
+        });
+        successor.unwrap()
     }
 
     pub fn receive(&self) -> Move {

@@ -13,6 +13,7 @@ use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{PAGE_BYTES, Page};
 
 use crate::guest::PAGES;
+use crate::pair::Flag;
 
 /// A frame on its way to the destination.
 pub struct Frame {
@@ -27,6 +28,8 @@ pub enum Fate {
     Pass,
     /// It is lost, with its connection.
     Reset,
+    /// It is lost, and so is all that follows in either direction. Neither end is told.
+    BlackHole,
 }
 
 impl Frame {
@@ -45,6 +48,12 @@ impl Frame {
             Fill::Zero => Some(0),
             Fill::Keep => None,
         }
+    }
+
+    /// Whether it carries the contents of any page, and not only markers.
+    pub fn has_data(&self) -> bool {
+        self.header.kind == Kind::PackedPages
+            || (self.header.kind == Kind::Pages && self.body.len() > PAGE_BYTES)
     }
 
     pub fn message(&self) -> Option<ToDestination> {
@@ -69,22 +78,38 @@ pub fn start(
 }
 
 fn relay(source: &TcpStream, destination: &TcpStream, tap: &impl Fn(&mut Frame) -> Fate) {
-    let hang_up = || [source, destination].map(|socket| socket.shutdown(Shutdown::Both));
+    let black_hole = Flag::default();
+    let hang_up = || {
+        if !black_hole.is_raised() {
+            _ = [source, destination].map(|socket| socket.shutdown(Shutdown::Both));
+        }
+    };
     [source, destination].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
     thread::scope(|scope| {
         scope.spawn(|| {
-            _ = io::copy(&mut { destination }, &mut { source });
-            _ = hang_up();
+            _ = send_back(destination, source, &black_hole);
+            hang_up();
         });
-        _ = forward(source, destination, tap);
-        _ = hang_up();
+        _ = forward(source, destination, tap, &black_hole);
+        hang_up();
     });
+}
+
+fn send_back(mut from: &TcpStream, mut to: &TcpStream, black_hole: &Flag) -> io::Result<()> {
+    let mut bytes = [0; 4096];
+    while let len @ 1.. = from.read(&mut bytes)? {
+        if !black_hole.is_raised() {
+            to.write_all(&bytes[..len])?;
+        }
+    }
+    Ok(())
 }
 
 fn forward(
     mut source: &TcpStream,
     mut destination: &TcpStream,
     tap: impl Fn(&mut Frame) -> Fate,
+    black_hole: &Flag,
 ) -> io::Result<()> {
     let mut lane = Lane::Control;
     loop {
@@ -100,6 +125,12 @@ fn forward(
         match tap(&mut frame) {
             Fate::Pass => destination.write_all(&[&sealed[..], &frame.body].concat())?,
             Fate::Reset => return Ok(()),
+            Fate::BlackHole => {
+                black_hole.raise();
+                loop {
+                    thread::park();
+                }
+            }
         }
     }
 }

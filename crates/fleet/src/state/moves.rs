@@ -43,6 +43,7 @@ impl Move {
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
         merged.hindrance = views().find_map(|view| view.hindrance.clone());
+        merged.stalled_s = views().filter_map(|view| view.stalled_s).max();
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
             let Figures { postcopy_us, remote_faults, fault_latency, stale_pages, .. } =
                 destination.figures;

@@ -108,6 +108,7 @@ fn migration(phase: Phase) -> Migration {
         phase,
         failure: None,
         hindrance: None,
+        stalled_s: None,
         timeline: Vec::new(),
         figures: Default::default(),
         streams: Vec::new(),

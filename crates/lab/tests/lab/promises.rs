@@ -89,6 +89,25 @@ fn moves_when_the_sources_agent_dies_after_the_commit() {
 }
 
 #[test]
+fn moves_when_the_destinations_agent_comes_back_after_the_grace() {
+    strike((AgentCrash, Destination, Trigger::Postcopy), Some(11.0), MOVED);
+}
+
+/// The source's new agent finds a copy that is held already.
+#[test]
+fn moves_when_both_agents_come_back_after_the_grace() {
+    sandboxed(|| {
+        let crash = |target, after_s, for_s| {
+            let (when, vm) = (Trigger::Postcopy, Some("vm".into()));
+            Fault { kind: AgentCrash, target, when, vm, after_s, for_s: Some(for_s) }
+        };
+        let faults = vec![crash(Destination, 0.0, 13.0), crash(Source, 10.0, 1.0)];
+        let report = run_ok(Fleet { faults, ..slow_fleet() });
+        assert_eq!((report.vms[0].outcome, report.vms[0].moves), MOVED, "{report}");
+    });
+}
+
+#[test]
 fn moves_when_the_link_is_cut_for_a_while_in_postcopy() {
     strike((Cut, Source, Trigger::Postcopy), Some(1.0), MOVED);
 }

@@ -21,6 +21,8 @@ pub enum Fault {
     Cut {
         lost: bool,
     },
+    /// The urgent connection loses its answers. The session goes on, and the guest faults again.
+    LoseAnswers,
     /// A frame arrives twice, or a step that was once recorded is told again.
     Replay(Packet),
     /// A cancellation or a timeout.
@@ -49,6 +51,7 @@ impl World {
                 faults.extend(busy.iter().map(|&stream| Fault::Retire { stream, lost }));
                 faults.push(Fault::Cut { lost });
             }
+            faults.extend(self.wire.packets().any(Packet::is_answer).then_some(Fault::LoseAnswers));
         }
         let frames = self.wire.packets().filter(|it| matches!(it, Packet::Pages(_))).cloned();
         let replays = frames
@@ -81,12 +84,16 @@ impl World {
             Fault::Retire { stream, lost } => {
                 self.wire.lose(|packet| lost && packet.stream() == Some(stream));
                 if !scenario.has(Bug::LostBatchesForgotten) {
-                    self.source.outbox().backlog.write_off(|other| other == stream);
+                    self.source.outbox().backlog.retransmit(|other| other == stream);
                 }
             }
             Fault::Cut { lost } => {
                 self.wire.cut();
                 self.wire.lose(|_| lost);
+            }
+            Fault::LoseAnswers => {
+                self.wire.lose(Packet::is_answer);
+                self.repeat_faults();
             }
             Fault::Replay(packet) => self.deliver(scenario, packet),
             Fault::SourceSuffers(event) => self.source_applies(scenario, event),
@@ -112,7 +119,9 @@ impl World {
     fn must_survive(&self, fault: &Fault) -> bool {
         let accepted = self.destination.host.records.contains(&destination::Step::Running);
         match fault {
-            Fault::Retire { .. } | Fault::Cut { .. } | Fault::Replay(_) => true,
+            Fault::Retire { .. } | Fault::Cut { .. } | Fault::LoseAnswers | Fault::Replay(_) => {
+                true
+            }
             Fault::Source(Blow::KillAgent) | Fault::SourceSuffers(source::Event::Abort) => {
                 self.committed
             }

@@ -124,7 +124,7 @@ impl World {
             Work::Connect => self.connect(scenario),
             Work::NoticeCut => {
                 self.wire.hang_up();
-                source.outbox().backlog.write_off(|_| true);
+                source.outbox().backlog.retransmit(|_| true);
                 self.excused |= source.agent().step == Step::Pausing;
                 self.source_applies(scenario, Event::Disconnected);
             }

@@ -36,6 +36,11 @@ impl Packet {
         matches!(self, Self::Pages(frame) if frame.runs.iter().all(|it| it.0.fill != Fill::Keep))
     }
 
+    /// Whether it carries final pages that nobody will acknowledge, as the answer to a fetch does.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Pages(Frame { round: Round::FINAL, batch: None, .. }))
+    }
+
     /// The bulk stream that carries it, or that it answers.
     pub fn stream(&self) -> Option<StreamId> {
         match *self {

@@ -1,0 +1,168 @@
+//! Opens one attempt's connections, and holds what its sessions share.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use decant_protocol::frame::Malformed;
+use decant_protocol::handover::destination::Step as Peer;
+use decant_protocol::handshake::{Hello, Lane};
+use decant_protocol::message::{Reason, ToDestination, ToSource};
+use decant_protocol::{PageSet, StreamId};
+use parking_lot::Mutex;
+
+use super::pool::Control;
+use crate::link::Flow;
+use crate::net::{self, Connection};
+use crate::silence::{self, Ear};
+use crate::{Error, Host, Move};
+
+/// What the source's other threads tell the driver.
+pub enum Input {
+    /// The destination has accepted this host, and the other connections are being opened.
+    Accepted(Control),
+    /// This control connection works.
+    Connected(Control),
+    /// No control connection does.
+    Disconnected(Error),
+    /// The destination told its step.
+    Heard(Peer, Option<Reason>),
+    /// Precopy is over, for the reason given, or has failed.
+    Precopied(Result<String, Error>),
+    /// The destination has a final copy of every page.
+    Settled,
+}
+
+pub struct Dialer {
+    pub this: Move,
+    pub flow: Flow,
+    pub host: Arc<Host>,
+    /// Hears acknowledgements, and other messages only while no acknowledgement is due.
+    pub progress: Ear,
+    last_pong: Mutex<Option<Instant>>,
+    acknowledged_bytes: AtomicU64,
+    address: SocketAddr,
+    inbox: crossbeam_channel::Sender<Input>,
+    next_session: AtomicU64,
+    next_stream: AtomicU32,
+}
+
+/// The control connection of a new session, and what the destination first said on it.
+pub struct Opening {
+    pub session: u64,
+    pub control: Connection,
+    pub features: BTreeSet<String>,
+    pub peer: Peer,
+    pub reason: Option<Reason>,
+    pub finals: PageSet,
+}
+
+impl Dialer {
+    pub fn new(host: Arc<Host>, this: Move, inbox: crossbeam_channel::Sender<Input>) -> Self {
+        // It need only differ from the sessions of this attempt's earlier dialers.
+        let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let address = this.address().expect("a source has its destination's address");
+        Self {
+            flow: host.link.flow(address.ip(), this.attempt().goals.bandwidth),
+            this,
+            host,
+            progress: Ear::default(),
+            last_pong: None.into(),
+            acknowledged_bytes: 0.into(),
+            address,
+            inbox,
+            next_session: first.into(),
+            next_stream: 0.into(),
+        }
+    }
+
+    pub fn report(&self, input: Input) {
+        // The driver may have finished.
+        _ = self.inbox.send(input);
+    }
+
+    pub fn on_pong(&self) {
+        *self.last_pong.lock() = Some(Instant::now());
+    }
+
+    /// Whether the destination has answered a ping that recently.
+    pub fn was_heard_within(&self, time: Duration) -> bool {
+        self.last_pong.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub fn on_acknowledged(&self, bytes: usize) {
+        self.acknowledged_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.progress.hear();
+    }
+
+    pub fn acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes.load(Ordering::Relaxed)
+    }
+
+    /// A number that none of this attempt's connections has had.
+    pub fn next_stream(&self) -> StreamId {
+        StreamId(self.next_stream.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Opens a session. Once the destination has accepted it, the one before is over.
+    pub fn open_session(&self) -> Result<Opening, Error> {
+        let session = self.next_session.fetch_add(1, Ordering::Relaxed);
+        let (control, features) = self.dial(session, Lane::Control)?;
+        let mut control = control.with_patience(Some(silence::CONNECTION));
+        control.receiver.allow_large_messages();
+        let unexpected =
+            || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
+        let ToSource::Step(peer, reason) = control.receiver.message()? else {
+            return Err(unexpected().into());
+        };
+        let mut finals = PageSet::empty(self.this.pages());
+        if matches!(peer, Peer::Loaded | Peer::Running) {
+            let ToSource::Finals(words) = control.receiver.message()? else {
+                return Err(unexpected().into());
+            };
+            finals = PageSet::from_words(self.this.pages(), words).ok_or_else(unexpected)?;
+        }
+        Ok(Opening { session, control, features, peer, reason, finals })
+    }
+
+    /// Tells the destination the outcome, if it can be reached at the first try.
+    pub fn part(&self, control: Option<Control>, farewell: ToDestination) {
+        match control {
+            // The destination closes the connection, so that nothing unread makes it a reset.
+            Some(control) => control.tell(farewell),
+            None => {
+                if let Ok(Opening { mut control, .. }) = self.open_session() {
+                    control.sender.tell(&farewell);
+                    while control.receiver.message::<ToSource>().is_ok() {}
+                }
+            }
+        }
+    }
+
+    /// Also gives the features agreed.
+    pub fn dial(&self, session: u64, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
+        let (attempt, format) = (self.this.attempt(), &self.host.format);
+        let hello = Hello {
+            format: format.clone(),
+            ticket: attempt.ticket.clone(),
+            pages: self.this.pages(),
+            session,
+            lane,
+        };
+        let identity = self.host.settings.identity.as_ref();
+        let (connection, reply) = Connection::dial(
+            self.address,
+            &attempt.destination,
+            identity,
+            self.this.label(),
+            &hello,
+        )?;
+        self.host.close_if_revoked(&connection, &self.this);
+        let features = format.agree(&reply?)?;
+        let local = connection.sender.local_address().map_err(net::Error::from)?;
+        self.this.add_connection(lane, local);
+        Ok((connection, features))
+    }
+}

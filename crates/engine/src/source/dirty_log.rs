@@ -1,0 +1,61 @@
+//! Which pages the leaving guest has dirtied. Any thread may ask.
+
+use std::sync::Arc;
+
+use decant_memory::{Error as MemoryError, Tracker};
+use decant_protocol::{CHUNK_PAGES, Span};
+use decant_vmm::Vmm;
+
+use crate::{Error, Guest};
+
+/// The most threads that share a walk over the guest's page tables.
+const WALKERS: u32 = 8;
+
+/// The fewest pages that are worth a thread: a gibibyte.
+const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
+
+pub struct DirtyLog {
+    pub tracker: Tracker,
+    vmm: Arc<dyn Vmm>,
+    all: Span,
+}
+
+impl DirtyLog {
+    pub fn new(guest: &Guest) -> Result<Self, Error> {
+        let (ram, view) = guest.memory()?;
+        let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
+        Ok(Self { tracker, vmm: guest.vmm.clone(), all: ram.all() })
+    }
+
+    /// Write-protects every page.
+    pub fn arm(&self) -> Result<(), Error> {
+        self.walk(|part| self.tracker.arm(part))?;
+        self.await_device_writes()
+    }
+
+    /// Call this between protecting pages and reading them. A device that was already writing to
+    /// one will not dirty it again.
+    pub fn await_device_writes(&self) -> Result<(), Error> {
+        Ok(self.vmm.await_device_writes()?)
+    }
+
+    /// Every page dirtied since it was last protected.
+    pub fn dirty(&self) -> Result<Vec<Span>, Error> {
+        Ok(self.walk(|part| self.tracker.written(part))?.concat())
+    }
+
+    /// Visits all memory, in parts, side by side.
+    fn walk<T: Send>(
+        &self,
+        visit: impl Fn(Span) -> Result<T, MemoryError> + Sync,
+    ) -> Result<Vec<T>, MemoryError> {
+        let size = self.all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES);
+        let (mut parts, visit) = (self.all.split(size), &visit);
+        let first = parts.next();
+        std::thread::scope(|scope| {
+            let others: Vec<_> = parts.map(|part| scope.spawn(move || visit(part))).collect();
+            let others = others.into_iter().map(|other| other.join().expect("a walker panicked"));
+            first.map(visit).into_iter().chain(others).collect()
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! Clears the dirty log ahead of the streams, and queues what it finds.
+//!
+//! A chunk is protected again shortly before it is sent, not when its round begins, so that only
+//! later writes dirty it. Each stretch then has to wait for the guest's disks, and the streams send
+//! the stretch before it meanwhile.
+
+use super::outbox::Outbox;
+use crate::Error;
+
+/// The shortest stretch, in batches.
+const MIN_STRETCH: u64 = 32;
+
+/// Runs until precopy is over.
+pub fn run(outbox: &Outbox) {
+    if let Err(error) = scan_ahead(outbox) {
+        outbox.fail(error);
+    }
+}
+
+fn scan_ahead(outbox: &Outbox) -> Result<(), Error> {
+    let (log, mut stretch) = (outbox.dirty_log(), MIN_STRETCH);
+    while let Some(batch_pages) = outbox.await_refill(stretch as usize / 2) {
+        let (mut chunks, mut pages, mut has_protected) = (Vec::new(), 0, false);
+        while pages < stretch * u64::from(batch_pages)
+            && let Some(chunk) = outbox.next_chunk()
+        {
+            let dirty = log.tracker.take_written(chunk)?;
+            has_protected |= !dirty.is_empty();
+            // A chunk of holes costs a scan, if no bytes.
+            pages += u64::from(outbox.mark_dirty(chunk, &dirty).max(1));
+            chunks.push(chunk);
+        }
+        if has_protected {
+            let before = outbox.sent_pages();
+            log.await_device_writes()?;
+            stretch =
+                next_stretch(stretch, (outbox.sent_pages() - before) / u64::from(batch_pages));
+        }
+        outbox.queue(&chunks);
+    }
+    Ok(())
+}
+
+/// A refill starts with half a stretch queued, which should outlast the wait for the disks twice
+/// over. If the queue ran dry, `sent_while_waiting` was all of that half, so the stretch doubles.
+fn next_stretch(stretch: u64, sent_while_waiting: u64) -> u64 {
+    (4 * sent_while_waiting).max(stretch * 3 / 4).max(MIN_STRETCH)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stretch_grows_until_a_slow_disk_no_longer_idles_the_link_and_shrinks_again() {
+        let after_waits = |stretch, link_could_send: u64| {
+            (0..16)
+                .fold(stretch, |stretch, _| next_stretch(stretch, link_could_send.min(stretch / 2)))
+        };
+        assert_eq!(after_waits(MIN_STRETCH, 300), 1200);
+        assert_eq!(after_waits(1200, 1), MIN_STRETCH);
+    }
+}

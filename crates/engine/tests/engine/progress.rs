@@ -1,0 +1,262 @@
+//! Promise 8: every move ends, and no one connection decides a VM's fate.
+
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use decant_api::{FailureKind, Milestone, Phase, Postcopy};
+use decant_engine::Custody;
+use decant_protocol::frame::Kind;
+use decant_protocol::handshake::Lane;
+use decant_protocol::message::ToDestination;
+use decant_protocol::{Page, Round};
+use decant_vmm::Vmm;
+
+use crate::pair::{FILLED, Flag, Moves, Pair, until};
+use crate::wiretap::{Fate, Frame};
+
+/// The last page that postcopy would push.
+const LAST: Page = FILLED - 1;
+
+/// A move that leaves all of the guest's data to postcopy.
+fn with_every_page_missing() -> Pair {
+    let mut pair = Pair::new(Postcopy::Force);
+    pair.attempt.goals.grace_ms = Some(10_000);
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        (0..FILLED).for_each(|page| guest.write(page, 1));
+        Ok(())
+    }));
+    pair
+}
+
+/// Starts the move. `tap` sees only what is sent once the guest runs on the destination, which
+/// includes every page that it is missing.
+fn start_in_postcopy(pair: &Pair, tap: impl Fn(&Frame) -> Fate + Send + Sync + 'static) -> Moves {
+    let new = pair.new.clone();
+    pair.start(move |frame| {
+        if frame.header.round == Round::FINAL && frame.has_data() {
+            until("the guest runs", || new.has_run().unwrap());
+        }
+        if new.has_run().unwrap() { tap(frame) } else { Fate::Pass }
+    })
+}
+
+/// Reads a page on another thread, since the read may never return.
+fn assert_guest_gets(pair: &Pair, page: Page) {
+    until("the guest runs", || pair.new.has_run().unwrap());
+    let guest = pair.new.clone();
+    let read = std::thread::spawn(move || guest.read(page));
+    until("the guest has its page", || read.is_finished());
+    assert_eq!(read.join().unwrap(), 1);
+}
+
+#[test]
+fn a_stream_that_cannot_be_redialled_leaves_the_others_alone() {
+    let (pair, reset, refused) = (with_every_page_missing(), Flag::default(), AtomicU32::new(0));
+    let moves = start_in_postcopy(&pair, move |frame| {
+        if frame.header.kind == Kind::Handshake {
+            refused.fetch_add(1, SeqCst);
+            return Fate::Reset;
+        }
+        if frame.has_data() && reset.raise() {
+            return Fate::Reset;
+        }
+        if frame.copy_of(LAST).is_some() {
+            until("the source has redialled in vain", || refused.load(SeqCst) >= 4);
+        }
+        Fate::Pass
+    });
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_session_starts_with_the_streams_that_did_connect() {
+    let (pair, first) = (Pair::new(Postcopy::Auto), OnceLock::new());
+    pair.moved(&pair.start(move |frame| match frame.lane {
+        Lane::Bulk(stream) if *first.get_or_init(|| stream) != stream => Fate::Reset,
+        _ => Fate::Pass,
+    }));
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_page_whose_fetch_is_never_answered_still_comes() {
+    let (pair, fetched) = (with_every_page_missing(), Flag::default());
+    let moves = start_in_postcopy(&pair, move |frame| {
+        if frame.lane == Lane::Urgent && frame.has_data() {
+            fetched.raise();
+            return Fate::BlackHole;
+        }
+        if frame.has_data() {
+            fetched.wait("the guest has asked for its page");
+        }
+        Fate::Pass
+    });
+    // Once the verdicts are in, a fetch takes the page out of the bulk streams' way.
+    until("postcopy is under way", || moves.out.migration().phase == Phase::PostcopyActive);
+    std::thread::sleep(Duration::from_millis(100));
+    assert_guest_gets(&pair, LAST);
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_guest_does_not_wait_for_the_bulk_streams_when_the_urgent_connection_stalls() {
+    let (pair, read) = (with_every_page_missing(), Flag::default());
+    let has_read = read.clone();
+    let moves = start_in_postcopy(&pair, move |frame| match frame.lane {
+        Lane::Urgent => Fate::BlackHole,
+        _ if frame.has_data() && frame.header.batch.0 != 0 => {
+            has_read.wait("the guest has its page");
+            Fate::Pass
+        }
+        _ => Fate::Pass,
+    });
+    assert_guest_gets(&pair, LAST);
+    read.raise();
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+/// In postcopy every connection but one meets `harm`, and no new one can be made.
+fn finishes_on_one_connection(survives: fn(Lane) -> bool, harm: fn() -> Fate) {
+    let (pair, survivor) = (with_every_page_missing(), OnceLock::new());
+    let moves = start_in_postcopy(&pair, move |frame| match frame.lane {
+        _ if frame.header.kind == Kind::Handshake => Fate::Reset,
+        lane if survives(lane) && *survivor.get_or_init(|| lane) == lane => Fate::Pass,
+        _ => harm(),
+    });
+    assert_guest_gets(&pair, LAST);
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn postcopy_finishes_on_the_control_connection_alone() {
+    finishes_on_one_connection(|lane| lane == Lane::Control, || Fate::Reset);
+    finishes_on_one_connection(|lane| lane == Lane::Control, || Fate::BlackHole);
+}
+
+#[test]
+fn postcopy_finishes_on_the_urgent_connection_alone() {
+    finishes_on_one_connection(|lane| lane == Lane::Urgent, || Fate::Reset);
+    finishes_on_one_connection(|lane| lane == Lane::Urgent, || Fate::BlackHole);
+}
+
+#[test]
+fn postcopy_finishes_on_one_bulk_stream_alone() {
+    finishes_on_one_connection(|lane| matches!(lane, Lane::Bulk(_)), || Fate::Reset);
+    finishes_on_one_connection(|lane| matches!(lane, Lane::Bulk(_)), || Fate::BlackHole);
+}
+
+/// As on a path with the wrong MTU.
+fn drop_data(frame: &Frame) -> Fate {
+    if frame.has_data() { Fate::BlackHole } else { Fate::Pass }
+}
+
+#[test]
+fn a_precopy_that_makes_no_progress_says_so_and_ends_without_a_pause() {
+    for (postcopy, streams) in [(Postcopy::Auto, 4), (Postcopy::Force, 1)] {
+        let mut pair = Pair::new(postcopy);
+        (pair.attempt.goals.grace_ms, pair.attempt.goals.streams) = (Some(4000), streams);
+        let moves = pair.start(|frame| drop_data(frame));
+        until("the status shows it", || moves.out.migration().stalled_s.is_some());
+        _ = moves.out.start_postcopy();
+        assert_eq!(pair.stayed(&moves).kind, FailureKind::PeerLost);
+        let migration = moves.out.migration();
+        assert!(migration.timeline.iter().all(|mark| mark.milestone != Milestone::Paused));
+        assert_eq!((migration.stalled_s, migration.figures.stalls), (None, 1));
+    }
+}
+
+#[test]
+fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
+    let mut pair = with_every_page_missing();
+    pair.attempt.goals.grace_ms = Some(5000);
+    let moves = start_in_postcopy(&pair, drop_data);
+    for side in [&moves.out, &moves.into] {
+        until("the status shows it", || side.migration().stalled_s.is_some());
+        until("it is paused", || side.migration().phase == Phase::PostcopyPaused);
+    }
+    until("the destination gives up", || moves.into.custody() == Custody::Dead);
+    until("the source gives up", || moves.out.migration().phase.is_over());
+}
+
+/// The source gives up after a second. The destination waits for ever, as does one whose agent is
+/// not running.
+fn held_while_the_guest_waits(pair: &mut Pair, healed: &Flag) -> Moves {
+    pair.attempt.goals.grace_ms = None;
+    let into = pair.receive();
+    pair.attempt.goals.grace_ms = Some(1000);
+    let (new, healed) = (pair.new.clone(), healed.clone());
+    let out = pair.send(pair.tapped(move |frame| {
+        if frame.header.round == Round::FINAL && frame.has_data() {
+            until("the guest runs", || new.has_run().unwrap());
+        }
+        if new.has_run().unwrap() && !healed.is_raised() { Fate::Reset } else { Fate::Pass }
+    }));
+    until("the source gives up", || out.custody() == Custody::Held);
+    Moves { out, into }
+}
+
+#[test]
+fn a_held_copy_still_serves_a_guest_that_is_alive() {
+    let (mut pair, healed) = (with_every_page_missing(), Flag::default());
+    let moves = held_while_the_guest_waits(&mut pair, &healed);
+    healed.raise();
+    until("the guest has arrived", || moves.into.custody() == Custody::Running);
+    assert!(!pair.old.is_running());
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_held_copy_that_was_released_serves_no_page() {
+    let (mut pair, healed) = (with_every_page_missing(), Flag::default());
+    let moves = held_while_the_guest_waits(&mut pair, &healed);
+    moves.out.release();
+    (0..FILLED).for_each(|page| pair.old.write(page, 2));
+    healed.raise();
+    // Ample time to redial and finish, as the test above does.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_ne!(moves.into.migration().phase, Phase::Completed);
+    assert_eq!(moves.into.migration().figures.postcopy_us, None);
+}
+
+#[test]
+fn a_slow_disk_does_not_hold_up_the_network() {
+    let (pair, pings) = (Pair::new(Postcopy::Auto), Arc::new(AtomicU32::new(0)));
+    let (waits, heard) = (Arc::new(AtomicU32::new(0)), pings.clone());
+    let counted = waits.clone();
+    *pair.old.on_protect.lock() = Some(Box::new(move |guest| {
+        match counted.fetch_add(1, SeqCst) {
+            // As tracking starts. A dirty page calls for another wait before it is sent.
+            0 => guest.write(LAST, 1),
+            _ => {
+                let before = heard.load(SeqCst);
+                until("pings pass while the disk is busy", || heard.load(SeqCst) > before + 20);
+            }
+        }
+        Ok(())
+    }));
+    pair.moved(&pair.start(move |frame| {
+        pings.fetch_add(u32::from(frame.message() == Some(ToDestination::Ping)), SeqCst);
+        Fate::Pass
+    }));
+    assert!(waits.load(SeqCst) >= 2);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn the_transfer_rate_counts_bytes_on_the_wire() {
+    let pair = Pair::new(Postcopy::Auto);
+    (0..FILLED).for_each(|page| pair.old.write(page, 0));
+    let (out, _) = pair.moved(&pair.start(|frame| {
+        if frame.header.kind == Kind::Pages {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Fate::Pass
+    }));
+    let most = out.figures.sent_bytes * 100;
+    assert!((1..=most).contains(&out.figures.transfer_rate), "{:?}", out.figures);
+}
