@@ -4,25 +4,22 @@
 //! rate at which they are sent, each second saved from postcopy costs half a second of the link, and
 //! it only gets worse. That can be in the middle of a round.
 
+mod never;
+
 use std::time::Duration;
 
 use decant_api::{Goals, Postcopy};
-use decant_protocol::Round;
+
+use self::never::Never;
 
 /// A postcopy this short is not worth another round.
 const BRIEF: Duration = Duration::from_millis(3);
-
-/// A pause is more than its sending: the guest stops and starts, and the link has to fill.
-const PAUSE_MARGIN: f64 = 1.25;
 
 /// The shortest time over which a rate is believed.
 const SAMPLE: Duration = Duration::from_millis(20);
 
 /// Rounds after which postcopy starts whatever the rates say, if it may.
 const PATIENT_ROUNDS: u8 = 30;
-
-/// Rounds without a gain after which a guest is taken not to converge.
-const FRUITLESS_ROUNDS: u32 = 8;
 
 /// How things stand. Pages that are holes count for nothing.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,8 +65,7 @@ pub struct Policy {
     /// Where the next sample of the rates starts.
     base: Outlook,
     rounds: u8,
-    shortest: Duration,
-    fruitless: u32,
+    never: Never,
 }
 
 impl Policy {
@@ -80,8 +76,7 @@ impl Policy {
             rates: Rates::default(),
             base,
             rounds: 0,
-            shortest: Duration::MAX,
-            fruitless: 0,
+            never: Never::new(Duration::from_millis(goals.max_pause_ms)),
         }
     }
 
@@ -101,26 +96,9 @@ impl Policy {
             Postcopy::Auto if outlook.round_over && rest <= BRIEF => switch("it converged"),
             Postcopy::Auto if wasteful => switch("the guest rewrote too much of what was sent"),
             Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
-            Postcopy::Never if outlook.round_over => {
-                let pause = rest.mul_f64(PAUSE_MARGIN);
-                if pause <= Duration::from_millis(self.goals.max_pause_ms) && !outlook.straggling {
-                    switch("the rest fitted in the pause")
-                } else {
-                    self.persevere(pause, outlook.yielded || outlook.straggling)
-                }
-            }
+            Postcopy::Never => self.never.decide(&outlook, rest),
             _ => Decision::Continue,
         }
-    }
-
-    fn persevere(&mut self, pause: Duration, excused: bool) -> Decision {
-        let gained = pause.mul_f64(1.05) < self.shortest;
-        self.fruitless = if gained { 0 } else { self.fruitless + u32::from(!excused) };
-        self.shortest = self.shortest.min(pause);
-        if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
-            return Decision::GiveUp { pause: self.shortest };
-        }
-        Decision::Continue
     }
 
     fn measure(&mut self, now: Outlook) {
@@ -179,13 +157,5 @@ mod tests {
             first_stop(Postcopy::Auto, Outlook { cold_left: true, ..Outlook::default() }, &stuck),
             None
         );
-    }
-
-    #[test]
-    fn without_postcopy_it_waits_for_the_pause_to_fit_or_gives_up() {
-        let rounds = Outlook { round_over: true, ..Outlook::default() };
-        assert_eq!(first_stop(Postcopy::Never, rounds, &[900, 400, 41, 40]), Some(3));
-        let last = decisions(Postcopy::Never, rounds, &[2000; 9]).pop();
-        assert_eq!(last, Some(Decision::GiveUp { pause: Duration::from_millis(2500) }));
     }
 }
