@@ -12,6 +12,11 @@
 #define ALL_OTHERS      0xc4000
 #define OPEN_TO_ALL     0x67            /* present, writable, user, accessed, dirty */
 #define HUGE            0x80
+#define KVM_PAGES       (6 << 20)       /* as in work.c */
+#define KVM_PAGES_SHIFT 13
+#define ENABLE          1
+#define MSR_KVM_SYSTEM_TIME 0x4b564d01
+#define MSR_KVM_STEAL_TIME  0x4b564d03
 #define SELECTOR(name)  (name - segments)
 
 /* The PVH note: QEMU's -kernel enters here, in 32-bit protected mode. */
@@ -54,6 +59,18 @@ every_cpu:
         .code64
 1:      mov     $1, %edi
         lock xadd %edi, cpus_started
+
+        /* KVM itself writes to these two records, through its own mapping of the guest's RAM. */
+        mov     %edi, %eax
+        shl     $KVM_PAGES_SHIFT, %eax
+        add     $(KVM_PAGES + ENABLE), %eax
+        xor     %edx, %edx
+        mov     $MSR_KVM_SYSTEM_TIME, %ecx
+        wrmsr
+        add     $4096, %eax
+        mov     $MSR_KVM_STEAL_TIME, %ecx
+        wrmsr
+
         mov     %edi, %eax
         shl     $STACK_SHIFT, %eax
         lea     (stacks + (1 << STACK_SHIFT) - 8)(%rax), %rax

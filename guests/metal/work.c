@@ -4,6 +4,9 @@
  * by itself. A stale page is whole, but has lost writes: the versions of a vCPU's pages then no
  * longer add up to the writes that it made. Every page is checked before each rewrite, and on demand.
  *
+ * KVM writes to RAM too: each vCPU has a kvmclock record and a steal time record, on pages that the
+ * guest only reads. KVM raises a record's version from what it finds there, so a stale one goes back.
+ *
  * The host gives its orders and reads the tallies in the mailbox, which the lab's `metal.rs` mirrors. */
 
 #include <stdint.h>
@@ -28,8 +31,16 @@ struct tally {
     u64 sweeps;
     u64 writes;
     u64 wrong_pages;
-    u64 unused[12];
+    u64 kvmclock_version; /* the last that this vCPU saw */
+    u64 steal_time_version;
+    u64 unused[10];
 };
+
+/* One for each vCPU, which start.S has told KVM of. */
+static const volatile struct kvm_pages {
+    uint32_t kvmclock_version, rest_of_page[1023];
+    uint32_t steal_time[2], steal_time_version, rest_of_next_page[1021];
+} *const kvm_pages = (void *)(6 << 20);
 
 static volatile struct {
     struct orders orders;
@@ -73,6 +84,14 @@ static u64 check_page(u64 number, volatile struct tally *tally)
     return version;
 }
 
+static void check_version(u64 version, volatile u64 *last, volatile struct tally *tally)
+{
+    if (version < *last)
+        tally->wrong_pages++;
+    if (version != *last)
+        *last = version;
+}
+
 void work(u64 cpu)
 {
     volatile struct orders *orders = &mailbox->orders;
@@ -87,7 +106,10 @@ void work(u64 cpu)
         write_page(number, 0);
 
     for (u64 writes = 0, due = 0;;) {
-        if (tally->sweeps < orders->sweeps) {
+        u64 sweeps = orders->sweeps;
+        check_version(kvm_pages[cpu].kvmclock_version, &tally->kvmclock_version, tally);
+        check_version(kvm_pages[cpu].steal_time_version, &tally->steal_time_version, tally);
+        if (tally->sweeps < sweeps) {
             u64 versions = 0;
             for (u64 number = first; number < pages; number += cpus)
                 versions += check_page(number, tally);

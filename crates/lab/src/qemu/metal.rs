@@ -16,6 +16,9 @@ use crate::clock;
 /// Where the mailbox is in the guest's RAM.
 pub const MAILBOX: u64 = 4 << 20;
 
+/// Where the first vCPU's kvmclock record is. Its steal time record is on the next page.
+pub const KVM_PAGES: u64 = 6 << 20;
+
 /// Enough to write 2 GB/s while every first write to a page is trapped.
 pub const VCPUS: u64 = 6;
 
@@ -31,6 +34,8 @@ const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
 const WRITES: u64 = 2;
 const WRONG_PAGES: u64 = 3;
+const KVMCLOCK_VERSION: u64 = 4;
+const STEAL_TIME_VERSION: u64 = 5;
 
 /// What the guest does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -116,6 +121,12 @@ impl Mailbox {
     /// The gigabytes that it has rewritten since it booted.
     pub fn written_gb(&self) -> Result<f64> {
         Ok((self.tallies(WRITES)?.iter().sum::<u64>() * PAGE_BYTES) as f64 / 1e9)
+    }
+
+    /// The versions that the vCPUs last saw of their kvmclock and steal time records. KVM raises one
+    /// each time that it writes to the record.
+    pub fn kvm_versions(&self) -> Result<Vec<u64>> {
+        Ok([self.tallies(KVMCLOCK_VERSION)?, self.tallies(STEAL_TIME_VERSION)?].concat())
     }
 
     /// A vCPU that is not running shows an old time, so the newest counts.

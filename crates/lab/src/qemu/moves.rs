@@ -87,12 +87,15 @@ impl Report {
         let mut mailbox = metal::boot(rig, work)?;
         for _ in 0..moves {
             let (started, before) = (clock::now(), mailbox.written_gb()?);
+            let versions = mailbox.kvm_versions()?;
             let migration = self.move_once(rig)?;
             let precopy = reached(&migration, Milestone::Paused).unwrap_or(f64::NAN) - started;
             self.dirty_gb_s.push((mailbox.written_gb()? - before) / precopy);
             mailbox = Mailbox::on(rig, &migration.destination)?;
             self.guest_check_failures = mailbox.sweep()?;
             self.guest_checks += work.pages();
+            let raised = mailbox.kvm_versions()?.iter().zip(&versions).all(|(new, old)| new > old);
+            ensure!(raised, "KVM has stopped writing to the guest's kvmclock or steal time");
         }
         Ok(())
     }

@@ -254,3 +254,27 @@ fn the_kvm_guest_notices_one_stale_page() {
         Ok(())
     });
 }
+
+/// As if write tracking had missed KVM's own writes since the guest booted.
+#[test]
+fn the_kvm_guest_notices_a_stale_kvmclock_or_steal_time() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options)?;
+        if !has_kvm(&rig) {
+            return Ok(());
+        }
+        metal::boot(&rig, Work { memory_mib: 64, hot_mib: 2, gb_s: 0.01 })?;
+        // KVM writes to a kvmclock at a move, and seldom otherwise.
+        assert_eq!(outcome(&rig, rig.send("b", Postcopy::Never)?)?, (Phase::Completed, None));
+        let mailbox = metal::Mailbox::on(&rig, "b")?;
+        let ram = File::options().write(true).open(rig.ram("b")?)?;
+        let mut wrong_pages = mailbox.sweep()?;
+        assert_eq!(wrong_pages, 0);
+        for record in [metal::KVM_PAGES, metal::KVM_PAGES + 4096] {
+            ram.write_all_at(&[0; 4096], record)?;
+            let before = std::mem::replace(&mut wrong_pages, mailbox.sweep()?);
+            assert!(wrong_pages > before);
+        }
+        Ok(())
+    });
+}
