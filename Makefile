@@ -58,7 +58,7 @@ packages:
 	@scripts/install-packages build-essential ca-certificates curl iproute2 nftables
 
 test-packages: packages
-	@scripts/install-packages chromium chromium-driver libnss3-tools openssl
+	@scripts/install-packages chromium chromium-driver kmod libnss3-tools openssl
 	@$(SUDO) scripts/install-servers
 	@$(SUDO) scripts/install-qemu
 

@@ -14,3 +14,14 @@ $(OUT)/metal.elf: metal/start.S metal/work.c metal/layout.ld
 $(OUT)/linux.initrd: linux/build linux/init
 	mkdir -p $(OUT)
 	linux/build $(OUT)
+
+# The machine that crates/nested boots. Making its initrd also makes its kernel and modules.
+.PHONY: nested
+nested: $(OUT)/nested/initrd $(OUT)/nested/move-pages
+
+$(OUT)/nested/move-pages: nested/move-pages.c
+	mkdir -p $(@D)
+	$(CC) -O2 -Wall -Wextra $< -o $@
+
+$(OUT)/nested/initrd: nested/build nested/init
+	nested/build $(OUT)/nested

@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 - [Atomic page install](atomic-page-install.md), and why most pages are never published.
 - [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
+- [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
 

@@ -19,9 +19,18 @@ pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
 
 /// Checks that the kernel has what decant needs, and lets this process use it.
 pub fn check_kernel() -> Result<(), Error> {
+    check_release(&rustix::system::uname().release().to_string_lossy())?;
     check_userfaultfd()?;
     let file = memfd_create("probe", MemfdFlags::CLOEXEC).map_err(Error::trying("make a file"))?;
     cachestat::allocated_pages(file.as_fd(), Span::page(0)).map(drop).map_err(Error::NoCachestat)
+}
+
+/// Linux 6.7 has every feature. But until commit 2c7ad9a590d1, in 6.9, `PAGEMAP_SCAN` could report a
+/// written page as clean while that page was being migrated. No probe can force that, so go by name.
+fn check_release(release: &str) -> Result<(), Error> {
+    let numbers =
+        release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
+    if numbers.ge([6, 9]) { Ok(()) } else { Err(Error::Kernel("reliable dirty page tracking")) }
 }
 
 fn check_userfaultfd() -> Result<(), Error> {
@@ -30,7 +39,7 @@ fn check_userfaultfd() -> Result<(), Error> {
             io::ErrorKind::PermissionDenied => Error::Privilege,
             _ => Error::Kernel("userfaultfd"),
         })?;
-    // Linux 6.7 brought this feature and `PAGEMAP_SCAN` together.
+    // This feature and `PAGEMAP_SCAN` came together.
     userfault.enable().map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))
 }
 
@@ -52,4 +61,19 @@ fn is_huge_tmpfs(mount: &str, device: &str) -> bool {
         && file_system
             .split([' ', ','])
             .any(|option| matches!(option, "huge=always" | "huge=within_size"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kernel_whose_scans_miss_migrating_pages_is_refused() {
+        for release in ["5.15.0", "6.1.0-61-amd64", "6.7.12+bpo-amd64", "6.8.0-31-generic", ""] {
+            assert!(check_release(release).is_err(), "{release}");
+        }
+        for release in ["6.9", "6.9.7+bpo-amd64", "6.12.95+deb12-amd64", "7.0.1"] {
+            check_release(release).unwrap();
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod cachestat;
 mod check;
 mod final_bits;
 mod mapping;
+mod procfs;
 mod ram;
 mod tracker;
 mod userfault;
@@ -38,7 +39,7 @@ pub enum Error {
     #[error("creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE")]
     Privilege,
     /// The kernel is too old, or built without something.
-    #[error("this kernel lacks {0}: decant needs Linux 6.7 or later, with CONFIG_USERFAULTFD")]
+    #[error("this kernel lacks {0}: decant needs Linux 6.9 or later, with CONFIG_USERFAULTFD")]
     Kernel(&'static str),
     /// Holes cannot be told from data.
     #[error(
@@ -49,6 +50,12 @@ pub enum Error {
     /// The directory for RAM is on the wrong kind of file system.
     #[error("{0} is not on a huge-page tmpfs: run `mount -t tmpfs -o huge=always tmpfs {0}`")]
     NotHugeTmpfs(PathBuf),
+    /// The VMM gave an address at which the guest's writes would not reach the RAM file.
+    #[error("the VMM has not mapped the whole RAM file, shared, at the address that it gave")]
+    WrongMapping,
+    /// The VMM has set up its userfaultfd itself.
+    #[error("the VMM's userfaultfd has other features than decant needs: do not call UFFDIO_API")]
+    WrongFeatures,
     /// The tmpfs has no room.
     #[error("the tmpfs that holds guest memory is full: free some of it, or enlarge it")]
     Full,

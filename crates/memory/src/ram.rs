@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use decant_protocol::{PAGE_BYTES, Page, Span};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::procfs::FileId;
 use crate::{Error, Mapping, cachestat};
 
 /// A RAM file and a mapping of it.
@@ -74,6 +76,11 @@ impl Ram {
     /// The stretches that are not holes, in order.
     pub fn data(&self) -> Result<Vec<Span>, Error> {
         cachestat::extents(self.file.as_fd(), self.all).map_err(Error::NoCachestat)
+    }
+
+    pub(crate) fn id(&self) -> io::Result<FileId> {
+        let metadata = self.file.metadata()?;
+        Ok(FileId { device: metadata.dev(), inode: metadata.ino() })
     }
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {

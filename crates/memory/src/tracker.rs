@@ -73,6 +73,8 @@ impl Tracker {
                 vec: regions.as_mut_ptr() as u64,
                 vec_len: regions.len() as u64,
                 max_pages: 0,
+                // Ask for the one category alone. Only then does the kernel count an empty entry as
+                // written, which is what a written page leaves when it is swapped out or split.
                 category_inverted: 0,
                 category_mask: category.into(),
                 category_anyof_mask: 0,

@@ -8,12 +8,17 @@ use linux_raw_sys::{general as sys, ioctl as request};
 use rustix::io::Errno;
 use rustix::mm::UserfaultfdFlags;
 
+use crate::{Error, procfs};
+
 /// A descriptor's features are set once for life, so ask for those of both ends of a migration.
 const FEATURES: u32 = sys::UFFD_FEATURE_MISSING_SHMEM
     | sys::UFFD_FEATURE_MINOR_SHMEM
     | sys::UFFD_FEATURE_WP_HUGETLBFS_SHMEM
     | sys::UFFD_FEATURE_WP_UNPOPULATED
     | sys::UFFD_FEATURE_WP_ASYNC;
+
+/// The kernel adds this bit to the features that were asked for.
+const FEATURES_ARE_SET: u32 = 1 << 31;
 
 const UFFD_API: u64 = 0xaa;
 const WRITEPROTECT_MODE_WP: u64 = 1;
@@ -62,15 +67,22 @@ impl Userfault {
         unsafe { ioctl(self.as_fd(), request::UFFDIO_API, &mut api) }.map(drop)
     }
 
-    pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Errno> {
-        // Asking twice would wipe the features, so ask only if registering shows that nobody has.
-        self.try_register(addresses.clone(), mode).or_else(|error| match error {
-            Errno::INVAL => self.enable().and_then(|()| self.try_register(addresses, mode)),
-            _ => Err(error),
-        })
+    /// The features that it has, if anybody has asked for any yet.
+    fn features(&self) -> io::Result<Option<u32>> {
+        // `api:features:ioctls`
+        let api = procfs::fdinfo(self.as_fd(), "API")?;
+        let features = api.split(':').nth(1).unwrap_or_default();
+        let features = u32::from_str_radix(features, 16).map_err(io::Error::other)?;
+        Ok((features != 0).then_some(features & !FEATURES_ARE_SET))
     }
 
-    fn try_register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Errno> {
+    pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Error> {
+        // Asking twice would wipe the features, so ask only if nobody has.
+        match self.features().map_err(Error::trying("inspect the VMM's userfaultfd"))? {
+            None => self.enable().map_err(Error::trying("set up the VMM's userfaultfd"))?,
+            Some(FEATURES) => {}
+            Some(_) => return Err(Error::WrongFeatures),
+        }
         let mode = match mode {
             Mode::TrackWrites => sys::UFFDIO_REGISTER_MODE_WP,
             Mode::HoldFaults => sys::UFFDIO_REGISTER_MODE_MISSING | sys::UFFDIO_REGISTER_MODE_MINOR,
@@ -78,7 +90,8 @@ impl Userfault {
         let mut register =
             sys::uffdio_register { range: range(addresses), mode: mode.into(), ioctls: 0 };
         // SAFETY: the request takes this structure.
-        unsafe { ioctl(self.as_fd(), request::UFFDIO_REGISTER, &mut register) }.map(drop)
+        let registered = unsafe { ioctl(self.as_fd(), request::UFFDIO_REGISTER, &mut register) };
+        registered.map(drop).map_err(Error::trying("register the guest's memory"))
     }
 
     pub(crate) fn unregister(&self, addresses: Range<u64>) -> Result<(), Errno> {

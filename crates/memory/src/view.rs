@@ -9,6 +9,7 @@ use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
+use crate::procfs::{self, FileId};
 use crate::userfault::{Installed, Mode, Userfault, last_errno};
 use crate::{Error, Ram};
 
@@ -22,6 +23,7 @@ pub struct GuestView {
     process: OwnedFd,
     address: u64,
     all: Span,
+    file: FileId,
 }
 
 impl GuestView {
@@ -37,7 +39,8 @@ impl GuestView {
                 return Err(io::Error::other("its address is out of range"));
             }
             let userfault = Userfault::new(userfaultfd.try_clone_to_owned()?)?;
-            Ok(Self { userfault, process: process.try_clone_to_owned()?, address, all: ram.all() })
+            let process = process.try_clone_to_owned()?;
+            Ok(Self { userfault, process, address, all: ram.all(), file: ram.id()? })
         };
         attach().map_err(Error::trying("attach to the guest's memory"))
     }
@@ -127,8 +130,14 @@ impl GuestView {
     }
 
     pub(crate) fn register(&self, mode: Mode) -> Result<(), Error> {
-        let registered = self.userfault.register(self.addresses(self.all), mode);
-        registered.map_err(Error::trying("register the guest's memory"))
+        // The kernel would track a private mapping, or another file's, just as well, and the agent
+        // would then send pages that the guest never wrote.
+        let maps = procfs::maps(self.process.as_fd());
+        let maps = maps.map_err(Error::trying("list the VMM's mappings"))?;
+        if !procfs::is_shared_mapping(&maps, self.addresses(self.all), self.file) {
+            return Err(Error::WrongMapping);
+        }
+        self.userfault.register(self.addresses(self.all), mode)
     }
 
     pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {

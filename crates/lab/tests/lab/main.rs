@@ -8,6 +8,7 @@ mod inquest;
 mod leaks;
 mod links;
 mod monitoring;
+mod paging;
 mod promises;
 mod qemu;
 mod resources;

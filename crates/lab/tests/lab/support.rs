@@ -53,9 +53,11 @@ pub fn sandboxed_on(cores: usize, test: impl FnOnce()) {
     let _cores = Cores::take(cores);
     let mut command = Sandbox::command(Path::new(LAB));
     command.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
+    command.arg("--nocapture");
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let output = Sandbox::start(command).unwrap().wait().unwrap();
     assert!(text(&output).contains("ok. 1 passed"), "{}", text(&output));
+    print!("{}", text(&output));
 }
 
 pub fn text(output: &Output) -> String {

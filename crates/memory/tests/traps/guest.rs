@@ -76,6 +76,14 @@ impl Guest {
         }
     }
 
+    pub fn file(&self) -> File {
+        File::options().read(true).write(true).open(ram_path(&self.tmpfs)).unwrap()
+    }
+
+    pub fn address(&self) -> u64 {
+        self.mapping.address()
+    }
+
     /// Attaches as a new agent would.
     pub fn view(&self) -> GuestView {
         let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
@@ -123,10 +131,18 @@ impl Guest {
 
     /// How many chunks the guest reaches through a huge mapping.
     pub fn huge_chunks(&self) -> u32 {
+        self.chunks_in_smaps("ShmemPmdMapped:")
+    }
+
+    pub fn swapped_chunks(&self) -> u32 {
+        self.chunks_in_smaps("Swap:")
+    }
+
+    fn chunks_in_smaps(&self, field: &str) -> u32 {
         let maps = fs::read_to_string("/proc/self/smaps").unwrap();
         let start = format!("{:x}-", self.mapping.address());
         let mut ours = maps.lines().skip_while(|line| !line.starts_with(&start));
-        let size = ours.find_map(|line| line.strip_prefix("ShmemPmdMapped:")).unwrap();
+        let size = ours.find_map(|line| line.strip_prefix(field)).unwrap();
         let kib: usize = size.trim_end_matches("kB").trim().parse().unwrap();
         (kib * 1024 / HUGE_PAGE_BYTES) as u32
     }

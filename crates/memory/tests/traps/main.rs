@@ -1,8 +1,10 @@
 //! Ways in which the kernel would corrupt a guest in silence, each tried on the real kernel.
 
 mod arriving;
+mod attaching;
 mod guest;
 mod holes;
 mod leaving;
+mod paging;
 mod refusal;
 mod room;

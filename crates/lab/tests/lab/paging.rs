@@ -1,0 +1,179 @@
+//! Guests move on Debian's own kernel, while that kernel migrates, swaps and compacts their pages.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+use std::{fs, thread};
+
+use decant_api::controller::MigrateVm;
+use decant_api::{Goals, Postcopy};
+use decant_lab::guest::wire::Event;
+use decant_lab::run::progress;
+use decant_lab::testbed::{Testbed, kib};
+use decant_lab::verdict::violations;
+use decant_memory::HUGE_PAGE_BYTES;
+use decant_nested::kernel::{self, Cgroup, Migrator};
+
+use crate::support::{Cores, fleet, migrate, options, sandboxed, two_hosts};
+
+/// Half of its pages are rewritten. The rest are only read, so that nothing would mend a wrong one.
+const GUEST: &str = "guest = { memory_mib = 16, zero_share = 0.2, group = [
+    { threads = 2, rate = 400, write = 0.9, zero = 0.1, region = [0, 0.5] },
+    { threads = 2, rate = 400 },
+] }";
+
+/// So that a pass over the guest takes two seconds, and many pages are fetched.
+const LINK_GBIT: f64 = 0.05;
+
+/// With full preemption, the kernel can be interrupted half way through a page's migration.
+const KERNEL_ARGS: &str = "preempt=full";
+
+type Counts = BTreeMap<String, u64>;
+
+#[test]
+fn huge_pages_survive_migration_swap_and_compaction() {
+    in_nested_machine(|| {
+        for counts in move_to_and_fro() {
+            assert!(counts["thp_file_alloc"] > 0 && counts["thp_migration_success"] > 0);
+        }
+    });
+}
+
+#[test]
+fn small_pages_survive_migration_swap_and_compaction() {
+    in_nested_machine(|| {
+        kernel::deny_huge_pages().unwrap();
+        for counts in move_to_and_fro() {
+            assert_eq!(counts["thp_file_alloc"], 0);
+        }
+    });
+}
+
+fn in_nested_machine(test: impl FnOnce()) {
+    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
+    decant_nested::test(KERNEL_ARGS, || sandboxed(test));
+}
+
+/// Returns what the kernel did during the moves in precopy, and during those in postcopy.
+fn move_to_and_fro() -> [Counts; 2] {
+    progress("starting the hosts");
+    let testbed = Testbed::start(fleet(&two_hosts(LINK_GBIT, GUEST)), options()).unwrap();
+    let hosts = Cgroup::create("hosts").unwrap();
+    for host in &testbed.hosts {
+        hosts.add(host.agent.pid().unwrap() as i32).unwrap();
+    }
+    progress("booting the guest");
+    testbed.boot().unwrap();
+
+    [Postcopy::Never, Postcopy::Force].map(|postcopy| {
+        let mut counts = Counts::new();
+        for host in ["b", "a"].repeat(2) {
+            let goals = Goals { postcopy, streams: 2, max_pause_ms: 8000, ..Goals::default() };
+            let order = MigrateVm { destination: Some(host.into()), goals: Some(goals) };
+            let migration = while_paging(&hosts, &mut counts, || migrate(&testbed, &order));
+            *counts.entry("remote_faults".into()).or_default() += migration.figures.remote_faults;
+            progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
+            check_every_page(&testbed);
+        }
+        assert_eq!(counts["remote_faults"] > 0, postcopy == Postcopy::Force);
+        for counter in [
+            "ram_pages_migrated",
+            "ram_kib_swapped",
+            "pgmigrate_success",
+            "pswpout",
+            "pswpin",
+            "compact_isolated",
+        ] {
+            println!("postcopy {postcopy:?}: {counter} {}", counts[counter]);
+            assert!(counts[counter] > 0, "{counter} stood still during the moves");
+        }
+        counts
+    })
+}
+
+fn check_every_page(testbed: &Testbed) {
+    testbed.check_pages();
+    let history = testbed.log.read();
+    assert_eq!(violations(&testbed.fleet, &history), []);
+    let checked = Event::Checked { pages: testbed.fleet.vms[0].guest.pages() };
+    assert!(history.running("vm").unwrap().told(&checked).is_some());
+}
+
+/// Runs `work` while the kernel moves the hosts' pages about, and adds what it did to `counts`.
+/// `vmstat` counts the agents' own pages too, so guest RAM has two counts of its own.
+fn while_paging<T: Send>(
+    hosts: &Cgroup,
+    counts: &mut Counts,
+    work: impl FnOnce() -> T + Send,
+) -> T {
+    let (before, done) = (kernel::vmstat().unwrap(), AtomicBool::new(false));
+    let (result, migrated, swapped) = thread::scope(|scope| {
+        let migrated = scope.spawn(|| migrate_until(hosts, &done));
+        let swapped = scope.spawn(|| swap_and_compact_until(hosts, &done));
+        // On a thread, so that the other two are stopped even if it panics.
+        let result = scope.spawn(work).join();
+        done.store(true, Relaxed);
+        (result.unwrap(), migrated.join().unwrap(), swapped.join().unwrap())
+    });
+    let after = kernel::vmstat().unwrap();
+    let risen = after.iter().map(|(name, count)| (&**name, count.saturating_sub(before[name])));
+    let of_ram = [("ram_pages_migrated", migrated), ("ram_kib_swapped", swapped)];
+    for (name, count) in risen.chain(of_ram) {
+        *counts.entry(name.into()).or_default() += count;
+    }
+    result
+}
+
+/// Migrates RAM through every mapping of it, the agents' too, since only they map staged pages.
+fn migrate_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
+    let (mut migrator, mut migrated) = (Migrator::start().unwrap(), 0);
+    while !done.load(Relaxed) {
+        for (pid, maps) in proc_files(hosts, "maps") {
+            for line in maps.lines().filter(|line| line.ends_with(".ram")) {
+                let mut bounds = line.split(['-', ' ']).map(|it| u64::from_str_radix(it, 16));
+                let [start, end] = [(); 2].map(|()| bounds.next().unwrap().unwrap());
+                let chunks = (start..end).step_by(HUGE_PAGE_BYTES);
+                for address in chunks.take_while(|_| !done.load(Relaxed)) {
+                    migrated += then_rest(|| migrator.migrate(pid, address).unwrap());
+                }
+            }
+        }
+    }
+    migrated
+}
+
+fn swap_and_compact_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
+    let mut swapped = 0;
+    while !done.load(Relaxed) {
+        swapped += then_rest(|| {
+            let before = ram_kib_in_swap(hosts);
+            hosts.swap_out(4).unwrap();
+            ram_kib_in_swap(hosts).saturating_sub(before)
+        });
+        then_rest(|| kernel::compact().unwrap());
+    }
+    swapped
+}
+
+/// Sleeps after `work` for as long as it took, so that however slow the machine, the hosts get a
+/// share of it.
+fn then_rest<T>(work: impl FnOnce() -> T) -> T {
+    let started = Instant::now();
+    let result = work();
+    thread::sleep(started.elapsed());
+    result
+}
+
+/// The most that any one mapping of RAM has there.
+fn ram_kib_in_swap(hosts: &Cgroup) -> u64 {
+    let in_swap = |(_, smaps): (_, String)| {
+        smaps.split(".ram\n").skip(1).filter_map(|mapping| kib(mapping, "Swap")).max()
+    };
+    proc_files(hosts, "smaps").filter_map(in_swap).max().unwrap_or(0)
+}
+
+/// That file of each process that has not exited meanwhile.
+fn proc_files(hosts: &Cgroup, name: &str) -> impl Iterator<Item = (i32, String)> {
+    let read = move |pid| Some((pid, fs::read_to_string(format!("/proc/{pid}/{name}")).ok()?));
+    hosts.pids().unwrap().into_iter().filter_map(read)
+}

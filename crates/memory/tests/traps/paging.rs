@@ -1,0 +1,101 @@
+//! Tracking and staging while the kernel swaps and migrates pages, on Debian's own kernel.
+
+use decant_memory::{HUGE_PAGE_BYTES, PAGE_BYTES};
+use decant_nested::kernel::{self, Cgroup, Migrator};
+use decant_protocol::{CHUNK_PAGES, Span};
+
+use crate::guest::{ALL, Guest, chunk};
+
+#[test]
+fn swap_and_migration_hide_no_page_and_no_write() {
+    decant_nested::test("", || {
+        let cgroup = Cgroup::create("test").unwrap();
+        cgroup.add(std::process::id() as i32).unwrap();
+        for huge in [true, false] {
+            if !huge {
+                kernel::deny_huge_pages().unwrap();
+            }
+            writes_are_remembered(|guest| swap_out(&cgroup, guest));
+            writes_are_remembered(|guest| migrate(guest, 1));
+            staged_pages_stay_hidden_until_published(&cgroup);
+        }
+    });
+}
+
+#[test]
+fn a_page_in_mid_migration_is_no_hole() {
+    decant_nested::test("", || {
+        let guest = Guest::new();
+        ALL.pages().for_each(|page| guest.write(page, 1));
+        std::thread::scope(|scope| {
+            let migrator = scope.spawn(|| migrate(&guest, 100));
+            while !migrator.is_finished() {
+                assert_eq!(guest.ram.data().unwrap(), [ALL]);
+                assert!(!guest.ram.is_hole(chunk(1)).unwrap());
+            }
+        });
+    });
+}
+
+/// Swap takes a written page out of the page tables, and that is all the record of the write.
+fn writes_are_remembered(disturb: impl Fn(&Guest)) {
+    let (guest, data) = (Guest::new(), Span::new(0, chunk(3).start));
+    data.pages().for_each(|page| guest.write(page, 1));
+    disturb(&guest);
+    let tracker = guest.tracked();
+
+    for (byte, written) in [(2, [Span::page(7), chunk(1)]), (3, [Span::page(9), chunk(2)])] {
+        written.iter().flat_map(|span| span.pages()).for_each(|page| guest.write(page, byte));
+        disturb(&guest);
+        assert_eq!(guest.ram.data().unwrap(), [data]);
+        assert!(data.split(1).all(|page| !guest.ram.is_hole(page).unwrap()));
+        assert_eq!(tracker.written(ALL).unwrap(), written);
+        assert_eq!(tracker.take_written(ALL).unwrap(), written);
+        assert_eq!(tracker.written(ALL).unwrap(), []);
+
+        let mut contents = [0; PAGE_BYTES];
+        guest.ram.read(written[0], &mut contents);
+        assert_eq!(contents[0], byte);
+        disturb(&guest);
+    }
+}
+
+fn staged_pages_stay_hidden_until_published(cgroup: &Cgroup) {
+    let guest = Guest::new();
+    let view = guest.hidden();
+    guest.stage(chunk(0), 1);
+    swap_out(cgroup, &guest);
+    let waiter = guest.read(&view, 7).unwrap_err();
+    view.publish(Span::page(7)).unwrap();
+    assert_eq!(waiter.outcome(&view, 7).unwrap(), 1);
+
+    // A published page that is swapped out faults again, and must come back as the guest left it.
+    guest.write(7, 2);
+    swap_out(cgroup, &guest);
+    let waiter = guest.read(&view, 7).unwrap_err();
+    view.publish(Span::page(7)).unwrap();
+    assert_eq!(waiter.outcome(&view, 7).unwrap(), 2);
+    guest.read(&view, 8).unwrap_err();
+    view.release().unwrap();
+}
+
+/// Returns once all of the guest's data is in swap.
+fn swap_out(cgroup: &Cgroup, guest: &Guest) {
+    let is_out = |_| {
+        cgroup.swap_out(64).unwrap();
+        guest.swapped_chunks() == guest.allocated_chunks()
+    };
+    assert!((0..100).any(is_out), "the kernel does not swap the guest out");
+}
+
+fn migrate(guest: &Guest, times: usize) {
+    let (mut migrator, pid) = (Migrator::start().unwrap(), std::process::id() as i32);
+    let addresses = ALL.bytes().step_by(HUGE_PAGE_BYTES).map(|at| guest.address() + at as u64);
+    let migrate_all =
+        |_| addresses.clone().map(|address| migrator.migrate(pid, address).unwrap()).sum::<u64>();
+    let migrated: u64 = (0..times).map(migrate_all).sum();
+    assert!(
+        migrated >= (times * CHUNK_PAGES as usize) as u64,
+        "only {migrated} pages were migrated"
+    );
+}
