@@ -9,14 +9,15 @@ use crate::draw::{self, Generator};
 use crate::guest::Step;
 use crate::workload::Kind::*;
 use crate::workload::{
-    Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
+    Channel, Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
 };
 
 /// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
 /// dead one.
 const GRACE: Seconds = 4.0;
+const PAST_THE_GRACE: Seconds = GRACE + 2.0;
 
-/// The fleet of one run. Every fault in it heals, and the drain can always finish.
+/// The fleet of one run. Every fault on a host heals, and the drain can always finish.
 pub fn fleet(seed: u64, run: u64) -> Fleet {
     let mut dice = Dice(draw::generator([seed, run]));
     let (sources, destinations) = (dice.pick([1, 1, 1, 2]), dice.pick([1, 2, 2, 3]));
@@ -110,21 +111,27 @@ impl Dice {
     /// One fault, and perhaps another that belongs with it.
     fn faults(&mut self, vm: &mut Vm, hosts: &[String], streams: u8) -> Vec<Fault> {
         let (when, after_s) = self.moment();
+        let has_connections = !matches!(when, Trigger::Drain | Trigger::Setup);
+        let is_pair = has_connections && self.chance(0.15);
         // So that there is a postcopy to strike, and a long one.
-        if when == Trigger::Postcopy || self.chance(0.25) {
+        if when == Trigger::Postcopy || is_pair || self.chance(0.25) {
             vm.postcopy = Postcopy::Force;
             vm.guest.groups.push(Group { write: 1.0, ..Group::at_rate(20_000.0) });
         }
+        if is_pair {
+            // So that the move is still under way when the second fault strikes.
+            vm.guest.memory_mib = 131;
+            return self.without_redial(&vm.name, when, after_s, streams);
+        }
         let kind = self.kind(when);
-        let of_link = kind.suits_a_connection();
         let target = match when {
             Trigger::Drain => Target::Host(hosts[self.0.random_range(0..hosts.len())].clone()),
-            _ if of_link && when != Trigger::Setup && self.chance(0.4) => {
-                Target::Stream(self.0.random_range(0..streams).into())
+            _ if kind.suits_a_connection() && has_connections && self.chance(0.6) => {
+                self.connection(streams)
             }
-            _ => self.pick([Target::Source, Target::Destination]),
+            _ => self.end(),
         };
-        let for_s = self.duration(kind);
+        let for_s = self.duration(kind, &target);
         let fault = Fault { kind, target, when, vm: Some(vm.name.clone()), after_s, for_s };
         if matches!(kind, Crash | Rollback | AgentCrash) && self.chance(0.25) {
             // A host that loses power closes no connection, and a peer may miss an agent's last
@@ -132,23 +139,59 @@ impl Dice {
             let cut = Fault { kind: Cut, for_s: Some(0.5), ..fault.clone() };
             vec![cut, Fault { after_s: after_s + 0.0625, ..fault }]
         } else if when != Trigger::Drain && self.chance(0.3) {
-            vec![self.aftershock(&fault), fault]
+            vec![self.aftershock(&fault, streams), fault]
         } else {
             vec![fault]
         }
     }
 
+    /// Something breaks while no new connection can be made: mostly a single connection.
+    fn without_redial(
+        &mut self,
+        vm: &str,
+        when: Trigger,
+        after_s: Seconds,
+        streams: u8,
+    ) -> Vec<Fault> {
+        let block = Fault {
+            kind: NoConnect,
+            target: self.end(),
+            when,
+            vm: Some(vm.into()),
+            after_s,
+            for_s: Some(self.pick([1.0, PAST_THE_GRACE])),
+        };
+        let kind = self.pick([Reset, Reset, Cut, Cut, Corrupt]);
+        let target = if self.chance(0.8) { self.connection(streams) } else { self.end() };
+        let (after_s, for_s) = (after_s + self.pick([0.0, 0.03]), self.duration(kind, &target));
+        vec![block.clone(), Fault { kind, target, after_s, for_s, ..block }]
+    }
+
     /// A second fault, at the same instant or during the recovery from the first.
-    fn aftershock(&mut self, first: &Fault) -> Fault {
-        let kind = self.pick([AgentCrash, AgentCrash, AgentCrash, Reset, Crash, ControllerCrash]);
+    fn aftershock(&mut self, first: &Fault, streams: u8) -> Fault {
+        let (kind, target) = if self.chance(0.25) {
+            (self.pick([Reset, Cut]), self.connection(streams))
+        } else {
+            let rare = self.pick([ControllerCrash, ControllerCrash, NoConnect, DropLarge]);
+            (self.pick([AgentCrash, AgentCrash, AgentCrash, Reset, Crash, rare]), self.end())
+        };
         let recovery = first.for_s.unwrap_or(0.0) + self.milliseconds(100);
         Fault {
             kind,
-            target: self.pick([Target::Source, Target::Destination]),
             after_s: first.after_s + self.pick([0.0, recovery, recovery]),
-            for_s: self.duration(kind),
+            for_s: self.duration(kind, &target),
+            target,
             ..first.clone()
         }
+    }
+
+    fn end(&mut self) -> Target {
+        self.pick([Target::Source, Target::Destination])
+    }
+
+    fn connection(&mut self, streams: u8) -> Target {
+        let stream = Target::Stream(self.0.random_range(0..streams).into());
+        self.pick([stream, Target::Channel(Channel::Urgent), Target::Channel(Channel::Control)])
     }
 
     /// Half are aimed at a step of the handover. With no delay the guest waits there for them.
@@ -169,16 +212,32 @@ impl Dice {
         let rollback =
             if matches!(when, Trigger::Drain | Trigger::Setup) { Crash } else { Rollback };
         let common = self.pick([AgentCrash, AgentCrash, Crash, Cut, Reset]);
-        let rare =
-            [rollback, Freeze, slow, Corrupt, ControllerCrash, GuestExit, Cancel, Hurry, FullTmpfs];
+        let rare = [
+            rollback,
+            Freeze,
+            slow,
+            Corrupt,
+            ControllerCrash,
+            GuestExit,
+            Cancel,
+            Hurry,
+            FullTmpfs,
+            NoConnect,
+            DropLarge,
+        ];
         if self.chance(0.5) { common } else { self.pick(rare) }
     }
 
-    /// A silence is either well within the grace or well past it.
-    fn duration(&mut self, kind: Kind) -> Option<Seconds> {
+    /// A silence is either well within the grace or well past it. One connection may stay cut for
+    /// good, since no move may depend on it.
+    fn duration(&mut self, kind: Kind, target: &Target) -> Option<Seconds> {
+        let is_connection = matches!(target, Target::Stream(_) | Target::Channel(_));
         match kind {
-            Reset | Corrupt | GuestExit | Cancel | Hurry => None,
-            AgentCrash | Freeze | Cut if self.chance(0.12) => Some(GRACE + 2.0),
+            Reset | Corrupt | GuestExit | Hurry => None,
+            Cancel if self.chance(0.5) => None,
+            Cut if is_connection && self.chance(0.6) => None,
+            AgentCrash | Freeze | Cut if self.chance(0.12) => Some(PAST_THE_GRACE),
+            NoConnect | DropLarge if self.chance(0.4) => Some(PAST_THE_GRACE),
             _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
         }
     }
@@ -193,5 +252,32 @@ impl Dice {
 
     fn chance(&mut self, share: f64) -> bool {
         self.0.random_bool(share)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_hundred_runs_draw_each_network_fault_alone_and_with_new_connections_blocked() {
+        let runs: Vec<_> = (0..500).map(|run| fleet(1, run).faults).collect();
+        let alone = |wanted: &dyn Fn(&Fault) -> bool| {
+            runs.iter().any(|faults| matches!(&faults[..], [only] if wanted(only)))
+        };
+        for kind in [NoConnect, DropLarge, Cancel] {
+            assert!(alone(&|fault| fault.kind == kind), "{kind:?}");
+        }
+        let channels = [Channel::Urgent, Channel::Control].map(Target::Channel);
+        for target in channels.into_iter().chain([Target::Stream(0)]) {
+            assert!(alone(&|fault| fault.target == target), "{target:?}");
+            for kind in [Reset, Cut] {
+                let mut pairs = runs.iter().flat_map(|faults| faults.windows(2));
+                let is_pair = |pair: &[Fault]| {
+                    (pair[0].kind, pair[1].kind, &pair[1].target) == (NoConnect, kind, &target)
+                };
+                assert!(pairs.any(is_pair), "{kind:?} of {target:?}");
+            }
+        }
     }
 }
