@@ -50,18 +50,7 @@ fn run_side_by_side(mib: RangeInclusive<u64>, cores_each: usize) {
 }
 
 fn files() -> impl Iterator<Item = PathBuf> {
-    // These fail until the engine keeps promise 8.
-    let is_held_back = |file: &PathBuf| {
-        [
-            "fault-no-connect.toml",
-            "fault-urgent-cut.toml",
-            "fault-urgent-cut-in-flight.toml",
-            "fault-drop-large.toml",
-        ]
-        .iter()
-        .any(|name| file.ends_with(name))
-    };
-    files_in("").filter(move |file| !is_held_back(file)).chain(files_in("more"))
+    files_in("").chain(files_in("more"))
 }
 
 fn files_in(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
@@ -118,6 +107,7 @@ fn check(file: &Path, report: &Report) {
     let reached = match file.file_stem().unwrap().to_str().unwrap() {
         "fault-mismatch" => vm.error.is_some() && report.wire_bytes < 256 << 10,
         "fault-corrupt" => vm.streams_replaced > Some(0),
+        "fault-drop-large" => vm.host.as_deref() == Some("c"),
         "fault-straggler" => vm.rounds > Some(1),
         "fault-postcopy-blip" => vm.fault_max_us > Some(7_000_000),
         "fault-storm" => vm.remote_faults > Some(0) && vm.fault_p99_us.is_some(),
