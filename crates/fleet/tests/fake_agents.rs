@@ -181,3 +181,27 @@ async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
     };
     assert_eq!(tokio::join!(watch, late_report).0.figures.postcopy_us, Some(7));
 }
+
+#[tokio::test]
+async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
+    let (api, [a, b], _store) = start().await;
+    let id = migrate(&api).await.unwrap().id;
+    let leaving = {
+        let copy = &mut a.report.lock().vms[0];
+        (copy.state, copy.epoch) = (VmState::Leaving, 2);
+        copy.clone()
+    };
+    b.report.lock().vms.push(Vm { host: "b".into(), state: VmState::Arriving, ..leaving });
+    b.report.lock().migrations[0].phase = Phase::Completed;
+    eventually(async || api.migration(id).await.ok()?.phase.is_over().then_some(())).await;
+
+    let late_reports = async {
+        sleep(TICK * 20).await;
+        b.report.lock().vms[0].state = VmState::Running;
+        sleep(TICK * 20).await;
+        let mut report = a.report.lock();
+        report.vms.clear();
+        report.migrations[0].phase = Phase::Completed;
+    };
+    assert_eq!(tokio::join!(migrate(&api), late_reports).0.unwrap().destination, "a");
+}

@@ -145,6 +145,17 @@ impl Fleet {
         Ok(self.order_move(vm, &planned.source, &planned.destination, request.goals))
     }
 
+    /// Whether a VM has no move under way, yet a host still reports it as leaving or arriving. That
+    /// passes as soon as the hosts of its last move have tidied up and said so.
+    pub fn is_settling(&self, vm: &str) -> bool {
+        let answering = self.hosts.values().filter(|host| host.reachable);
+        let in_motion = answering.flat_map(Host::occupants).any(|(spec, motion)| {
+            spec.name == vm && matches!(motion, Motion::Leaving | Motion::Arriving)
+        });
+        let mut moves = self.moves.open().filter(|record| record.attempt.vm == vm);
+        in_motion && moves.all(|record| record.outcome(|host| self.answers(host)).0.is_over())
+    }
+
     /// Finds a destination for a VM, or checks the `wanted` one.
     pub fn plan_move(&self, vm: &str, wanted: Option<&str>) -> Result<ProposedMove, Error> {
         self.check_listed(vm)?;

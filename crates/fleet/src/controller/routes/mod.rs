@@ -29,6 +29,9 @@ use super::Setup;
 use super::leader::Leader;
 use crate::state::{self, Fleet};
 
+/// How long a request to move a VM waits for the hosts of its last move to tidy up.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
 pub(super) fn router(seat: Seat, setup: Setup) -> Router {
@@ -204,6 +207,7 @@ async fn migrate_vm(
     Path(name): Path<String>,
     Json(request): Json<MigrateVm>,
 ) -> Reply<Migration> {
+    wait_until_settled(&leader, &name).await;
     let outgoing = leader.update(|fleet| fleet.migrate_vm(&name, request))?;
     let id = outgoing.attempt.id;
     leader.start_move(outgoing).await?;
@@ -215,7 +219,15 @@ async fn plan_move(
     Path(name): Path<String>,
     Json(request): Json<MigrateVm>,
 ) -> Reply<ProposedMove> {
+    wait_until_settled(&leader, &name).await;
     Ok(Json(leader.read(|fleet| fleet.plan_move(&name, request.destination.as_deref()))?))
+}
+
+/// A move ends on one host's word, and its caller may ask for the next before the other's has come.
+/// After the timeout the request is judged as things stand.
+async fn wait_until_settled(leader: &Leader, vm: &str) {
+    let settled = leader.until(Duration::ZERO, |fleet| (!fleet.is_settling(vm)).then_some(()));
+    let _ = tokio::time::timeout(SETTLE_TIMEOUT, settled).await;
 }
 
 async fn release_vm(
