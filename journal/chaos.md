@@ -16,6 +16,19 @@ excuse. It now allows for a crash that is still landing; a second reader [checke
 **The spoilt runs.** Two frozen agents died of `SIGHUP` in the same instant. The shell that had started the lab had exited, and the kernel hangs up
 on an orphaned process group that has a stopped member. Each daemon now has a group of its own.
 
+## With the faults of promise 8
+
+Chaos now also draws `no-connect`, `drop-large`, faults on the urgent and control connections, a connection that stays cut for good, and pairs in which something
+breaks while no new connection can be made. So a seed no longer draws the runs that it drew above.
+
+| engine | seed | runs | result |
+| --- | --- | --- | --- |
+| The first release's | 7002 | 100 | No violation. |
+| The same | 7003 | 150 | Five runs failed. Four lost a VM when one connection broke and could not be dialled again. One hung, with its urgent connection cut. |
+| `f16575d`, which goes on with whichever connections work | 180430 | 500 | No violation, no hang. It was interrupted after about 300 runs, and resumed from the first that had not ended. |
+
+Only one run in 50 catches the old engine, so the 40 runs of `make test` would often miss these bugs. The `fault-*.toml` files and the engine's own tests aim at them directly.
+
 ## What chaos found earlier
 
 - The controller took its own cancelling of an orphaned attempt for an operator's, and parked the VM for 60 s.
