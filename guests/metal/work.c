@@ -33,7 +33,8 @@ struct tally {
     u64 wrong_pages;
     u64 kvmclock_version; /* the last that this vCPU saw */
     u64 steal_time_version;
-    u64 unused[10];
+    u64 longest_stall; /* in ticks, between two looks at the clock; the host clears it */
+    u64 unused[9];
 };
 
 /* One for each vCPU, which start.S has told KVM of. */
@@ -105,7 +106,7 @@ void work(u64 cpu)
     for (u64 number = first; number < pages; number += cpus)
         write_page(number, 0);
 
-    for (u64 writes = 0, due = 0;;) {
+    for (u64 writes = 0, due = 0, before = 0;;) {
         u64 sweeps = orders->sweeps;
         check_version(kvm_pages[cpu].kvmclock_version, &tally->kvmclock_version, tally);
         check_version(kvm_pages[cpu].steal_time_version, &tally->steal_time_version, tally);
@@ -119,6 +120,10 @@ void work(u64 cpu)
         }
 
         u64 now = __builtin_ia32_rdtsc();
+        if ((int64_t)(now - before) > (int64_t)tally->longest_stall)
+            tally->longest_stall = now - before;
+        before = now;
+
         int64_t late = now - due;
         /* The counter may step either way when the guest moves. */
         if (late > slack || late < -slack - pace)

@@ -42,10 +42,16 @@ impl Guest {
 
     /// Lets it see all its RAM, untracked and through huge mappings, as if it had never moved.
     pub(crate) fn restore(&self) {
-        let restored = self.memory().and_then(|(ram, view)| {
-            view.release()?;
-            Ok(view.collapse(&ram)?)
-        });
+        self.tidy_up(|ram, view| view.release().and_then(|()| view.collapse(ram)));
+    }
+
+    /// The same, for a guest that has arrived and sees all its RAM already.
+    pub(crate) fn collapse(&self) {
+        self.tidy_up(|ram, view| view.collapse(ram));
+    }
+
+    fn tidy_up(&self, work: impl FnOnce(&Ram, &GuestView) -> Result<(), decant_memory::Error>) {
+        let restored = self.memory().and_then(|(ram, view)| Ok(work(&ram, &view)?));
         if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
             tracing::warn!(%error, "the guest may run slower than before");
         }

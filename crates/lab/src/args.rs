@@ -89,6 +89,20 @@ pub enum Command {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
+    Stalls {
+        /// The VM's RAM, of which the guest uses 256 MiB
+        #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u64).range(1..=1024))]
+        memory_gib: u64,
+        /// How many moves to start and cancel
+        #[arg(long, default_value = "3")]
+        repeats: NonZeroU64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Compare decant with QEMU's own migration; see docs/bench.md
     Bench {
         /// Runs of each row

@@ -73,6 +73,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
             print(&report, report.ok, json)
         }
+        Command::Stalls { memory_gib, repeats, json, testbed } => {
+            let report = qemu::stalls::measure(memory_gib, repeats.get(), testbed.options()?)?;
+            print(&report, report.wrong_pages == 0, json)
+        }
         Command::Bench { repeats, memory_mib, only, plot, json, decant } => {
             let options = Subject { plaintext: false, decant }.options()?;
             let results = bench::bench(memory_mib, repeats, &only.unwrap_or_default(), &options)?;

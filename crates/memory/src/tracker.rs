@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use decant_protocol::Span;
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Span};
 use linux_raw_sys::general as sys;
 
 use crate::userfault::{Mode, ioctl};
@@ -15,6 +15,10 @@ use crate::{Error, GuestView};
 
 /// `_IOWR('f', 16, struct pm_scan_arg)`
 const PAGEMAP_SCAN: u32 = 0xc060_6610;
+
+/// The most that one call scans: 512 MiB. A scan holds the mmap read lock, so if the VMM maps or
+/// unmaps anything meanwhile, that waits for the scan, and the guest's page faults wait behind it.
+const SCAN_BYTES: u64 = 256 * CHUNK_PAGES as u64 * PAGE_BYTES as u64;
 
 /// Write tracking of one guest. It stays on until the view is [released](GuestView::release).
 #[derive(Debug)]
@@ -35,6 +39,8 @@ impl Tracker {
 
     /// Starts tracking `span`. This also splits huge mappings, which a scan's own protection would
     /// not: one written page would then show as 512.
+    ///
+    /// Under KVM a vCPU that touches `span` waits for the whole call, about 5 ms a GiB.
     pub fn arm(&self, span: Span) -> Result<(), Error> {
         self.view.write_protect(span)
     }
@@ -68,7 +74,7 @@ impl Tracker {
                 // Without this check, a range that is not tracked looks clean.
                 flags: (flags | sys::PM_SCAN_CHECK_WPASYNC).into(),
                 start: rest.start,
-                end: rest.end,
+                end: rest.end.min(rest.start + SCAN_BYTES),
                 walk_end: 0,
                 vec: regions.as_mut_ptr() as u64,
                 vec_len: regions.len() as u64,

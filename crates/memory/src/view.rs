@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -12,6 +12,9 @@ use rustix::io::Errno;
 use crate::procfs::{self, FileId};
 use crate::userfault::{Installed, Mode, Userfault, last_errno};
 use crate::{Error, Ram};
+
+/// How much memory one call stops tracking: 64 MiB, which takes a few hundred microseconds.
+const RELEASE_PAGES: u32 = 32 * CHUNK_PAGES;
 
 /// What the guest can see of its RAM.
 ///
@@ -89,14 +92,28 @@ impl GuestView {
         self.userfault.wake(self.addresses(self.all)).map_err(Error::trying("wake the guest"))
     }
 
-    /// Stops tracking or holding the guest: from now on it sees whatever the file holds.
-    pub fn release(&self) -> Result<(), Error> {
-        let unregistered = self.userfault.unregister(self.addresses(self.all));
-        unregistered.map_err(Error::trying("release the guest's memory"))?;
+    /// Undoes [`hide_all`](Self::hide_all): from now on the guest sees whatever the file holds.
+    /// The kernel walks no page tables for that, so it is quick at any size.
+    pub fn reveal_all(&self) -> Result<(), Error> {
+        self.unregister(self.all)?;
         self.repeat_faults()
     }
 
-    /// Gives a [released](Self::release) guest its huge mappings back. Holes stay holes.
+    /// Stops tracking or hiding the guest's memory, or what an interrupted call left of either.
+    ///
+    /// To stop tracking, the kernel clears every page table entry under the mmap write lock, and
+    /// all the guest's page faults wait. So this goes in pieces, and leaves the lock free for at
+    /// least half the time.
+    pub fn release(&self) -> Result<(), Error> {
+        for piece in self.all.split(RELEASE_PAGES) {
+            let began = Instant::now();
+            self.unregister(piece)?;
+            std::thread::sleep(began.elapsed());
+        }
+        self.repeat_faults()
+    }
+
+    /// Gives a released or revealed guest its huge mappings back. Holes stay holes.
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
         // One call for each chunk, because the kernel stops at the first that it cannot do.
@@ -138,6 +155,11 @@ impl GuestView {
             return Err(Error::WrongMapping);
         }
         self.userfault.register(self.addresses(self.all), mode)
+    }
+
+    fn unregister(&self, span: Span) -> Result<(), Error> {
+        let unregistered = self.userfault.unregister(self.addresses(span));
+        unregistered.map_err(Error::trying("release the guest's memory"))
     }
 
     pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {

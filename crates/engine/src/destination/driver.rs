@@ -170,7 +170,7 @@ impl Driver {
         let Some(arrival) = self.arrival.clone().filter(|_| !self.step.is_over()) else { return };
         if self.is_whole() && !std::mem::replace(&mut self.released, true) {
             // Every page is right, so the guest may see them all, without their being published.
-            if let Err(error) = arrival.stage.memory().view.release() {
+            if let Err(error) = arrival.stage.memory().view.reveal_all() {
                 return self.suffer(Event::Failed, error.into());
             }
             arrival.waits.lock().end_all(Instant::now());
@@ -286,7 +286,7 @@ impl Driver {
             worker.join().expect("a worker thread panicked");
         }
         if let Some(guest) = self.guest.as_ref().filter(|_| self.step == Step::Completed) {
-            guest.restore();
+            guest.collapse();
             _ = std::fs::remove_file(finals_path(guest));
             self.this.set_custody(Custody::Running);
         }

@@ -11,8 +11,8 @@ use crate::{Error, Guest};
 /// The most threads that share a walk over the guest's page tables.
 const WALKERS: u32 = 8;
 
-/// The fewest pages that are worth a thread: a gibibyte.
-const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
+/// The fewest pages that are worth a thread: 256 MiB.
+const WALK_PAGES: u32 = 128 * CHUNK_PAGES;
 
 pub struct DirtyLog {
     pub tracker: Tracker,
@@ -27,9 +27,14 @@ impl DirtyLog {
         Ok(Self { tracker, vmm: guest.vmm.clone(), all: ram.all() })
     }
 
-    /// Write-protects every page.
+    /// Write-protects every page, 2 GiB at a time.
+    ///
+    /// KVM merges the ranges of overlapping calls, and keeps vCPUs out of the merged range until no
+    /// call is left. So the walkers all finish one stretch before any of them starts on the next.
     pub fn arm(&self) -> Result<(), Error> {
-        self.walk(|part| self.tracker.arm(part))?;
+        for stretch in self.all.split(WALKERS * WALK_PAGES) {
+            walk(stretch, |part| self.tracker.arm(part))?;
+        }
         self.await_device_writes()
     }
 
@@ -41,21 +46,21 @@ impl DirtyLog {
 
     /// Every page dirtied since it was last protected.
     pub fn dirty(&self) -> Result<Vec<Span>, Error> {
-        Ok(self.walk(|part| self.tracker.written(part))?.concat())
+        Ok(walk(self.all, |part| self.tracker.written(part))?.concat())
     }
+}
 
-    /// Visits all memory, in parts, side by side.
-    fn walk<T: Send>(
-        &self,
-        visit: impl Fn(Span) -> Result<T, MemoryError> + Sync,
-    ) -> Result<Vec<T>, MemoryError> {
-        let size = self.all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES);
-        let (mut parts, visit) = (self.all.split(size), &visit);
-        let first = parts.next();
-        std::thread::scope(|scope| {
-            let others: Vec<_> = parts.map(|part| scope.spawn(move || visit(part))).collect();
-            let others = others.into_iter().map(|other| other.join().expect("a walker panicked"));
-            first.map(visit).into_iter().chain(others).collect()
-        })
-    }
+/// Visits `span` in parts, side by side.
+fn walk<T: Send>(
+    span: Span,
+    visit: impl Fn(Span) -> Result<T, MemoryError> + Sync,
+) -> Result<Vec<T>, MemoryError> {
+    let size = span.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES);
+    let (mut parts, visit) = (span.split(size), &visit);
+    let first = parts.next();
+    std::thread::scope(|scope| {
+        let others: Vec<_> = parts.map(|part| scope.spawn(move || visit(part))).collect();
+        let others = others.into_iter().map(|other| other.join().expect("a walker panicked"));
+        first.map(visit).into_iter().chain(others).collect()
+    })
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{Rig, poll};
-use crate::clock;
+use crate::clock::{self, Seconds};
 
 /// Where the mailbox is in the guest's RAM.
 pub const MAILBOX: u64 = 4 << 20;
@@ -28,6 +28,7 @@ const SLOT_BYTES: u64 = 128;
 
 // Words of the orders,
 const CPUS: u64 = 0;
+const TICKS_OF_SLACK: u64 = 5;
 const SWEEPS_ORDERED: u64 = 6;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
@@ -36,6 +37,10 @@ const WRITES: u64 = 2;
 const WRONG_PAGES: u64 = 3;
 const KVMCLOCK_VERSION: u64 = 4;
 const STEAL_TIME_VERSION: u64 = 5;
+const LONGEST_STALL: u64 = 6;
+
+/// How far a vCPU that has fallen behind catches up.
+const SLACK: Seconds = 0.01;
 
 /// What the guest does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,9 +68,14 @@ pub struct Mailbox {
 
 /// Boots the guest under an agent, and returns once it has filled its memory.
 pub fn boot(rig: &Rig, work: Work) -> Result<Mailbox> {
+    boot_sparse(rig, work.memory_mib, work)
+}
+
+/// The same in a VM of `memory_mib`, whose RAM beyond the guest's own stays untouched.
+pub fn boot_sparse(rig: &Rig, memory_mib: u64, work: Work) -> Result<Mailbox> {
     let settings =
         json!({ "vcpus": VCPUS, "cpu": "host", "kernel": image(rig)?, "args": ["-no-reboot"] });
-    rig.boot(work.memory_mib, settings)?;
+    rig.boot(memory_mib, settings)?;
     let mailbox = Mailbox::on(rig, &rig.testbed.hosts[0].name)?;
     mailbox.set_to(work)?;
     Ok(mailbox)
@@ -99,7 +109,7 @@ impl Mailbox {
         let [pages, low, hot] =
             [work.memory_mib, low_mib, work.hot_mib].map(|it| (it << 20) / PAGE_BYTES);
         let pace = ticks_a_second * (VCPUS * PAGE_BYTES) as f64 / (work.gb_s * 1e9);
-        let slack = ticks_a_second * 0.01;
+        let slack = ticks_a_second * SLACK;
         for (word, value) in (CPUS + 1..).zip([pages, low, hot, pace as u64, slack as u64]) {
             self.write(word, value)?;
         }
@@ -127,6 +137,15 @@ impl Mailbox {
     /// each time that it writes to the record.
     pub fn kvm_versions(&self) -> Result<Vec<u64>> {
         Ok([self.tallies(KVMCLOCK_VERSION)?, self.tallies(STEAL_TIME_VERSION)?].concat())
+    }
+
+    /// The longest that any vCPU has stood still since the last call. A sweep counts as a stall.
+    pub fn take_longest_stall(&self) -> Result<Seconds> {
+        let ticks = self.tallies(LONGEST_STALL)?.into_iter().max().context("no vCPU")?;
+        for slot in 1..=VCPUS {
+            self.write(slot * SLOT_BYTES / 8 + LONGEST_STALL, 0)?;
+        }
+        Ok(ticks as f64 * SLACK / self.read(TICKS_OF_SLACK * 8)? as f64)
     }
 
     /// A vCPU that is not running shows an old time, so the newest counts.

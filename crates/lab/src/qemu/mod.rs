@@ -6,6 +6,7 @@
 pub mod linux;
 pub mod metal;
 mod moves;
+pub mod stalls;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -48,7 +49,7 @@ impl Rig {
         let mut fleet = String::from("drain = []\n");
         for &(name, args) in hosts {
             fleet +=
-                &format!("[[host]]\nname = '{name}'\ncapacity_mib = 65536\nlink_gbit = {gbit}\n");
+                &format!("[[host]]\nname = '{name}'\ncapacity_mib = 1048576\nlink_gbit = {gbit}\n");
             let qemu = toml::toml! {
                 kind = "qemu"
                 args = (args.to_vec())
@@ -83,8 +84,12 @@ impl Rig {
 
     /// Starts to move the VM. With postcopy forbidden, it pauses for whatever one round leaves.
     pub fn send(&self, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
-        let goals = Some(Goals { postcopy, max_pause_ms: 8000, ..Goals::default() });
-        let request = MigrateVm { destination: Some(to.into()), goals };
+        self.send_with(to, Goals { postcopy, max_pause_ms: 8000, ..Goals::default() })
+    }
+
+    /// Starts to move the VM, with these goals.
+    pub fn send_with(&self, to: &str, goals: Goals) -> Result<MigrationId> {
+        let request = MigrateVm { destination: Some(to.into()), goals: Some(goals) };
         Ok(self.testbed.insist(async |api| api.migrate_vm(VM, &request).await)?.id)
     }
 

@@ -34,7 +34,7 @@ fn a_hole_that_the_agent_has_read_is_still_hidden() {
     guest.ram.read(Span::page(7), &mut [0; PAGE_BYTES]);
     assert_eq!(guest.allocated_chunks(), 1);
     guest.read(&view, 7).unwrap_err();
-    view.release().unwrap();
+    view.reveal_all().unwrap();
 }
 
 /// One touch maps a whole chunk, through which staged pages would show without a fault.
@@ -46,7 +46,7 @@ fn what_the_vmm_touched_before_registration_is_hidden_and_emptied() {
     let view = guest.hidden();
     guest.stage(Span::page(7), 2);
     guest.read(&view, 7).unwrap_err();
-    view.release().unwrap();
+    view.reveal_all().unwrap();
     assert_eq!(guest.read(&view, 0).unwrap(), 0);
 }
 
@@ -67,7 +67,7 @@ fn publishing_goes_on_past_present_pages_and_holes_and_no_further() {
     guest.read(&view, chunk(1).start).unwrap_err();
     guest.read(&view, last + 1).unwrap_err();
     assert_eq!(guest.allocated_chunks(), 2);
-    view.release().unwrap();
+    view.reveal_all().unwrap();
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn releasing_wakes_a_waiting_thread_and_a_late_publish_is_harmless() {
     let view = guest.hidden();
     guest.stage(chunk(0), 1);
     let waiter = guest.read(&view, 7).unwrap_err();
-    view.release().unwrap();
+    view.reveal_all().unwrap();
     assert_eq!(waiter.outcome(&view, 7).unwrap(), 1);
     guest.write(7, 2);
     view.publish(ALL).unwrap();
@@ -93,7 +93,7 @@ fn huge_mappings_come_back_beyond_a_hole_which_stays_one() {
     }
     view.publish(ALL).unwrap();
     assert_eq!(guest.huge_chunks(), 0);
-    view.release().unwrap();
+    view.reveal_all().unwrap();
     view.collapse(&guest.ram).unwrap();
     assert_eq!((guest.huge_chunks(), guest.allocated_chunks()), (3, 3));
 }
