@@ -86,9 +86,20 @@ impl Guest {
 
     /// Attaches as a new agent would.
     pub fn view(&self) -> GuestView {
+        self.view_as(&self.ram)
+    }
+
+    /// A view that ends after this many chunks.
+    pub fn view_of_first(&self, chunks: u32) -> GuestView {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(u64::from(chunks) * HUGE_PAGE_BYTES as u64).unwrap();
+        self.view_as(&Ram::open(file.path()).unwrap())
+    }
+
+    fn view_as(&self, ram: &Ram) -> GuestView {
         let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
         let (userfaultfd, address) = (self.userfaultfd.as_fd(), self.mapping.address());
-        GuestView::new(process.as_fd(), userfaultfd, address, &self.ram).unwrap()
+        GuestView::new(process.as_fd(), userfaultfd, address, ram).unwrap()
     }
 
     pub fn hidden(&self) -> GuestView {

@@ -80,3 +80,23 @@ fn one_descriptor_serves_an_arrival_and_then_two_attempts_to_leave() {
         assert_eq!(tracker.written(ALL).unwrap(), [Span::page(attempt)]);
     }
 }
+
+/// An agent that dies in a release leaves the mapping in two: one part tracked, and one not.
+#[test]
+fn an_interrupted_release_can_be_finished_or_tracked_over() {
+    for finish in [true, false] {
+        let guest = Guest::new();
+        ALL.pages().for_each(|page| guest.write(page, 1));
+        let interrupted = guest.tracked();
+        guest.view_of_first(1).release().unwrap();
+        assert!(interrupted.written(chunk(0)).is_err() && interrupted.written(chunk(1)).is_ok());
+        if finish {
+            guest.view().release().unwrap();
+            guest.view().collapse(&guest.ram).unwrap();
+            assert_eq!(guest.huge_chunks(), CHUNKS);
+        }
+        let (tracker, pages) = (guest.tracked(), [7, chunk(2).start]);
+        pages.iter().for_each(|&page| guest.write(page, 2));
+        assert_eq!(tracker.written(ALL).unwrap(), pages.map(Span::page));
+    }
+}
