@@ -14,6 +14,9 @@ pub struct Totals {
     followed: Vec<(Move, Figures)>,
     ended: IntCounterVec,
     sent_bytes: IntCounter,
+    delta_pages: IntCounter,
+    delta_saved_bytes: IntCounter,
+    refused_deltas: IntCounter,
     remote_faults: IntCounter,
     streams_replaced: IntCounter,
     stalls: IntCounter,
@@ -48,6 +51,15 @@ impl Totals {
             followed: recovered.into_iter().filter_map(unfinished).collect(),
             ended,
             sent_bytes: counter("decant_agent_sent_bytes_total", "Bytes of frames of pages sent."),
+            delta_pages: counter("decant_agent_delta_pages_total", "Pages sent as deltas."),
+            delta_saved_bytes: counter(
+                "decant_agent_delta_saved_bytes_total",
+                "Bytes by which those deltas were shorter than their pages.",
+            ),
+            refused_deltas: counter(
+                "decant_agent_refused_deltas_total",
+                "Deltas that did not fit the copy held here, and whose pages came again whole.",
+            ),
             remote_faults: counter(
                 "decant_agent_remote_faults_total",
                 "Pages that arriving guests had to wait for.",
@@ -86,6 +98,9 @@ impl Totals {
             let migration = moving.migration();
             let now = &migration.figures;
             self.sent_bytes.inc_by(now.sent_bytes - counted.sent_bytes);
+            self.delta_pages.inc_by(now.delta_pages - counted.delta_pages);
+            self.delta_saved_bytes.inc_by(now.delta_saved_bytes - counted.delta_saved_bytes);
+            self.refused_deltas.inc_by(now.refused_deltas - counted.refused_deltas);
             self.remote_faults.inc_by(now.remote_faults - counted.remote_faults);
             self.streams_replaced.inc_by(now.streams_replaced - counted.streams_replaced);
             self.stalls.inc_by(now.stalls - counted.stalls);
@@ -116,8 +131,15 @@ impl Totals {
     pub fn show(&mut self, scrape: &Scrape) {
         self.catch_up();
         scrape.add(&self.ended);
-        for counter in [&self.sent_bytes, &self.remote_faults, &self.streams_replaced, &self.stalls]
-        {
+        for counter in [
+            &self.sent_bytes,
+            &self.delta_pages,
+            &self.delta_saved_bytes,
+            &self.refused_deltas,
+            &self.remote_faults,
+            &self.streams_replaced,
+            &self.stalls,
+        ] {
             scrape.add(counter);
         }
         scrape.add(&self.pause);

@@ -239,6 +239,12 @@ pub struct Figures {
     pub remaining_bytes: u64,
     /// Pages sent as zero markers.
     pub zero_pages: u64,
+    /// Pages sent as deltas: only the blocks that had changed since they were last sent.
+    #[serde(default)]
+    pub delta_pages: u64,
+    /// Bytes by which those deltas were shorter than their pages, before any compression.
+    #[serde(default)]
+    pub delta_saved_bytes: u64,
     /// Bytes a second that reach the destination, as sent: after compression, and without zero pages.
     pub transfer_rate: u64,
     /// Bytes a second that the guest makes stale.
@@ -266,6 +272,9 @@ pub struct Figures {
     pub fault_latency: Option<Latency>,
     /// Destination: copies of pages dropped because a newer or final one was there.
     pub stale_pages: u64,
+    /// Destination: deltas that did not fit the copy that it held, and whose pages went again whole.
+    #[serde(default)]
+    pub refused_deltas: u64,
 }
 
 /// How long something took, over many times, to within 1%.

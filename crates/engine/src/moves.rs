@@ -9,9 +9,11 @@ use decant_api::agent::Attempt;
 use decant_api::{
     Failure, FailureKind, Fate, Figures, Mark, Migration, MigrationId, Milestone, Phase,
 };
+use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::Reason;
+use decant_protocol::pages::Builder;
 use parking_lot::Mutex;
 
 use crate::record::{Files, Record, Step};
@@ -197,11 +199,21 @@ impl Move {
     }
 
     /// Counts a frame. The figures of a migration that has ended are final.
-    pub(crate) fn count_sent(&self, bytes: usize, zero_pages: u32) {
+    pub(crate) fn count_sent(&self, bytes: usize) {
         let Migration { phase, figures, .. } = &mut self.0.state.lock().record.migration;
         if !phase.is_over() {
             figures.sent_bytes += bytes as u64;
-            figures.zero_pages += u64::from(zero_pages);
+        }
+    }
+
+    /// Counts the pages of a frame that were not sent whole.
+    pub(crate) fn count_pages(&self, body: &Builder) {
+        let saved_bytes: usize = body.deltas().iter().map(Delta::saved_bytes).sum();
+        let Migration { phase, figures, .. } = &mut self.0.state.lock().record.migration;
+        if !phase.is_over() {
+            figures.zero_pages += u64::from(body.zero_pages());
+            figures.delta_pages += body.deltas().len() as u64;
+            figures.delta_saved_bytes += saved_bytes as u64;
         }
     }
 

@@ -23,6 +23,8 @@ pub struct Batch {
     pub round: Round,
     /// `Data` pages are to be read; `Zero` pages are holes, which reading would fill.
     pub runs: Vec<Run>,
+    /// It was lost or refused before, so its pages must go whole and not as deltas.
+    pub is_retransmission: bool,
     pages: u32,
     data_pages: u32,
 }
@@ -30,7 +32,7 @@ pub struct Batch {
 impl Batch {
     /// A batch of no pages.
     pub fn empty(round: Round) -> Self {
-        Self { round, runs: Vec::new(), pages: 0, data_pages: 0 }
+        Self { round, runs: Vec::new(), is_retransmission: false, pages: 0, data_pages: 0 }
     }
 
     /// How many pages are to be read for it.
@@ -231,7 +233,20 @@ impl Backlog {
 
     /// The destination has placed a batch. Gives it back, unless it had been given up for lost.
     pub fn placed(&mut self, id: BatchId) -> Option<Batch> {
+        self.placed_except(id, &[])
+    }
+
+    /// The same, but the deltas for some pages were `refused`. Those go again as if they had been lost.
+    pub fn placed_except(&mut self, id: BatchId, refused: &[Page]) -> Option<Batch> {
         let (_, batch) = self.in_flight.remove(&id)?;
+        if !refused.is_empty() {
+            let mut again = Batch { is_retransmission: true, ..Batch::empty(batch.round) };
+            let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
+            for page in data.flat_map(|run| run.span.pages()).filter(|it| refused.contains(it)) {
+                again.add(Run { span: Span::page(page), fill: Fill::Data }, MAX_DATA_PAGES);
+            }
+            self.retransmissions.push_back(again);
+        }
         self.owe_fetched_if_drained();
         Some(batch)
     }
@@ -240,7 +255,8 @@ impl Backlog {
     /// copies of a page are read after that round protected it, so either may win.
     pub fn retransmit(&mut self, lost: impl Fn(StreamId) -> bool) {
         let batches = self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream));
-        self.retransmissions.extend(batches.map(|(_, (_, batch))| batch));
+        let batches = batches.map(|(_, (_, batch))| Batch { is_retransmission: true, ..batch });
+        self.retransmissions.extend(batches);
     }
 
     /// Starts the next round of precopy.
@@ -361,13 +377,28 @@ mod tests {
         let verdict = backlog.judge(ALL, &[]);
         let lost = backlog.launch(STREAM, verdict.clone());
         backlog.retransmit(|stream| stream == STREAM);
-        assert_eq!((backlog.placed(lost), backlog.peek()), (None, Some(&verdict)));
+        let again = Batch { is_retransmission: true, ..verdict };
+        assert_eq!((backlog.placed(lost), backlog.peek()), (None, Some(&again)));
         assert!(!backlog.is_settled());
 
         let resent = launch_all(&mut backlog);
         assert!(!backlog.is_settled());
         resent.into_iter().for_each(|id| drop(backlog.placed(id)));
         assert!(backlog.is_settled());
+    }
+
+    #[test]
+    fn a_refused_page_goes_again_whole_in_its_round_and_is_not_kept_until_that_is_placed() {
+        let mut backlog = Backlog::new(PageSet::empty(200));
+        let sent = launch_all(&mut backlog);
+        backlog.next_round();
+        backlog.placed_except(sent[0], &[7, 199]);
+        sent[1..].iter().for_each(|&id| drop(backlog.placed(id)));
+        let again = backlog.peek().unwrap();
+        assert_eq!((again.round, again.is_retransmission), (Round::FIRST, true));
+        assert_eq!(again.runs, [Run { span: Span::page(7), fill: Fill::Data }]);
+        backlog.pause();
+        assert_eq!(kept(&backlog.judge(ALL, &[])), [Span::new(0, 7), Span::new(8, 200)]);
     }
 
     #[test]

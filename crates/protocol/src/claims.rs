@@ -32,6 +32,17 @@ pub struct Claim {
     pub blank: bool,
 }
 
+/// What the destination has for a delta to patch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Base {
+    /// An older copy that this agent staged. The delta itself tells whether it is the right one.
+    Staged,
+    /// Nothing, or whatever an earlier agent left. The delta is refused.
+    Missing,
+    /// A copy that is at least as new. The delta is dropped, like any late copy.
+    Superseded,
+}
+
 impl Claims {
     /// The claims on a chunk of a fresh file.
     pub fn fresh() -> Self {
@@ -63,6 +74,15 @@ impl Claims {
             }
         }
         Ok(claims)
+    }
+
+    /// What a delta of `round` would find at `page`, which lies in this chunk.
+    pub fn base(&self, page: Page, round: Round) -> Base {
+        match self.0[(page % CHUNK_PAGES) as usize] {
+            held if held >= round && held != UNKNOWN => Base::Superseded,
+            BLANK | UNKNOWN => Base::Missing,
+            _ => Base::Staged,
+        }
     }
 
     fn rounds(&mut self, span: Span) -> &mut [Round] {

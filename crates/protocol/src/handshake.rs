@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, StreamId, compression, message};
+use crate::{PAGE_BYTES, StreamId, compression, delta, message};
 
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
@@ -51,9 +51,14 @@ impl Format {
             versions: VERSIONS.into(),
             page_bytes: PAGE_BYTES as u32,
             requires: ["crc32c", zero_pages].map(String::from).into(),
-            offers: [compression::FEATURE, message::JOINT_ANSWERS, message::FAILOVER]
-                .map(String::from)
-                .into(),
+            offers: [
+                compression::FEATURE,
+                message::JOINT_ANSWERS,
+                message::FAILOVER,
+                delta::FEATURE,
+            ]
+            .map(String::from)
+            .into(),
         }
     }
 
@@ -111,6 +116,9 @@ pub struct Hello {
     pub session: u64,
     /// What this connection is for.
     pub lane: Lane,
+    /// The key for [deltas](delta), from a source that offers them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta_key: Option<delta::Key>,
 }
 
 /// The destination's answer: its own format, or why not.
@@ -212,8 +220,14 @@ mod tests {
     #[test]
     fn a_wrong_ticket_learns_nothing_else() {
         let format = Format::ours(ZeroPages::Literal);
-        let hello =
-            Hello { format, ticket: "guess".into(), pages: 1, session: 1, lane: Lane::Control };
+        let hello = Hello {
+            format,
+            ticket: "guess".into(),
+            pages: 1,
+            session: 1,
+            lane: Lane::Control,
+            delta_key: None,
+        };
         assert_eq!(hello.check("secret", 2, &ours()), Err(Refusal::Unknown));
     }
 }

@@ -57,6 +57,8 @@ pub enum ToSource {
     Fetch(Page),
     /// With [`FAILOVER`]: the urgent connection has stopped answering, and should be replaced.
     UrgentStalled,
+    /// With [deltas](crate::delta): as `Placed`, but the deltas for these pages were refused.
+    Refused(BatchId, Vec<Page>),
 }
 
 /// All that the destination sends on the urgent connection, without [`FAILOVER`]. The answer is a

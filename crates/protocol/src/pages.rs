@@ -1,8 +1,9 @@
 //! The body of a frame of pages.
 //!
 //! ```text
-//! the contents of each `Data` run, in order | runs | number of runs u32
-//! a run:  first page u32 | pages u16 | fill u8 | zero u8
+//! the contents of each `Data` or `Delta` run, in order | deltas | runs | number of runs u32
+//! a delta:  changed blocks u16 | base u32 | digest 16 bytes
+//! a run:    first page u32 | pages u16 | fill u8 | zero u8
 //! ```
 //!
 //! The runs come last because the sender learns which pages are zero only as it copies them.
@@ -10,8 +11,9 @@
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::delta::{BLOCK_BYTES, Delta};
 use crate::frame::Malformed;
-use crate::{Buffer, PAGE_BYTES, Round, Span};
+use crate::{Buffer, PAGE_BYTES, Page, Round, Span};
 
 /// The most pages whose contents one frame carries.
 pub const MAX_DATA_PAGES: u32 = 128;
@@ -39,6 +41,8 @@ pub enum Fill {
     Zero = 1,
     /// What was last staged: the source's verdict that the guest has not written it since.
     Keep = 2,
+    /// An older copy, with the blocks that the frame carries. Each page has a [`Delta`].
+    Delta = 3,
 }
 
 /// Consecutive pages with the same fill.
@@ -64,6 +68,7 @@ struct WireRun {
 pub struct Builder {
     buffer: Buffer,
     data_bytes: usize,
+    deltas: Vec<Delta>,
     runs: Vec<Run>,
 }
 
@@ -71,24 +76,47 @@ impl Builder {
     /// Starts a body.
     pub fn clear(&mut self) {
         self.data_bytes = 0;
+        self.deltas.clear();
         self.runs.clear();
     }
 
     /// Adds pages whose contents are not carried.
     pub fn mark(&mut self, run: Run) {
-        assert_ne!(run.fill, Fill::Data);
+        assert!(matches!(run.fill, Fill::Zero | Fill::Keep));
         self.push(run);
     }
 
     /// Adds one page, which `copy` fills in. If `elide_zeros`, an empty one becomes a marker.
     pub fn page(&mut self, span: Span, elide_zeros: bool, copy: impl FnOnce(&mut [u8])) {
+        self.page_or_delta(span, elide_zeros, copy, |_| None);
+    }
+
+    /// The same, but `encode` may give a delta for the copy. It sees `None` in place of a marker.
+    pub fn page_or_delta(
+        &mut self,
+        span: Span,
+        elide_zeros: bool,
+        copy: impl FnOnce(&mut [u8]),
+        encode: impl FnOnce(Option<&[u8; PAGE_BYTES]>) -> Option<Delta>,
+    ) {
         static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
         assert_eq!(span.len(), 1);
         let contents = self.buffer.refill(self.data_bytes, PAGE_BYTES);
         // Look at the copy, not the original, which a running guest may change in between.
         copy(contents);
         if elide_zeros && *contents == ZEROS {
+            encode(None);
             self.push(Run { span, fill: Fill::Zero });
+        } else if let Some(delta) = encode(contents.first_chunk()) {
+            for (place, block) in delta.changed().enumerate() {
+                contents.copy_within(
+                    block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES,
+                    place * BLOCK_BYTES,
+                );
+            }
+            self.data_bytes += delta.block_bytes();
+            self.deltas.push(delta);
+            self.push(Run { span, fill: Fill::Delta });
         } else {
             self.data_bytes += PAGE_BYTES;
             self.push(Run { span, fill: Fill::Data });
@@ -100,9 +128,15 @@ impl Builder {
         self.runs.iter().filter(|run| run.fill == Fill::Zero).map(|run| run.span.len()).sum()
     }
 
+    /// The deltas among the pages.
+    pub fn deltas(&self) -> &[Delta] {
+        &self.deltas
+    }
+
     /// The finished body.
     pub fn finish(&mut self) -> &mut Buffer {
         self.buffer.truncate(self.data_bytes);
+        self.buffer.append(self.deltas.as_bytes());
         for &Run { span, fill } in &self.runs {
             let len = u16::try_from(span.len()).expect("a batch is at most MAX_PAGES");
             let run =
@@ -129,6 +163,7 @@ pub struct Pages<'a> {
     round: Round,
     runs: Vec<Run>,
     data: &'a [u8],
+    deltas: &'a [Delta],
 }
 
 impl<'a> Pages<'a> {
@@ -150,10 +185,15 @@ impl<'a> Pages<'a> {
         if pages_of(|_| true) > u64::from(MAX_PAGES) {
             return Err(invalid("it speaks of too many pages"));
         }
-        if pages_of(|run| run.fill == Fill::Data) * PAGE_BYTES as u64 != data.len() as u64 {
+        let delta_pages = pages_of(|run| run.fill == Fill::Delta) as usize;
+        let (data, deltas) = <[Delta]>::ref_from_suffix_with_elems(data, delta_pages)
+            .map_err(|_| invalid("its deltas do not fit in it"))?;
+        let block_bytes: u64 = deltas.iter().map(|delta| delta.block_bytes() as u64).sum();
+        let page_bytes = pages_of(|run| run.fill == Fill::Data) * PAGE_BYTES as u64;
+        if page_bytes + block_bytes != data.len() as u64 {
             return Err(invalid("its data does not match its runs"));
         }
-        Ok(Self { round, runs, data })
+        Ok(Self { round, runs, data, deltas })
     }
 
     /// The round in which they were read.
@@ -161,12 +201,30 @@ impl<'a> Pages<'a> {
         self.round
     }
 
-    /// Each run with its contents, which are empty unless its fill is `Data`.
+    /// Each run with its contents: the pages of a `Data` run, or the blocks of a `Delta` run.
     pub fn runs(&self) -> impl Iterator<Item = (Run, &'a [u8])> {
-        let mut rest = self.data;
+        let (mut rest, mut deltas) = (self.data, self.deltas.iter());
         self.runs.iter().map(move |&run| {
-            let len = if run.fill == Fill::Data { run.span.bytes().len() } else { 0 };
+            let len = match run.fill {
+                Fill::Data => run.span.bytes().len(),
+                Fill::Delta => {
+                    deltas.by_ref().take(run.span.len() as usize).map(Delta::block_bytes).sum()
+                }
+                Fill::Zero | Fill::Keep => 0,
+            };
             (run, rest.split_off(..len).expect("`parse` compared the lengths"))
+        })
+    }
+
+    /// Each page of the `Delta` runs, with its delta and its blocks.
+    pub fn deltas(&self) -> impl Iterator<Item = (Page, &'a Delta, &'a [u8])> {
+        let runs = self.runs().filter(|(run, _)| run.fill == Fill::Delta);
+        let mut deltas = self.deltas;
+        runs.flat_map(move |(run, mut blocks)| {
+            let own = deltas.split_off(..run.span.len() as usize).expect("`parse` counted them");
+            run.span.pages().zip(own).map(move |(page, delta)| {
+                (page, delta, blocks.split_off(..delta.block_bytes()).expect("`runs` summed them"))
+            })
         })
     }
 }
@@ -177,6 +235,7 @@ impl WireRun {
             (0, 0) => Fill::Data,
             (1, 0) => Fill::Zero,
             (2, 0) if round == Round::FINAL => Fill::Keep,
+            (3, 0) => Fill::Delta,
             _ => return Err(Malformed::Invalid("a run has no such fill")),
         };
         let start = self.start.get();

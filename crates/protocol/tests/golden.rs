@@ -5,12 +5,13 @@
 use std::fmt::Debug;
 
 use decant_protocol::compression::Codec;
+use decant_protocol::delta::{BLOCK_BYTES, Hasher};
 use decant_protocol::frame::{Header, Kind, Label};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
 use decant_protocol::message::{self, Fetch, Reason, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Pages, Run};
-use decant_protocol::{BatchId, PageSet, Round, Span, StreamId};
+use decant_protocol::{BatchId, PAGE_BYTES, PageSet, Round, Span, StreamId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -77,8 +78,14 @@ fn the_handshake() {
     let offers = ["joint-answers", "lz4"].map(String::from).into();
     let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
     let ticket = "000102030405060708090a0b0c0d0e0f".into();
-    let hello =
-        Hello { format: format.clone(), ticket, pages: 1024, session: 1, lane: Lane::Control };
+    let hello = Hello {
+        format: format.clone(),
+        ticket,
+        pages: 1024,
+        session: 1,
+        lane: Lane::Control,
+        delta_key: None,
+    };
     let header = Header::plain(Kind::Handshake, LABEL).seal(&handshake::encode(&hello));
     assert_greetings("hello", &[hello]);
     assert_eq!(header[..], bytes("hello-header"));
@@ -119,6 +126,7 @@ fn messages() {
         ToSource::Finals(finals),
         ToSource::Fetch(1000),
         ToSource::UrgentStalled,
+        ToSource::Refused(BatchId(300), vec![4, 1000]),
     ];
     assert_messages("to-source", &to_source);
     assert_messages("fetch", &[Fetch(1000)]);
@@ -143,6 +151,22 @@ fn pages_plain_and_packed() {
     let (packed_header, packed) = open(&golden);
     assert_eq!(packed_header, Header { kind: Kind::PackedPages, ..header });
     assert_eq!(Codec::default().unpack(packed), Ok(body));
+}
+
+#[test]
+fn a_delta() {
+    let hasher = Hasher::new(&std::array::from_fn(|index| index as u8 + 1));
+    let (old, mut new) = ([0xab; PAGE_BYTES], [0xab; PAGE_BYTES]);
+    new[2 * BLOCK_BYTES..3 * BLOCK_BYTES].fill(0xcd);
+    let (base, mut builder) = (hasher.hash(&old).signature(), Builder::default());
+    let copy = |into: &mut [u8]| into.copy_from_slice(&new);
+    builder.page_or_delta(Span::page(4), true, copy, |it| Some(hasher.hash(it?).delta_on(&base)));
+    let golden = bytes("delta");
+    assert_eq!(builder.finish()[..], golden);
+
+    let (pages, mut held) = (Pages::parse(&golden, Round(2), 1024).unwrap(), old);
+    let [(4, delta, blocks)] = pages.deltas().collect::<Vec<_>>()[..] else { panic!("{pages:?}") };
+    assert_eq!((hasher.patch(&mut held, delta, blocks), held), (Ok(()), new));
 }
 
 #[test]

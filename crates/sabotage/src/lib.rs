@@ -30,6 +30,11 @@ pub enum Sabotage {
     SourceResumed,
     /// An incoming guest closes its userfaultfd, so that its agent's is the last.
     UserfaultfdClosed,
+    /// The destination patches whatever copy it holds, and does not check the result.
+    DeltaOnWrongBase,
+    /// The source remembers the tags of the guest's live page, not of the copy that it sent. The
+    /// destination also does not check the patched page, which would hide that.
+    TagFromLivePage,
 }
 
 impl Sabotage {

@@ -53,6 +53,15 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         ("id", format!("{}, epoch {}", migration.id, migration.epoch)),
         ("memory", bytes(figures.total_bytes)),
         ("sent", format!("{}, and {} zero pages", bytes(figures.sent_bytes), figures.zero_pages)),
+        (
+            "deltas",
+            format!(
+                "{} pages, which saved {}; {} refused",
+                figures.delta_pages,
+                bytes(figures.delta_saved_bytes),
+                figures.refused_deltas
+            ),
+        ),
         ("remaining", bytes(figures.remaining_bytes)),
         ("transfer rate", rate(figures.transfer_rate)),
         ("dirty rate", rate(figures.dirty_rate)),

@@ -6,9 +6,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use decant_protocol::frame::Header;
-use decant_protocol::pages::Pages;
-use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
+use decant_protocol::delta::Hasher;
+use decant_protocol::pages::{Fill, Pages};
+use decant_protocol::{CHUNK_PAGES, Page, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
@@ -100,11 +100,10 @@ impl Arrival {
         self.closed.load(Ordering::Relaxed)
     }
 
-    /// Checks and places a frame of pages.
-    pub fn place<'a>(&self, header: Header, body: &'a [u8]) -> Result<Pages<'a>, net::Error> {
-        let pages = Pages::parse(body, header.round, self.stage.all().end)?;
+    /// Places a frame of pages. Gives those whose deltas were refused.
+    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, net::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
-        let placed = match self.with_room(is_full, || self.stage.place(&pages)) {
+        let placed = match self.with_room(is_full, || self.stage.place(pages, hasher)) {
             Ok(placed) => placed,
             Err(stage::Error::Frame(malformed)) => return Err(malformed.into()),
             Err(stage::Error::Memory(error)) => return Err(self.fail(error)),
@@ -112,16 +111,20 @@ impl Arrival {
         if self.stage.is_whole() {
             self.report(Input::Whole);
         }
-        self.keep_ahead((body.len() / PAGE_BYTES) as u32);
+        let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
+        self.keep_ahead(data.map(|(run, _)| run.span.len()).sum());
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
             // A chunk that was kept only in part is one that the guest has been writing.
             let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
             _ = queue.0.send(Chore::Publish(spans[0].start));
         }
-        if placed.stale > 0 {
-            self.this.figures(|figures| figures.stale_pages += u64::from(placed.stale));
+        if placed.stale > 0 || !placed.refused.is_empty() {
+            self.this.figures(|figures| {
+                figures.stale_pages += u64::from(placed.stale);
+                figures.refused_deltas += placed.refused.len() as u64;
+            });
         }
-        Ok(pages)
+        Ok(placed.refused)
     }
 
     /// Ends the attempt, and gives the error with which to end a connection.

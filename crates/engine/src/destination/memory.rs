@@ -46,6 +46,10 @@ impl Memory for GuestMemory {
         self.ram.is_hole(span)
     }
 
+    fn read(&self, span: Span, into: &mut [u8]) {
+        self.ram.read(span, into);
+    }
+
     fn write(&self, span: Span, contents: &[u8]) {
         self.ram.write(span, contents);
     }

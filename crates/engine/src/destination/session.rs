@@ -10,10 +10,12 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_protocol::compression::Codec;
+use decant_protocol::delta::Hasher;
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{self, FAILOVER, Fetch, ToDestination, ToSource};
+use decant_protocol::pages::Pages;
 use decant_protocol::{BatchId, Page, Round};
 use parking_lot::{Condvar, Mutex};
 
@@ -31,6 +33,8 @@ pub struct Session {
     /// Gone once the attempt is over. The session stays to tell the outcome, without the guest's RAM.
     arrival: Weak<Arrival>,
     pub can_fail_over: bool,
+    /// For deltas, if the source may send them.
+    hasher: Option<Hasher>,
     /// Held while telling a step, so that steps cannot overtake each other or a session's opening.
     telling: Mutex<bool>,
     lanes: Mutex<Lanes>,
@@ -80,6 +84,7 @@ impl Session {
                 link: arrival.link.clone(),
                 arrival: Arc::downgrade(arrival),
                 can_fail_over: hello.format.features().contains(FAILOVER),
+                hasher: hello.delta_key.as_ref().map(Hasher::new),
                 telling: false.into(),
                 lanes: Mutex::default(),
                 emptied: Condvar::new(),
@@ -295,17 +300,20 @@ impl Session {
     fn place(&self, header: Header, body: &[u8], sender: &Sender) -> Result<(), Error> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
         arrival.ear.hear();
+        let pages = Pages::parse(body, header.round, arrival.stage.all().end)?;
         if header.batch != BatchId::default() {
-            arrival.place(header, body)?;
-            self.tell(&ToSource::Placed(header.batch));
+            self.tell(&match arrival.place(&pages, self.hasher.as_ref())? {
+                refused if refused.is_empty() => ToSource::Placed(header.batch),
+                refused => ToSource::Refused(header.batch, refused),
+            });
             return Ok(());
         }
         if header.round != Round::FINAL {
             return Err(Malformed::Invalid("the answer to a fetch is not final").into());
         }
-        let mut answered = 0;
+        let (refused, mut answered) = (arrival.place(&pages, self.hasher.as_ref())?, 0);
         // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
-        for page in arrival.place(header, body)?.runs().flat_map(|(run, _)| run.span.pages()) {
+        for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
             arrival.answer(page).map_err(|error| arrival.fail(error))?;
             answered += 1;
         }
@@ -314,6 +322,8 @@ impl Session {
         {
             timer.on_answer(answered, Instant::now());
         }
+        // The source sends a page as a final delta only once.
+        refused.into_iter().for_each(|page| _ = self.fetch(page));
         Ok(())
     }
 }

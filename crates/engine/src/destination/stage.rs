@@ -3,11 +3,15 @@
 //! A page is staged, perhaps many times; then marked final, once; and only then published. A frame
 //! is placed under its chunks' locks, which are taken only when the whole frame is at hand. So a
 //! stuck stream holds nothing that an urgent copy of the same page needs.
+//!
+//! A delta is applied to a private copy of its page, which is checked and then staged like a page that
+//! came whole. So the guest's memory never holds a page that is half patched.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use decant_memory::Error as MemoryError;
-use decant_protocol::claims::{Claim, Claims};
+use decant_protocol::claims::{Base, Claim, Claims};
+use decant_protocol::delta::Hasher;
 use decant_protocol::frame::Malformed;
 use decant_protocol::pages::{Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
@@ -22,6 +26,8 @@ pub trait Memory {
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
     /// Whether none of `span` has memory.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
+    /// Copies pages out.
+    fn read(&self, span: Span, into: &mut [u8]);
     /// Copies pages in.
     fn write(&self, span: Span, contents: &[u8]);
     /// Stores zeros.
@@ -52,6 +58,8 @@ pub struct Placed {
     pub kept: Vec<Span>,
     /// Pages that it had to leave, because a newer or final copy was there.
     pub stale: u32,
+    /// Pages whose deltas did not fit the copies that were there.
+    pub refused: Vec<Page>,
 }
 
 /// See the [module](self).
@@ -111,27 +119,67 @@ impl<M: Memory> Stage<M> {
         self.missing.load(Ordering::Acquire)
     }
 
-    /// Places a frame, and publishes the final copies in it.
-    pub fn place(&self, pages: &Pages) -> Result<Placed, Error> {
-        let mut placed = Placed::default();
-        for (run, contents) in pages.runs() {
-            for span in run.span.split(CHUNK_PAGES) {
-                let contents =
-                    |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
-                let (claims, allocated) =
-                    self.fill(Run { span, ..run }, pages.round(), contents)?;
-                placed.stale +=
-                    span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
-                // A hole cannot be published. The guest's first fault on it gives it memory.
-                for claim in claims.iter().filter(|_| allocated && pages.round() == Round::FINAL) {
-                    match run.fill {
-                        Fill::Keep => placed.kept.push(claim.span),
-                        Fill::Data | Fill::Zero => self.memory.publish(claim.span)?,
+    /// Places a frame, and publishes the final copies in it. Deltas need the session's `hasher`.
+    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
+        let (mut placed, round) = (Placed::default(), pages.round());
+        for (run, contents) in pages.runs().filter(|(run, _)| run.fill != Fill::Delta) {
+            self.place_run(run, round, contents, &mut placed)?;
+        }
+        let mut copy = [0; PAGE_BYTES];
+        for (page, delta, blocks) in pages.deltas() {
+            let hasher = hasher.ok_or(Malformed::Invalid("deltas were not agreed"))?;
+            let span = Span::page(page);
+            match self.base(page, round) {
+                Base::Superseded => placed.stale += 1,
+                Base::Missing => placed.refused.push(page),
+                Base::Staged => {
+                    // Without the lock, so that streams hash side by side. If another writes the
+                    // page meanwhile, the torn copy fails the delta's checks.
+                    self.memory.read(span, &mut copy);
+                    match hasher.patch(&mut copy, delta, blocks) {
+                        Ok(()) => self.place_run(
+                            Run { span, fill: Fill::Data },
+                            round,
+                            &copy,
+                            &mut placed,
+                        )?,
+                        Err(_) => placed.refused.push(page),
                     }
                 }
             }
         }
         Ok(placed)
+    }
+
+    fn base(&self, page: Page, round: Round) -> Base {
+        let chunk = self.chunks[Span::page(page).chunk()].lock();
+        match chunk.claims.base(page, round) {
+            // Reading a hole would fill it, or raise SIGBUS if the tmpfs is full.
+            Base::Staged if !chunk.allocated => Base::Missing,
+            base => base,
+        }
+    }
+
+    fn place_run(
+        &self,
+        run: Run,
+        round: Round,
+        contents: &[u8],
+        placed: &mut Placed,
+    ) -> Result<(), Error> {
+        for span in run.span.split(CHUNK_PAGES) {
+            let contents = |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
+            let (claims, allocated) = self.fill(Run { span, ..run }, round, contents)?;
+            placed.stale += span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
+            // A hole cannot be published. The guest's first fault on it gives it memory.
+            for claim in claims.iter().filter(|_| allocated && round == Round::FINAL) {
+                match run.fill {
+                    Fill::Keep => placed.kept.push(claim.span),
+                    _ => self.memory.publish(claim.span)?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Claims and fills a run that lies in one chunk. Also says whether the chunk has memory.
@@ -156,6 +204,7 @@ impl<M: Memory> Stage<M> {
                 Fill::Data => self.memory.write(span, contents(span)),
                 Fill::Zero if chunk.allocated && !blank => self.memory.zero(span),
                 Fill::Zero | Fill::Keep => {}
+                Fill::Delta => unreachable!("a delta is placed as the page that it makes"),
             }
             if round == Round::FINAL {
                 self.memory.set_final(span);

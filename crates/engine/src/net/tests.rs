@@ -17,7 +17,14 @@ fn identity() -> Identity {
 
 fn hello() -> Hello {
     let format = Format::ours(ZeroPages::Markers);
-    Hello { format, ticket: String::new(), pages: 1, session: 1, lane: Lane::Control }
+    Hello {
+        format,
+        ticket: String::new(),
+        pages: 1,
+        session: 1,
+        lane: Lane::Control,
+        delta_key: None,
+    }
 }
 
 fn sealed(kind: Kind, body: &[u8]) -> Vec<u8> {

@@ -13,6 +13,7 @@ use decant_protocol::message::{Reason, ToDestination, ToSource};
 use decant_protocol::{PageSet, StreamId};
 use parking_lot::Mutex;
 
+use super::deltas::Encoder;
 use super::pool::Control;
 use crate::link::Flow;
 use crate::net::{self, Connection};
@@ -39,6 +40,7 @@ pub struct Dialer {
     pub this: Move,
     pub flow: Flow,
     pub host: Arc<Host>,
+    pub deltas: Encoder,
     /// Hears acknowledgements, and other messages only while no acknowledgement is due.
     pub progress: Ear,
     last_pong: Mutex<Option<Instant>>,
@@ -66,6 +68,7 @@ impl Dialer {
         let address = this.address().expect("a source has its destination's address");
         Self {
             flow: host.link.flow(address.ip(), this.attempt().goals.bandwidth),
+            deltas: Encoder::new(this.pages()),
             this,
             host,
             progress: Ear::default(),
@@ -150,6 +153,7 @@ impl Dialer {
             pages: self.this.pages(),
             session,
             lane,
+            delta_key: Some(self.deltas.key),
         };
         let identity = self.host.settings.identity.as_ref();
         let (connection, reply) = Connection::dial(

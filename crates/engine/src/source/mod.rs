@@ -11,6 +11,7 @@
 //! Locks are taken in this order: the session's [`pool`], the [`outbox`], the link. None is held
 //! over a scan, a call to the VMM or a write to a socket.
 
+mod deltas;
 mod dialer;
 mod dirty_log;
 mod driver;

@@ -403,12 +403,13 @@ impl Outbox {
         );
     }
 
-    /// The destination has placed a batch. Says whether that was the last of all.
-    pub fn placed(&self, id: BatchId) -> bool {
+    /// The destination has placed a batch, but for the deltas that it `refused`. Says whether that
+    /// was the last of all.
+    pub fn placed(&self, id: BatchId, refused: &[Page]) -> bool {
         let mut state = self.state.lock();
-        let Some(batch) = state.backlog.placed(id) else { return false };
+        let Some(batch) = state.backlog.placed_except(id, refused) else { return false };
         state.delivered += u64::from(batch.data_pages());
-        if !state.backlog.has_unacknowledged() {
+        if !(refused.is_empty() && state.backlog.has_unacknowledged()) {
             self.work.notify_all();
             self.progress.notify_all();
         }

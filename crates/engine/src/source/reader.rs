@@ -6,6 +6,7 @@ use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{Page, PageSet, Span};
 
+use super::deltas::Encoder;
 use crate::{Error, Guest};
 
 pub struct Reader {
@@ -35,13 +36,16 @@ impl Reader {
         Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
     }
 
-    /// Reads a batch into a frame's body.
-    pub fn read(&self, batch: &Batch, body: &mut Builder) {
+    /// Reads a batch into a frame's body, with deltas if there is an encoder.
+    pub fn read(&self, batch: &Batch, body: &mut Builder, encoder: Option<&Encoder>) {
         body.clear();
         for &run in &batch.runs {
             if run.fill == Fill::Data {
                 for page in run.span.split(1) {
-                    body.page(page, self.elide_zeros, |into| self.ram.read(page, into));
+                    let copy = |into: &mut [u8]| self.ram.read(page, into);
+                    body.page_or_delta(page, self.elide_zeros, copy, |copy| {
+                        encoder?.encode(batch, page.start, copy)
+                    });
                 }
             } else {
                 body.mark(run);

@@ -16,7 +16,7 @@ use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{BatchId, Page, Round, StreamId};
+use decant_protocol::{BatchId, Page, Round, StreamId, delta};
 use parking_lot::Mutex;
 
 use super::dialer::{Dialer, Input};
@@ -150,7 +150,7 @@ impl Streams<'_> {
         if !self.read_pages(batch, &mut writer.builder) {
             return Ok(());
         }
-        let zero_pages = writer.builder.zero_pages();
+        self.dialer.this.count_pages(&writer.builder);
         let plain = writer.builder.finish();
         let codec = writer.codec.as_mut().filter(|_| self.dialer.flow.is_link_bound());
         let (kind, body) = match codec.and_then(|codec| codec.pack(plain)) {
@@ -164,13 +164,14 @@ impl Streams<'_> {
         }
         let header = Header { kind, label: writer.sender.label(), round: batch.round, batch: id };
         let sent = writer.sender.frame(header, body)?;
-        self.dialer.this.count_sent(sent, zero_pages);
+        self.dialer.this.count_sent(sent);
         Ok(())
     }
 
     /// Says whether the pages may be sent. A held copy may have been resumed while they were read.
     fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
-        self.outbox.reader.read(batch, body);
+        let encoder = self.features.contains(delta::FEATURE).then_some(&self.dialer.deltas);
+        self.outbox.reader.read(batch, body, encoder);
         !self.dialer.this.is_released()
     }
 
@@ -219,14 +220,8 @@ impl Streams<'_> {
                     self.dialer.progress.hear();
                 }
             }
-            ToSource::Placed(batch) => {
-                if let Some(bytes) = pool.on_placed(batch) {
-                    self.dialer.on_acknowledged(bytes);
-                }
-                if self.outbox.placed(batch) {
-                    self.dialer.report(Input::Settled);
-                }
-            }
+            ToSource::Placed(batch) => self.on_placed(&mut pool, batch, &[]),
+            ToSource::Refused(batch, pages) => self.on_placed(&mut pool, batch, &pages),
             ToSource::Step(peer, reason) => self.dialer.report(Input::Heard(peer, reason)),
             ToSource::StreamLost(stream) => pool.remove(stream),
             ToSource::UrgentStalled => pool.remove_urgent(),
@@ -238,13 +233,23 @@ impl Streams<'_> {
         Ok(())
     }
 
+    fn on_placed(&self, pool: &mut Pool, batch: BatchId, refused: &[Page]) {
+        if let Some(bytes) = pool.on_placed(batch) {
+            self.dialer.on_acknowledged(bytes);
+        }
+        if self.outbox.placed(batch, refused) {
+            self.dialer.report(Input::Settled);
+        }
+    }
+
     fn answer(&self, pages: &[Page], body: &mut Builder, sender: &Sender) -> Result<(), Error> {
         let Dialer { this, flow, .. } = self.dialer;
         if self.outbox.fetch(pages).is_some_and(|batch| self.read_pages(&batch, body)) {
             let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, this.label()) };
             let sent = sender.frame(header, body.finish())?;
+            this.count_pages(body);
             flow.sent_urgently(sent);
-            this.count_sent(sent, 0);
+            this.count_sent(sent);
         }
         Ok(())
     }

@@ -37,7 +37,14 @@ pub struct Peer {
 /// What the true source of `attempt` would say.
 pub fn hello(attempt: &Attempt, lane: Lane) -> Hello {
     let format = Format::ours(ZeroPages::Markers);
-    Hello { format, ticket: attempt.ticket.clone(), pages: PAGES, session: 1, lane }
+    Hello {
+        format,
+        ticket: attempt.ticket.clone(),
+        pages: PAGES,
+        session: 1,
+        lane,
+        delta_key: None,
+    }
 }
 
 pub fn label(attempt: &Attempt) -> Label {

@@ -15,6 +15,9 @@ use decant_protocol::{PAGE_BYTES, Page};
 use crate::guest::PAGES;
 use crate::pair::Flag;
 
+/// What [`Frame::copy_of`] gives for a page that goes as a delta.
+pub const DELTA: u8 = 0xde;
+
 /// A frame on its way to the destination.
 pub struct Frame {
     pub lane: Lane,
@@ -46,6 +49,7 @@ impl Frame {
         match run.fill {
             Fill::Data => Some(data[(page - run.span.start) as usize * PAGE_BYTES]),
             Fill::Zero => Some(0),
+            Fill::Delta => Some(DELTA),
             Fill::Keep => None,
         }
     }

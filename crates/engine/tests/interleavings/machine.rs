@@ -154,6 +154,12 @@ impl Memory for Handle {
         Ok(!self.machine.lock().allocated.contains(&span.chunk()))
     }
 
+    fn read(&self, span: Span, into: &mut [u8]) {
+        for (half, into) in into.chunks_mut(PAGE_BYTES / 2).enumerate() {
+            into.fill(self.machine.lock().page(span.start + half as Page / 2)[half % 2]);
+        }
+    }
+
     fn write(&self, span: Span, contents: &[u8]) {
         self.store(span, |index| contents[index * PAGE_BYTES]);
     }

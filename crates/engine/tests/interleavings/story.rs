@@ -183,7 +183,8 @@ impl Agent {
             body.page(Span::page(page), true, |contents| contents.fill(byte));
         }
         marks.iter().for_each(|&run| body.mark(run));
-        let placed = self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap()).unwrap();
+        let placed =
+            self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap(), None).unwrap();
         if self.0.is_whole() {
             self.0.memory().change(|state| {
                 Rare::ReleasedUnderTheGuest.if_so(state.guest_threads > 0);

@@ -45,13 +45,20 @@ impl Move {
         merged.hindrance = views().find_map(|view| view.hindrance.clone());
         merged.stalled_s = views().filter_map(|view| view.stalled_s).max();
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
-            let Figures { postcopy_us, remote_faults, fault_latency, stale_pages, .. } =
-                destination.figures;
+            let Figures {
+                postcopy_us,
+                remote_faults,
+                fault_latency,
+                stale_pages,
+                refused_deltas,
+                ..
+            } = destination.figures;
             merged.figures = Figures {
                 postcopy_us,
                 remote_faults,
                 fault_latency,
                 stale_pages,
+                refused_deltas,
                 ..merged.figures
             };
             for mark in &destination.timeline {

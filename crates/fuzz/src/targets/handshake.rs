@@ -12,7 +12,8 @@ fn ours() -> Format {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let (ticket, lane) = (TICKET.into(), Lane::Control);
-    let hello = Hello { format: ours(), ticket, pages: PAGES, session: 1, lane };
+    let hello =
+        Hello { format: ours(), ticket, pages: PAGES, session: 1, lane, delta_key: Some([7; _]) };
     let mut wordy = hello.clone();
     wordy.format.offers.insert("\"".repeat(7000));
     let refusal = ours().agree(&Format::ours(ZeroPages::Literal)).unwrap_err();

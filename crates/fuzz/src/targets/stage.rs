@@ -97,7 +97,7 @@ fn place<'a>(
         sent.extend(span.pages().map(|page| (page as usize, byte)));
     }
     let pages = Pages::parse(body.finish(), round, GUEST.end).expect("it is valid");
-    let refused = match stage.place(&pages) {
+    let refused = match stage.place(&pages, None) {
         Ok(placed) => {
             placed.kept.into_iter().try_for_each(|span| stage.publish_rest(span.start)).ok()?;
             false
@@ -206,6 +206,13 @@ impl Memory for &Ram {
 
     fn is_hole(&self, span: Span) -> Result<bool, Error> {
         Ok(self.at(span).iter().all(|held| !held.allocated))
+    }
+
+    fn read(&self, span: Span, into: &mut [u8]) {
+        for (held, into) in self.at(span).iter().zip(into.chunks_mut(PAGE_BYTES)) {
+            assert!(held.allocated);
+            into.fill(held.byte);
+        }
     }
 
     fn write(&self, span: Span, contents: &[u8]) {

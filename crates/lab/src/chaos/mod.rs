@@ -35,6 +35,10 @@ pub struct Summary {
     pub faults_fired: usize,
     /// How often a VM changed hosts.
     pub moves: usize,
+    /// Pages that were sent as deltas.
+    pub delta_pages: u64,
+    /// Those of them that were refused.
+    pub refused_deltas: u64,
     /// The VMs that did not survive, with or without an excuse.
     pub vms_lost: usize,
     /// Every run's broken promises.
@@ -116,6 +120,8 @@ impl Summary {
             Ok(report) => {
                 self.faults_fired += report.faults.iter().filter(|fault| fault.acted).count();
                 self.moves += report.vms.iter().map(|vm| vm.moves).sum::<usize>();
+                self.delta_pages += report.vms.iter().map(|vm| vm.delta_pages).sum::<u64>();
+                self.refused_deltas += report.vms.iter().map(|vm| vm.refused_deltas).sum::<u64>();
                 self.vms_lost +=
                     report.vms.iter().filter(|vm| vm.outcome == Outcome::Failed).count();
                 self.violations.extend_from_slice(&report.violations);
@@ -148,7 +154,9 @@ impl fmt::Display for Summary {
         let Self { runs, faults_fired, moves, vms_lost, violations, failures, .. } = self;
         write!(
             f,
-            "{runs} runs, {faults_fired} faults, {moves} moves, {vms_lost} VMs lost; {} violations, {} failed runs",
+            "{runs} runs, {faults_fired} faults, {moves} moves, {vms_lost} VMs lost, {} deltas ({} refused); {} violations, {} failed runs",
+            self.delta_pages,
+            self.refused_deltas,
             violations.len(),
             failures.len()
         )

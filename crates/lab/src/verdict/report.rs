@@ -95,6 +95,8 @@ pub struct VmReport {
     pub dirty_gb_s: Option<f64>,
     pub postcopy_s: Option<f64>,
     pub remote_faults: Option<u64>,
+    pub delta_pages: u64,
+    pub refused_deltas: u64,
     pub rounds: Option<usize>,
     pub streams_replaced: Option<u64>,
     pub error: Option<String>,
@@ -193,6 +195,18 @@ impl VmReport {
             postcopy_s: running
                 .and(received.clone().map(|it| it.postcopy_us.unwrap_or(0)).reduce(|a, b| a + b))
                 .map(|us| round(us as f64 / 1e6)),
+            delta_pages: vm
+                .attempts
+                .iter()
+                .flat_map(|it| &it.source)
+                .map(|it| it.figures.delta_pages)
+                .sum(),
+            refused_deltas: vm
+                .attempts
+                .iter()
+                .flat_map(|it| &it.destination)
+                .map(|it| it.figures.refused_deltas)
+                .sum(),
             remote_faults: received.map(|it| it.remote_faults).reduce(|a, b| a + b),
             rounds: sent.map(|it| it.rounds.len()),
             streams_replaced: sent.map(|it| it.streams_replaced),

@@ -265,7 +265,7 @@ impl World {
                         ram.fill(0);
                         self.rare = Some(Rare::MarkerOverwrote);
                     }
-                    Fill::Zero | Fill::Keep => {}
+                    Fill::Zero | Fill::Keep | Fill::Delta => {}
                 }
                 if frame.round == Round::FINAL {
                     this.finals.insert(span);

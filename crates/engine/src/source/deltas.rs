@@ -1,0 +1,92 @@
+//! Decides which pages go as deltas, and remembers the copy of each that was last sent.
+//!
+//! Nothing here has to be right for the guest's memory to be: if a signature is not that of the copy
+//! which the destination holds, the delta is refused and the page goes whole.
+
+use decant_protocol::backlog::Batch;
+use decant_protocol::delta::{Delta, Hasher, Key, Signature};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round};
+use parking_lot::Mutex;
+
+/// A delta that saves less is not worth the destination's work, and the page goes whole.
+const MIN_SAVING: usize = PAGE_BYTES / 8;
+
+/// After this many such pages in a row, a chunk's pages are no longer hashed, but for its probes.
+const MAX_MISSES: u8 = 16;
+
+/// Every so many pages, one is a probe. A probe whose delta pays turns hashing on again.
+const PROBE_INTERVAL: Page = 32;
+
+pub struct Encoder {
+    pub key: Key,
+    hasher: Hasher,
+    chunks: Vec<Mutex<Chunk>>,
+}
+
+#[derive(Default)]
+struct Chunk {
+    /// Empty until a page is hashed, so that holes cost nothing. The default signature means none.
+    bases: Vec<Signature>,
+    misses: u8,
+}
+
+impl Encoder {
+    pub fn new(pages: u32) -> Self {
+        let mut key = Key::default();
+        aws_lc_rs::rand::fill(&mut key).expect("the kernel has random bytes");
+        let chunks = (0..pages.div_ceil(CHUNK_PAGES)).map(|_| Mutex::default()).collect();
+        Self { key, hasher: Hasher::new(&key), chunks }
+    }
+
+    /// `copy`, or else a zero marker, is about to be sent in `batch`. Gives the delta to send in its
+    /// place, if that pays.
+    pub fn encode(
+        &self,
+        batch: &Batch,
+        page: Page,
+        copy: Option<&[u8; PAGE_BYTES]>,
+    ) -> Option<Delta> {
+        let mut chunk = self.chunk(page).lock();
+        // What the destination holds is unknown after a loss, and is no base after a refusal.
+        let base = chunk.take_base(page).filter(|_| !batch.is_retransmission);
+        // Only a refusal or a lost answer makes a page go again after its final copy.
+        let will_be_base = batch.round != Round::FINAL && chunk.is_worth_hashing(page);
+        drop(chunk);
+        if base.is_none() && !will_be_base {
+            return None;
+        }
+
+        let hashes = self.hasher.hash(copy?);
+        let delta = base.map(|base| hashes.delta_on(&base));
+        let pays = |delta: &Delta| delta.saved_bytes() >= MIN_SAVING;
+        let mut chunk = self.chunk(page).lock();
+        if let Some(delta) = &delta {
+            chunk.misses = if pays(delta) { 0 } else { chunk.misses.saturating_add(1) };
+        }
+        if will_be_base {
+            chunk.set_base(page, hashes.signature());
+        }
+        delta.filter(pays)
+    }
+
+    fn chunk(&self, page: Page) -> &Mutex<Chunk> {
+        &self.chunks[(page / CHUNK_PAGES) as usize]
+    }
+}
+
+impl Chunk {
+    fn is_worth_hashing(&self, page: Page) -> bool {
+        self.misses < MAX_MISSES || page.is_multiple_of(PROBE_INTERVAL)
+    }
+
+    /// A chunk that has stopped paying gives only its probes' bases.
+    fn take_base(&mut self, page: Page) -> Option<Signature> {
+        let base = std::mem::take(self.bases.get_mut((page % CHUNK_PAGES) as usize)?);
+        (base != Signature::default() && self.is_worth_hashing(page)).then_some(base)
+    }
+
+    fn set_base(&mut self, page: Page, base: Signature) {
+        self.bases.resize(CHUNK_PAGES as usize, Signature::default());
+        self.bases[(page % CHUNK_PAGES) as usize] = base;
+    }
+}

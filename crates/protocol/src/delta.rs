@@ -1,0 +1,228 @@
+//! Deltas: a page that goes again sends only the blocks that changed.
+//!
+//! The source keeps a [`Signature`] of the copy that it last sent, which has a short *tag* for each
+//! block. Tags only choose what to send. What makes a delta safe is the page's [`Digest`]: the
+//! destination patches a private copy of what it holds, and takes the result only if that has the
+//! digest of the copy that the source read. Otherwise it refuses the delta, and the page goes whole.
+//!
+//! Both come from POLYVAL (RFC 8452) under a secret key. A block's hash is a polynomial of degree 16
+//! in one half of the key, and the digest is a polynomial of those 16 hashes in the other half. So two
+//! different pages, however the guest chose them, share a digest with a chance of at most 2^-123.
+
+use decant_sabotage::Sabotage;
+use polyval::Polyval;
+use polyval::universal_hash::{Reset, UniversalHash};
+use zerocopy::little_endian::{U16, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::PAGE_BYTES;
+
+/// Its name in the handshake.
+pub const FEATURE: &str = "deltas";
+
+/// Bytes in a block, the unit in which a page is compared and patched.
+pub const BLOCK_BYTES: usize = 256;
+
+/// Blocks in a page.
+pub const BLOCKS: usize = PAGE_BYTES / BLOCK_BYTES;
+
+/// Random bytes, which the source draws for each attempt and which no guest may learn.
+pub type Key = [u8; 32];
+
+/// The keyed hash of a block, or of a whole page.
+pub type Digest = [u8; 16];
+
+/// Hashes pages under one key.
+#[derive(Clone)]
+pub struct Hasher {
+    block: Polyval,
+    page: Polyval,
+}
+
+/// The hashes of one copy of a page.
+pub struct Hashes {
+    blocks: [Digest; BLOCKS],
+    page: Digest,
+}
+
+/// What the source needs of a copy to send a delta on it. At 36 bytes it is under 1% of the page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Signature {
+    /// Names the copy by its contents. A round could not, since a retransmission is read anew.
+    name: u32,
+    tags: [u16; BLOCKS],
+}
+
+/// A delta apart from its blocks, as it is on the wire.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+)]
+#[repr(C)]
+pub struct Delta {
+    /// A bit for each block that is carried.
+    changed: U16,
+    /// The name of the copy to patch.
+    base: U32,
+    /// That of the patched page.
+    digest: Digest,
+}
+
+/// Why a delta was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mismatch {
+    /// It names another base.
+    Base,
+    /// The patched page is not the one that the source read: a changed block had kept its tag.
+    Digest,
+}
+
+impl Hasher {
+    /// A hasher for `key`.
+    pub fn new(key: &Key) -> Self {
+        let half = |index: usize| Polyval::new(&key.as_chunks::<16>().0[index].into());
+        Self { block: half(0), page: half(1) }
+    }
+
+    /// Hashes a copy. It must be the very bytes that are sent, and never the guest's live page.
+    pub fn hash(&self, copy: &[u8; PAGE_BYTES]) -> Hashes {
+        let (mut polyval, blocks) = (self.block.clone(), copy.as_chunks::<BLOCK_BYTES>().0);
+        let blocks = std::array::from_fn(|index| digest(&mut polyval, &blocks[index]));
+        Hashes { page: self.page_digest(&blocks), blocks }
+    }
+
+    /// Turns `copy` from the delta's base into its page. If that fails, `copy` is of no use.
+    pub fn patch(
+        &self,
+        copy: &mut [u8; PAGE_BYTES],
+        delta: &Delta,
+        blocks: &[u8],
+    ) -> Result<(), Mismatch> {
+        let mut hashes = self.hash(copy);
+        if hashes.name() != delta.base.get() && !Sabotage::DeltaOnWrongBase.is_on() {
+            return Err(Mismatch::Base);
+        }
+        let mut polyval = self.block.clone();
+        for (index, block) in delta.changed().zip(blocks.as_chunks::<BLOCK_BYTES>().0) {
+            copy.as_chunks_mut().0[index] = *block;
+            hashes.blocks[index] = digest(&mut polyval, block);
+        }
+        // The digest would stop either bug by itself, and the checker would have nothing to catch.
+        let is_unchecked = Sabotage::DeltaOnWrongBase.is_on() || Sabotage::TagFromLivePage.is_on();
+        if self.page_digest(&hashes.blocks) != delta.digest && !is_unchecked {
+            return Err(Mismatch::Digest);
+        }
+        Ok(())
+    }
+
+    fn page_digest(&self, blocks: &[Digest; BLOCKS]) -> Digest {
+        digest(&mut self.page.clone(), blocks.as_flattened())
+    }
+}
+
+fn digest(polyval: &mut Polyval, bytes: &[u8]) -> Digest {
+    polyval.update_padded(bytes);
+    let digest = polyval.clone().finalize().into();
+    polyval.reset();
+    digest
+}
+
+impl Hashes {
+    /// What to remember of this copy.
+    pub fn signature(&self) -> Signature {
+        let tags = self.blocks.map(|[low, high, ..]| u16::from_le_bytes([low, high]));
+        Signature { name: self.name(), tags }
+    }
+
+    /// The delta that makes this copy from `base`.
+    pub fn delta_on(&self, base: &Signature) -> Delta {
+        let tags = self.signature().tags;
+        let changed = (0..BLOCKS).map(|index| u16::from(tags[index] != base.tags[index]) << index);
+        Delta { changed: changed.sum::<u16>().into(), base: base.name.into(), digest: self.page }
+    }
+
+    fn name(&self) -> u32 {
+        u32::from_le_bytes(*self.page.first_chunk().expect("a digest is longer"))
+    }
+}
+
+impl Delta {
+    /// The indices of the blocks that it carries, in order.
+    pub fn changed(&self) -> impl Iterator<Item = usize> + use<> {
+        let changed = self.changed.get();
+        (0..BLOCKS).filter(move |index| changed >> index & 1 == 1)
+    }
+
+    /// The size of those blocks.
+    pub fn block_bytes(&self) -> usize {
+        self.changed.get().count_ones() as usize * BLOCK_BYTES
+    }
+
+    /// How much shorter it is than the page.
+    pub fn saved_bytes(&self) -> usize {
+        PAGE_BYTES.saturating_sub(self.block_bytes() + size_of::<Self>())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Copy = [u8; PAGE_BYTES];
+
+    fn hasher() -> Hasher {
+        Hasher::new(&std::array::from_fn(|index| (37 * index + 11) as u8))
+    }
+
+    fn page_with(changes: &[(usize, u8)]) -> Copy {
+        let mut page = std::array::from_fn(|index| (index % 251) as u8);
+        changes.iter().for_each(|&(index, byte)| page[index] = byte);
+        page
+    }
+
+    fn send(base: &Signature, copy: &Copy, mut held: Copy) -> Result<Copy, Mismatch> {
+        let delta = hasher().hash(copy).delta_on(base);
+        let blocks: Vec<[u8; BLOCK_BYTES]> =
+            delta.changed().map(|index| copy.as_chunks().0[index]).collect();
+        hasher().patch(&mut held, &delta, blocks.as_flattened()).map(|()| held)
+    }
+
+    #[test]
+    fn a_change_to_any_byte_sends_its_block_alone() {
+        let old = page_with(&[]);
+        let base = hasher().hash(&old).signature();
+        for index in 0..PAGE_BYTES {
+            let new = page_with(&[(index, 255)]);
+            let changed: Vec<_> = hasher().hash(&new).delta_on(&base).changed().collect();
+            assert_eq!(changed, [index / BLOCK_BYTES]);
+            assert_eq!(send(&base, &new, old), Ok(new));
+        }
+    }
+
+    #[test]
+    fn a_delta_is_refused_on_any_other_base() {
+        let (old, other) = (page_with(&[]), page_with(&[(4000, 255)]));
+        let (base, new) = (hasher().hash(&old).signature(), page_with(&[(0, 255)]));
+        assert_eq!(send(&base, &new, other), Err(Mismatch::Base));
+    }
+
+    #[test]
+    fn a_changed_block_that_keeps_its_tag_fails_the_digest() {
+        let old = page_with(&[]);
+        let base = hasher().hash(&old).signature();
+        let candidates = (1..u32::MAX).map(|count| {
+            let mut new = old;
+            new.iter_mut().zip(count.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
+            new
+        });
+        let mut collisions =
+            candidates.filter(|new| hasher().hash(new).signature().tags == base.tags);
+        assert_eq!(send(&base, &collisions.next().unwrap(), old), Err(Mismatch::Digest));
+    }
+
+    #[test]
+    fn blocks_that_change_places_change_the_digest() {
+        let mut swapped = page_with(&[]);
+        swapped.as_chunks_mut::<BLOCK_BYTES>().0.swap(3, 4);
+        assert_ne!(hasher().hash(&swapped).page, hasher().hash(&page_with(&[])).page);
+    }
+}
