@@ -67,6 +67,7 @@ impl Agent {
             stream_port: self.engine.port(),
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),
+            goals_version: decant_api::Goals::VERSION,
             vmms: self.config.vmm.keys().cloned().collect(),
             vms: host.vms(&self.config.name),
             migrations,

@@ -2,7 +2,7 @@
 
 use decant_api::agent::Report;
 use decant_api::overview::MigrationSummary;
-use decant_api::{Figures, Migration, Phase, VmState};
+use decant_api::{BrownoutMiss, Figures, Migration, Phase, VmState, word};
 use decant_engine::Move;
 use decant_http::Scrape;
 use prometheus::{Histogram, IntCounter, IntCounterVec, exponential_buckets, histogram_opts, opts};
@@ -21,6 +21,8 @@ pub struct Totals {
     streams_replaced: IntCounter,
     stalls: IntCounter,
     pause: Histogram,
+    brownout: Histogram,
+    brownout_misses: IntCounterVec,
     duration: Histogram,
 }
 
@@ -41,6 +43,14 @@ impl Totals {
             for outcome in MigrationSummary::OUTCOMES {
                 ended.with_label_values(&[direction, outcome]);
             }
+        }
+        let misses = opts!(
+            "decant_agent_brownout_misses_total",
+            "Moves from this host whose brownout was over its goal."
+        );
+        let brownout_misses = IntCounterVec::new(misses, &["cause"]).expect("the name is valid");
+        for cause in BrownoutMiss::ALL {
+            brownout_misses.with_label_values(&[word(cause)]);
         }
         let unfinished = |moving: Move| {
             let Migration { phase, figures, .. } = moving.migration();
@@ -78,6 +88,13 @@ impl Totals {
                 0.001,
                 14,
             ),
+            brownout: histogram(
+                "decant_agent_brownout_seconds",
+                "How long guests that left this host ran with pages missing.",
+                0.00625,
+                14,
+            ),
+            brownout_misses,
             duration: histogram(
                 "decant_agent_migration_duration_seconds",
                 "How long completed migrations from this host took.",
@@ -122,6 +139,12 @@ impl Totals {
             && migration.phase == Phase::Completed
         {
             self.duration.observe(last.at_us.saturating_sub(first.at_us) as f64 / 1e6);
+            if let Some(brownout_us) = migration.figures.postcopy_us {
+                self.brownout.observe(brownout_us as f64 / 1e6);
+            }
+            if let Some(cause) = migration.figures.brownout_miss {
+                self.brownout_misses.with_label_values(&[word(cause)]).inc();
+            }
         }
         if let Some(outcome) = MigrationSummary::from(migration).outcome() {
             self.ended.with_label_values(&[if is_source { "out" } else { "in" }, outcome]).inc();
@@ -143,6 +166,8 @@ impl Totals {
             scrape.add(counter);
         }
         scrape.add(&self.pause);
+        scrape.add(&self.brownout);
+        scrape.add(&self.brownout_misses);
         scrape.add(&self.duration);
     }
 }
@@ -160,15 +185,20 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
     scrape.census("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
-    let each_leaving = |name, help, figure: fn(&Figures) -> u64| {
+    let each_leaving = |name, help, figure: fn(&Figures) -> Option<f64>| {
         let leaving = under_way().filter(|it| it.source == report.host);
-        let values = leaving.map(|it| ([it.vm.clone()], figure(&it.figures) as f64));
+        let values = leaving.filter_map(|it| Some(([it.vm.clone()], figure(&it.figures)?)));
         scrape.gauges(name, help, ["vm"], values);
     };
     each_leaving("decant_agent_remaining_bytes", "A leaving VM's RAM still to send.", |it| {
-        it.remaining_bytes
+        Some(it.remaining_bytes as f64)
     });
     each_leaving("decant_agent_dirty_bytes_per_second", "How fast it rewrites its RAM.", |it| {
-        it.dirty_rate
+        Some(it.dirty_rate as f64)
     });
+    each_leaving(
+        "decant_agent_brownout_forecast_seconds",
+        "Its brownout, if it switched over now.",
+        |it| Some(it.brownout_forecast_us? as f64 / 1e6),
+    );
 }

@@ -44,6 +44,9 @@ pub struct Report {
     pub stream_port: u16,
     /// The stream features that it speaks.
     pub features: Vec<String>,
+    /// Which goals it knows. It refuses any other. The first release is 0; 1 adds `max_brownout_ms`.
+    #[serde(default)]
+    pub goals_version: u8,
     /// The VMMs that it can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that it remembers, of any VM. An attempt above that is never stale here.

@@ -50,6 +50,14 @@ pub enum Drain {
     Drained,
 }
 
+/// Starts a drain. The body may be left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct StartDrain {
+    /// Replaces each leaving VM's own goal for its brownout; 0 is no limit.
+    pub max_brownout_ms: Option<u64>,
+}
+
 /// What a drain would do if it were asked for now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrainPlan {

@@ -37,7 +37,7 @@ impl TryFrom<String> for MigrationId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Postcopy {
-    /// When another round of precopy would not pay.
+    /// Once the forecast brownout meets its goal, or rounds of precopy no longer shorten it.
     #[default]
     Auto,
     /// After one round, whatever is left.
@@ -54,6 +54,11 @@ pub struct Goals {
     pub postcopy: Postcopy,
     /// With postcopy forbidden, the pause starts only once what is left fits in this.
     pub max_pause_ms: u64,
+    /// With postcopy `auto`, the longest brownout to aim for: the time for which the guest waits on
+    /// pages after the pause. With 0 there is no limit, which gives the shortest move.
+    /// It is left out when it is the default, since the first release refuses goals that it does not know.
+    #[serde(skip_serializing_if = "is_default_brownout")]
+    pub max_brownout_ms: u64,
     /// How long a host waits for a silent peer after the commit. `null` is for ever.
     pub grace_ms: Option<u64>,
     /// Bulk streams, from 1 to 64.
@@ -68,11 +73,29 @@ impl Default for Goals {
         Self {
             postcopy: Postcopy::Auto,
             max_pause_ms: 50,
+            max_brownout_ms: 100,
             grace_ms: Some(30_000),
             streams: 16,
             bandwidth: None,
         }
     }
+}
+
+impl Goals {
+    /// Rises with each release that adds a goal. See [`crate::agent::Report::goals_version`].
+    pub const VERSION: u8 = 1;
+
+    /// These goals, with the default for each that an agent of that version would refuse.
+    pub fn known_to(self, version: u8) -> Self {
+        match version {
+            0 => Self { max_brownout_ms: Self::default().max_brownout_ms, ..self },
+            _ => self,
+        }
+    }
+}
+
+fn is_default_brownout(max_brownout_ms: &u64) -> bool {
+    *max_brownout_ms == Goals::default().max_brownout_ms
 }
 
 /// One attempt, as one of its two agents sees it, or as the controller does from both.
@@ -264,7 +287,13 @@ pub struct Figures {
     pub switchover: Option<String>,
     /// From the pause until the source heard that the guest runs.
     pub pause_us: Option<u64>,
-    /// Destination: how long the guest ran with pages missing.
+    /// The brownout that a switchover would bring, as last forecast.
+    #[serde(default)]
+    pub brownout_forecast_us: Option<u64>,
+    /// Why the brownout missed its goal. Until the migration completes: why it may.
+    #[serde(default)]
+    pub brownout_miss: Option<BrownoutMiss>,
+    /// The brownout: how long the guest ran with pages missing. The controller gives the destination's figure.
     pub postcopy_us: Option<u64>,
     /// Destination: pages fetched on demand.
     pub remote_faults: u64,
@@ -275,6 +304,26 @@ pub struct Figures {
     /// Destination: deltas that did not fit the copy that it held, and whose pages went again whole.
     #[serde(default)]
     pub refused_deltas: u64,
+}
+
+/// Why a brownout was longer than its goal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum BrownoutMiss {
+    /// The guest writes faster than the link can send, so precopy could not converge.
+    DirtyRate,
+    /// Further rounds of precopy no longer shortened the forecast.
+    NoProgress,
+    /// An operator forced postcopy.
+    Forced,
+    /// Precopy had done its part, but postcopy was slower than the goal allows.
+    SlowPostcopy,
+}
+
+impl BrownoutMiss {
+    /// Every cause.
+    pub const ALL: [Self; 4] =
+        [Self::DirtyRate, Self::NoProgress, Self::Forced, Self::SlowPostcopy];
 }
 
 /// How long something took, over many times, to within 1%.

@@ -39,6 +39,9 @@ pub struct Policy {
     /// How long it is meant to take. The page and the alerts measure it against this; nothing stops
     /// at its end.
     pub window_ms: Option<u64>,
+    /// Replaces each moving VM's own goal for its brownout; 0 is no limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_brownout_ms: Option<u64>,
 }
 
 impl Default for Policy {
@@ -51,6 +54,7 @@ impl Default for Policy {
             patch_timeout_ms: 30 * 60_000,
             reboot: true,
             window_ms: None,
+            max_brownout_ms: None,
         }
     }
 }

@@ -28,6 +28,14 @@ pub fn parse_ms(text: &str) -> Result<u64, String> {
     u64::try_from(parse_time(text)?.as_millis()).map_err(|_| "that is too long".into())
 }
 
+/// Milliseconds, or 0 for `none`.
+pub fn parse_limit_ms(text: &str) -> Result<u64, String> {
+    match text {
+        "none" | "0" => Ok(0),
+        _ => parse_ms(text).map_err(|error| format!("{error}; or `none`, for no limit")),
+    }
+}
+
 /// Reads `IP:PORT`, or looks up `NAME:PORT`, preferring IPv4.
 pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
     let advice = "give an address with its port, such as 192.0.2.1:7400";

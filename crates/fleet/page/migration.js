@@ -12,6 +12,12 @@ const RATE_MS = 250;
 const PHASES = { setup: "setup", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
 const FATES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
 
+const MISSES = {
+  "dirty-rate": "the guest writes faster than the link can send",
+  "no-progress": "further rounds no longer shortened it",
+  forced: "an operator forced postcopy",
+  "slow-postcopy": "postcopy itself was slow",
+};
 const isUnderWay = (phase) => phase in PHASES;
 const isPrecopy = ({ phase }) => phase === "setup" || phase === "active";
 
@@ -39,11 +45,25 @@ export function showMigration(migration, samples) {
     samples.length > 1 ? plot(samples, figures) : faint("There are too few samples to plot."),
     make("p", {}, `${facts.filter(Boolean).join(", ")}.`),
     figures.switchover ? make("p", {}, `Switched over: ${figures.switchover}.`) : "",
+    brownout(migration),
     hindrance ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${hindrance}.`) : "",
     stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.`) : "",
     failure ? make("p", {}, word("failed", FATES[failure.fate]), ` Cause: ${failure.message}.`) : "",
     faint(`decant migration show ${id}`),
   );
+}
+
+// The API leaves out a goal that is the default.
+function brownout({ phase, goals: { postcopy, max_brownout_ms = 100 }, figures }) {
+  if (postcopy === "never") return "";
+  const facts = [
+    figures.postcopy_us && time(figures.postcopy_us / 1000),
+    figures.brownout_forecast_us && `forecast ${time(figures.brownout_forecast_us / 1000)}`,
+    max_brownout_ms ? `goal ${time(max_brownout_ms)}` : "no limit",
+  ];
+  const cause = phase === "completed" && MISSES[figures.brownout_miss];
+  const miss = cause ? [" ", word("blocked", "Goal missed:"), ` ${cause}.`] : [];
+  return make("p", {}, `Brownout: ${facts.filter(Boolean).join(", ")}.`, ...miss);
 }
 
 function plot(samples, figures) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::controller::{
-    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm,
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
 };
 use decant_api::events::Event;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
@@ -83,7 +83,12 @@ impl ControllerClient {
 
     /// Cordons a host and starts to empty it.
     pub async fn drain(&self, name: &str) -> Result<Host, Error> {
-        self.0.post(&["hosts", name, "drain"], &()).await
+        self.drain_with(name, StartDrain::default()).await
+    }
+
+    /// The same, with goals of its own.
+    pub async fn drain_with(&self, name: &str, request: StartDrain) -> Result<Host, Error> {
+        self.0.post(&["hosts", name, "drain"], &request).await
     }
 
     /// What a drain would do.

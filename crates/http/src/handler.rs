@@ -111,6 +111,18 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     }
 }
 
+/// A body that is empty, or `null`, is `None`.
+impl<T: DeserializeOwned, S: Send + Sync> axum::extract::OptionalFromRequest<S> for Json<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Option<Self>, Refusal> {
+        let body =
+            <Bytes as FromRequest<S>>::from_request(request, state).await.map_err(invalid)?;
+        let body = if body.is_empty() { &b"null"[..] } else { &body };
+        Ok(serde_json::from_slice::<Option<T>>(body).map_err(invalid)?.map(Self))
+    }
+}
+
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
         axum::Json(self.0).into_response()

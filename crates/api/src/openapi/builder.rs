@@ -96,6 +96,12 @@ impl Route<'_> {
         self
     }
 
+    pub fn may_take<T: ToSchema>(self) -> Self {
+        let mut this = self.takes::<T>();
+        this.operation["requestBody"]["required"] = false.into();
+        this
+    }
+
     pub fn gives<T: ToSchema>(self) {
         let schema = self.document.refer::<T>();
         self.answers("Done.", content(JSON, schema));

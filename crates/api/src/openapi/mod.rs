@@ -9,7 +9,9 @@ use serde_json::Value;
 
 use self::builder::Document;
 use crate::agent::{Attempt, Delta, Outgoing, Release, Report, Stamp};
-use crate::controller::{AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm};
+use crate::controller::{
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
+};
 use crate::events::Event;
 use crate::overview::{Overview, Sample};
 use crate::rollout::{DryRun, Forecast, Rollout, StartRollout};
@@ -28,7 +30,7 @@ pub fn controller() -> Value {
     api.delete("/v1/hosts/{name}", "Forget a host").gives_nothing();
     api.post("/v1/hosts/{name}/cordon", "Close a host to further VMs").gives::<Host>();
     api.post("/v1/hosts/{name}/uncordon", "Open a host and end its drain").gives::<Host>();
-    api.post("/v1/hosts/{name}/drain", "Cordon a host and start to empty it").gives::<Host>();
+    api.post("/v1/hosts/{name}/drain", "Cordon a host and start to empty it").may_take::<StartDrain>().gives::<Host>();
     api.get("/v1/hosts/{name}/drain", "Show what a drain would do").gives::<DrainPlan>();
     api.get("/v1/hosts/{name}/watch", "Watch a host").streams::<Host>();
     api.get("/v1/hosts/{name}/migrations", "List what a host remembers").lists::<Migration>();

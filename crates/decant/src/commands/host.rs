@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::controller::{AddHost, Drain, DrainPlan, Host};
+use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain};
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
@@ -58,6 +58,9 @@ pub enum Command {
         /// Wait on while the drain is blocked, instead of exiting with code 3
         #[arg(long, conflicts_with = "no_wait")]
         patient: bool,
+        /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
+        #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
+        max_brownout: Option<u64>,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
         #[arg(long, conflicts_with_all = ["patient", "wait", "no_wait", "timeout"])]
         dry_run: bool,
@@ -90,9 +93,12 @@ impl Command {
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return rehearse(session, &name).await,
-            Self::Drain { name, wait, .. } if wait.no_wait => controller.drain(&name).await?,
-            Self::Drain { name, patient, wait, .. } => {
-                return drain(session, &name, patient, wait).await;
+            Self::Drain { name, max_brownout, wait, .. } if wait.no_wait => {
+                controller.drain_with(&name, StartDrain { max_brownout_ms: max_brownout }).await?
+            }
+            Self::Drain { name, max_brownout, patient, wait, .. } => {
+                let request = StartDrain { max_brownout_ms: max_brownout };
+                return drain(session, &name, request, patient, wait).await;
             }
         };
         output.result(&host, |host| format!("host {}: {}", host.name, state(host)));
@@ -111,11 +117,17 @@ async fn rehearse(session: &Session, name: &str) -> Result<(), Error> {
     }
 }
 
-async fn drain(session: &Session, name: &str, patient: bool, wait: Wait) -> Result<(), Error> {
+async fn drain(
+    session: &Session,
+    name: &str,
+    request: StartDrain,
+    patient: bool,
+    wait: Wait,
+) -> Result<(), Error> {
     let earlier = session.controller.host_migrations(name).await?;
     let stale = earlier.iter().filter(|it| it.phase.is_over()).map(|it| it.id).collect();
     let started = Instant::now();
-    session.controller.drain(name).await?;
+    session.controller.drain_with(name, request).await?;
     let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
     let host = wait.on(follow(session, name, patient, stale), goes_on.clone()).await?;
 

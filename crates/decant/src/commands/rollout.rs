@@ -56,6 +56,9 @@ pub struct Start {
     /// How long it is meant to take, such as 6h, for the web page and alerts; nothing stops at its end
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     window: Option<u64>,
+    /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
+    #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
+    max_brownout: Option<u64>,
     /// The patch needs no reboot, so do not wait for one
     #[arg(long)]
     no_reboot: bool,
@@ -124,6 +127,7 @@ impl Start {
             patch_timeout_ms: self.patch_timeout.unwrap_or(Policy::default().patch_timeout_ms),
             reboot: !self.no_reboot,
             window_ms: self.window,
+            max_brownout_ms: self.max_brownout,
         }
     }
 }

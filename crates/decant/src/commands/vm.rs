@@ -106,6 +106,9 @@ pub struct GoalArgs {
     /// With `--postcopy never`, the longest pause to aim for [a new VM's: 50ms]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     max_pause: Option<u64>,
+    /// The longest that the guest should wait on pages after the pause, or `none` for the shortest move [a new VM's: 100ms]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
+    max_brownout: Option<u64>,
     /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
     #[arg(long, value_name = "TIME", value_parser = parse_grace)]
     grace: Option<Grace>,
@@ -125,6 +128,7 @@ impl GoalArgs {
         Goals {
             postcopy: self.postcopy.unwrap_or(goals.postcopy),
             max_pause_ms: self.max_pause.unwrap_or(goals.max_pause_ms),
+            max_brownout_ms: self.max_brownout.unwrap_or(goals.max_brownout_ms),
             grace_ms: self.grace.map_or(goals.grace_ms, |grace| grace.0),
             streams: self.streams.unwrap_or(goals.streams),
             bandwidth: self.bandwidth.or(goals.bandwidth),

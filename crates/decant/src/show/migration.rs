@@ -1,6 +1,8 @@
 //! Migrations, in words.
 
-use decant_api::{FailureKind, Fate, Latency, Migration, Milestone, Vm, VmState};
+use decant_api::{
+    BrownoutMiss, FailureKind, Fate, Latency, Migration, Milestone, Phase, Postcopy, Vm, VmState,
+};
 
 use super::{table, word};
 use crate::units::{bytes, micros, rate};
@@ -42,6 +44,9 @@ pub fn headline(migration: &Migration) -> String {
         );
     } else if let (Some(took_us), Some(pause_us)) = (duration_us(migration), figures.pause_us) {
         line += &format!(" in {}, paused for {}", micros(took_us), micros(pause_us));
+        if let (Some(_), Some(brownout_us)) = (figures.brownout_miss, figures.postcopy_us) {
+            line += &format!("; its brownout of {} missed the goal", micros(brownout_us));
+        }
     }
     line
 }
@@ -72,6 +77,9 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
     facts.extend(figures.postcopy_us.map(|time| {
         ("postcopy", format!("{}, {} pages fetched on demand", micros(time), figures.remote_faults))
     }));
+    facts.extend(brownout(migration).map(|brownout| ("brownout", brownout)));
+    let miss = figures.brownout_miss.filter(|_| migration.phase == Phase::Completed);
+    facts.extend(miss.map(|cause| ("goal missed", explain(cause).into())));
     facts.extend(figures.fault_latency.map(|Latency { p50_us, p99_us, max_us }| {
         let [p50, p99, max] = [p50_us, p99_us, max_us].map(micros);
         ("fault latency", format!("median {p50}, p99 {p99}, longest {max}"))
@@ -96,6 +104,32 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         table(["MILESTONE", "AT"], marks),
         table(["ROUND", "MEMORY", "TOOK"], rounds)
     )
+}
+
+/// What came about, what was forecast and what was asked for, as far as each is known.
+fn brownout(Migration { goals, figures, .. }: &Migration) -> Option<String> {
+    let forecast = figures.brownout_forecast_us.map(|time| format!("forecast {}", micros(time)));
+    let goal = match goals.max_brownout_ms {
+        0 => "no limit".into(),
+        ms => format!("goal {}", micros(ms.saturating_mul(1000))),
+    };
+    let known = [figures.postcopy_us.map(micros), forecast, Some(goal)].into_iter().flatten();
+    (goals.postcopy != Postcopy::Never).then(|| known.collect::<Vec<_>>().join(", "))
+}
+
+fn explain(cause: BrownoutMiss) -> &'static str {
+    match cause {
+        BrownoutMiss::DirtyRate => {
+            "the guest writes faster than the link can send; move it when it is quieter, or with more bandwidth"
+        }
+        BrownoutMiss::NoProgress => {
+            "further rounds no longer shortened it; move it when it is quieter, or with more bandwidth"
+        }
+        BrownoutMiss::Forced => "an operator forced postcopy",
+        BrownoutMiss::SlowPostcopy => {
+            "postcopy itself was slow; look for a busy host, a slow or broken link, or an agent's restart"
+        }
+    }
 }
 
 fn whereabouts(vm: Option<&Vm>) -> String {

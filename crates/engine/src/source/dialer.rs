@@ -23,7 +23,7 @@ use crate::{Error, Host, Move};
 /// What the source's other threads tell the driver.
 pub enum Input {
     /// The destination has accepted this host, and the other connections are being opened.
-    Accepted(Control),
+    Accepted { control: Control, has_deltas: bool },
     /// This control connection works.
     Connected(Control),
     /// No control connection does.

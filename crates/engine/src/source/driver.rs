@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use decant_api::{Fate, Milestone, Phase, Postcopy};
+use decant_api::{BrownoutMiss, Fate, Milestone, Phase, Postcopy};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
@@ -115,7 +115,7 @@ impl Driver {
                     self.this.mark(Milestone::Copying);
                 }
             }
-            Input::Accepted(control) => self.start_precopy(control),
+            Input::Accepted { control, has_deltas } => self.start_precopy(control, has_deltas),
             Input::Disconnected(error) => self.disconnected(error),
             Input::Heard(peer, reason) => {
                 self.loaded |= peer == Peer::Loaded;
@@ -216,11 +216,12 @@ impl Driver {
         self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
     }
 
-    fn start_precopy(&mut self, control: Control) {
+    fn start_precopy(&mut self, control: Control, has_deltas: bool) {
         if self.step == Step::Precopy && self.precopy.is_none() {
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
             self.precopy = Some(crate::spawn("precopy", move || {
-                let outcome = precopy::run(&dialer.this, &outbox, &dialer.flow, &control);
+                let outcome =
+                    precopy::run(&dialer.this, &outbox, &dialer.flow, &control, has_deltas);
                 dialer.report(Input::Precopied(outcome));
             }));
         }
@@ -326,9 +327,26 @@ impl Driver {
             Step::Lost => (Some(Fate::Lost), Custody::Dead),
             Step::Precopy | Step::Pausing | Step::Committed => unreachable!("it is over"),
         };
+        self.judge_brownout();
         self.this.publish(record::Step::Source(self.step));
         self.this.end(fate.map(|fate| (fate, &self.cause)), custody);
         self.this.save();
+    }
+
+    /// Measures the brownout, and keeps a cause for missing its goal only if it did.
+    fn judge_brownout(&self) {
+        let Some(paused_at) = self.paused_at.filter(|_| self.step == Step::Completed) else {
+            return;
+        };
+        let goal_ms = Some(self.this.attempt().goals.max_brownout_ms)
+            .filter(|&ms| ms > 0 && self.is_postcopy_allowed());
+        self.this.figures(|figures| {
+            let since_pause = paused_at.elapsed().as_micros() as u64;
+            let brownout = since_pause.saturating_sub(figures.pause_us.unwrap_or(0));
+            let cause = figures.brownout_miss.unwrap_or(BrownoutMiss::SlowPostcopy);
+            figures.postcopy_us = Some(brownout);
+            figures.brownout_miss = goal_ms.filter(|&goal| brownout / 1000 > goal).map(|_| cause);
+        });
     }
 
     fn is_guest_alive(&self) -> bool {

@@ -21,6 +21,7 @@ mod policy;
 mod pool;
 mod precopy;
 mod reader;
+mod sampler;
 mod scanner;
 mod session;
 mod streams;

@@ -14,6 +14,7 @@ use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::dirty_log::DirtyLog;
+use super::policy::Traffic;
 use super::reader::Reader;
 use crate::Error;
 use crate::silence::TICK;
@@ -41,6 +42,9 @@ struct State {
     /// Pages that were read and sent, and those of them that were acknowledged.
     sent: u64,
     delivered: u64,
+    /// What was encoded in the first round, and what after it.
+    first: Traffic,
+    resent: Traffic,
     /// The value of `sent` that precopy waits for.
     due: u64,
     /// The scanner waits for the queue to fall to this many batches.
@@ -90,6 +94,8 @@ pub struct Survey {
     pub missing: u64,
     pub sent: u64,
     pub delivered: u64,
+    pub first: Traffic,
+    pub resent: Traffic,
 }
 
 impl Outbox {
@@ -200,13 +206,15 @@ impl Outbox {
         let state = self.state.lock();
         let (mut stale, hollow) = (state.backlog.owed().clone(), state.backlog.hollow().clone());
         let (sent, delivered, queued) = (state.sent, state.delivered, state.backlog.queued_pages());
+        let (first, resent) = (state.first, state.resent);
         drop(state);
 
         let holes: u32 = hollow.runs(self.all()).map(|hole| stale.count(hole)).sum();
         let spans = self.dirty_log().dirty()?;
         spans.iter().for_each(|&span| stale.insert(span));
         let missing = u64::from(stale.len() - holes) + u64::from(queued);
-        Ok(Survey { written: PageSet::of(self.all().end, spans), stale, missing, sent, delivered })
+        let written = PageSet::of(self.all().end, spans);
+        Ok(Survey { written, stale, missing, sent, delivered, first, resent })
     }
 
     /// Waits up to `patience` for `due` pages to have been sent in all, or for the round to end.
@@ -375,6 +383,13 @@ impl Outbox {
         Some((state.backlog.launch(stream, batch.clone()), batch))
     }
 
+    /// A batch that was launched came to `bytes` on the wire.
+    pub fn encoded(&self, batch: &Batch, bytes: usize) {
+        let state = &mut *self.state.lock();
+        let total = if batch.round == Round::FIRST { &mut state.first } else { &mut state.resent };
+        *total = *total + Traffic { pages: batch.data_pages().into(), bytes: bytes as u64 };
+    }
+
     /// Scans a stretch of the paused guest, if any is left, for `stream` to send the verdict.
     pub fn verdict(&self, stream: StreamId) -> Option<(BatchId, Batch)> {
         let mut state = self.state.lock();
@@ -430,6 +445,8 @@ impl State {
             stage,
             sent: 0,
             delivered: 0,
+            first: Traffic::default(),
+            resent: Traffic::default(),
             due: 0,
             low_water: 0,
             is_scanning: false,

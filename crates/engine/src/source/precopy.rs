@@ -5,13 +5,15 @@
 
 use std::time::{Duration, Instant};
 
-use decant_api::Postcopy;
+use decant_api::{BrownoutMiss, Postcopy};
+use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
 use super::outbox::{Outbox, Survey};
 use super::policy::{Decision, Outlook, Policy};
 use super::pool::Control;
+use super::sampler::Sampler;
 use super::scanner;
 use crate::link::Flow;
 use crate::silence::TICK;
@@ -31,6 +33,11 @@ pub struct Precopy<'a> {
     outbox: &'a Outbox,
     flow: &'a Flow,
     policy: Policy,
+    sampler: Sampler,
+    /// Pages that held data when tracking began.
+    data_pages: u64,
+    /// How long the quickest survey took.
+    scan: Duration,
     began: Instant,
     /// When the round began, and how many pages had been sent.
     round_began: (Instant, u64),
@@ -39,17 +46,39 @@ pub struct Precopy<'a> {
 }
 
 /// Copies memory while the guest runs, and says why it is time to switch over.
-pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Control) -> Result<String, Error> {
+pub fn run(
+    this: &Move,
+    outbox: &Outbox,
+    flow: &Flow,
+    control: &Control,
+    has_deltas: bool,
+) -> Result<String, Error> {
     let data = outbox.arm()?;
-    let policy =
-        Policy::new(this.attempt().goals, data.iter().map(|span| u64::from(span.len())).sum());
-    control.tell(ToDestination::Allocate(data));
+    control.tell(ToDestination::Allocate(data.clone()));
+    let data_pages = data.iter().map(|span| u64::from(span.len())).sum();
+    outbox.plan(Round::FIRST, outbox.all().split(CHUNK_PAGES).collect());
 
     let began = Instant::now();
-    let mut precopy =
-        Precopy { this, outbox, flow, policy, began, round_began: (began, 0), leeway: 0 };
     let reason = std::thread::scope(|scope| {
         crate::spawn_scoped(scope, "scanner", || scanner::run(outbox));
+        let read = |page, into: &mut _| outbox.reader.copy(page, into);
+        let mut precopy = Precopy {
+            this,
+            outbox,
+            flow,
+            policy: Policy::new(this.attempt().goals, data_pages),
+            sampler: Sampler::new(
+                &data,
+                if has_deltas { BLOCK_BYTES } else { PAGE_BYTES },
+                began,
+                read,
+            ),
+            data_pages,
+            scan: Duration::MAX,
+            began,
+            round_began: (began, 0),
+            leeway: 0,
+        };
         let reason = precopy.rounds();
         precopy.end_round();
         reason.and_then(|reason| outbox.hold().map(|()| reason)).inspect_err(|_| outbox.close())
@@ -66,11 +95,11 @@ pub fn run(this: &Move, outbox: &Outbox, flow: &Flow, control: &Control) -> Resu
 impl Precopy<'_> {
     fn rounds(&mut self) -> Result<String, Error> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / SURVEYS_A_PASS);
-        self.outbox.plan(Round::FIRST, self.outbox.all().split(CHUNK_PAGES).collect());
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
             let progress = self.outbox.await_progress(due, TICK)?;
             if self.this.is_postcopy_requested() {
+                self.this.figures(|figures| figures.brownout_miss = Some(BrownoutMiss::Forced));
                 return Ok("an operator asked for postcopy".into());
             }
             let is_due = progress.round_over || progress.sent >= due;
@@ -79,9 +108,11 @@ impl Precopy<'_> {
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
-                if let Some(reason) = self.review(progress.round_over, !is_due)? {
+                if let Some(reason) = self.review(progress.round_over)? {
                     return Ok(reason);
                 }
+                self.sampler
+                    .update(Instant::now(), |page, into| self.outbox.reader.copy(page, into));
                 // A huge guest is not kept under survey for their sake.
                 due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
             }
@@ -89,32 +120,40 @@ impl Precopy<'_> {
     }
 
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
-    /// If it is `overdue` the link may be down, which is no reason for postcopy.
-    fn review(&mut self, round_over: bool, overdue: bool) -> Result<Option<String>, Error> {
+    fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
         let is_promised = self.this.attempt().goals.postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_placed();
         let (elapsed, round) = (self.began.elapsed(), self.outbox.round());
-        let Survey { written, stale, missing, sent, delivered } = self.outbox.survey()?;
+        let Survey { written, stale, missing, sent, delivered, first, resent } =
+            self.outbox.survey()?;
+        self.scan = self.scan.min(self.began.elapsed() - elapsed);
         self.leeway = missing.saturating_sub(16 * u64::from(written.len())) / 4;
         let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
-        let yielded = self.flow.has_yielded() || overdue;
+        let unsent = if round == Round::FIRST { self.data_pages.saturating_sub(sent) } else { 0 };
         let outlook = Outlook {
             elapsed,
             sent,
             delivered,
+            first,
+            resent,
             missing,
+            unsent: unsent.min(missing),
+            writes: self.sampler.writes(),
+            scan: self.scan,
             round_over,
             cold_left,
-            yielded,
+            yielded: self.flow.has_yielded(),
             straggling,
         };
         let decision = self.policy.decide(outlook);
         self.this.figures(|figures| {
             figures.remaining_bytes = missing * PAGE_BYTES as u64;
-            figures.dirty_rate = self.policy.rates.dirty as u64 * PAGE_BYTES as u64;
+            figures.dirty_rate = self.policy.dirty_rate() as u64 * PAGE_BYTES as u64;
+            figures.brownout_forecast_us = self.policy.forecast().map(|it| it.as_micros() as u64);
+            figures.brownout_miss = self.policy.miss();
         });
         match decision {
             Decision::SwitchOver(reason) => return Ok(Some(reason)),

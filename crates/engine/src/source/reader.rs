@@ -4,7 +4,7 @@ use decant_memory::Ram;
 use decant_protocol::backlog::Batch;
 use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
-use decant_protocol::{Page, PageSet, Span};
+use decant_protocol::{PAGE_BYTES, Page, PageSet, Span};
 
 use super::deltas::Encoder;
 use crate::{Error, Guest};
@@ -34,6 +34,11 @@ impl Reader {
         let span = Span::page(page);
         let is_hole = self.elide_zeros && self.ram.is_hole(span).unwrap_or(false);
         Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
+    }
+
+    /// Copies a page that is not a hole.
+    pub fn copy(&self, page: Page, into: &mut [u8; PAGE_BYTES]) {
+        self.ram.read(Span::page(page), into);
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder.

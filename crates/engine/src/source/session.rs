@@ -61,7 +61,11 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Option<Opening> {
     let (control_id, (report, events)) = (dialer.next_stream(), crossbeam_channel::unbounded());
     let mut pool = Pool::new(control_id, features.contains(FAILOVER));
     let jobs = pool.add(control_id, Lane::Control, control.sender.clone());
-    dialer.report(Input::Accepted(pool.control().expect("it was just added")));
+    let has_deltas = features.contains(decant_protocol::delta::FEATURE);
+    dialer.report(Input::Accepted {
+        control: pool.control().expect("it was just added"),
+        has_deltas,
+    });
     // The guest may be paused while this session runs, and only then is there a last scan.
     let finals = (outbox.round() == Round::FINAL).then_some(finals);
 

@@ -157,6 +157,7 @@ impl Streams<'_> {
             Some(packed) => (Kind::PackedPages, packed),
             None => (Kind::Pages, plain),
         };
+        self.outbox.encoded(batch, body.len());
         if body.len() < batch.bytes()
             && let Some(permit) = self.pool.lock().permit(id)
         {

@@ -1,7 +1,7 @@
 //! A drain: asking for one, and telling when it is done. The moves in between are the planner's.
 
 use decant_api::Phase;
-use decant_api::controller::{Drain, DrainPlan};
+use decant_api::controller::{Drain, DrainPlan, StartDrain};
 
 use super::moves::Move;
 use super::{Error, Fleet, Host};
@@ -20,14 +20,24 @@ impl Fleet {
         if self.known(name)?.is_out() {
             return Err(Error::InRollout(name.into()));
         }
-        self.amend(name, |intent| (intent.cordoned, intent.drain) = (false, false));
+        self.amend(name, |intent| {
+            (intent.cordoned, intent.drain, intent.max_brownout_ms) = (false, false, None)
+        });
         Ok(())
     }
 
     /// Cordons a host and empties it. Asking again retries at once whatever had failed.
     pub fn drain(&mut self, name: &str) -> Result<(), Error> {
+        self.drain_with(name, StartDrain::default())
+    }
+
+    /// The same. A goal in `request` holds for moves that start from now on, until the drain ends.
+    pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
         self.known(name)?;
-        self.amend(name, |intent| (intent.cordoned, intent.drain) = (true, true));
+        self.amend(name, |intent| {
+            (intent.cordoned, intent.drain) = (true, true);
+            intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
+        });
         for copy in self.hosts[name].copies() {
             self.setbacks.forgive(&copy.spec.name);
         }

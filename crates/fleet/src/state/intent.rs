@@ -40,6 +40,9 @@ pub struct HostIntent {
     pub cordoned: bool,
     /// Its VMs must leave.
     pub drain: bool,
+    /// The brownout goal of that drain, in place of each VM's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_brownout_ms: Option<u64>,
     /// How far it has come in the latest rollout. None until that takes it out.
     pub turn: Option<Turn>,
     /// This record is from an old copy of the store, and the host has not been heard since that was
@@ -51,7 +54,15 @@ pub struct HostIntent {
 impl HostIntent {
     /// A host in service.
     pub fn new(address: SocketAddr, rack: Option<String>) -> Self {
-        Self { address, rack, cordoned: false, drain: false, turn: None, outdated: false }
+        Self {
+            address,
+            rack,
+            cordoned: false,
+            drain: false,
+            max_brownout_ms: None,
+            turn: None,
+            outdated: false,
+        }
     }
 }
 

@@ -80,6 +80,14 @@ impl Fleet {
         }
     }
 
+    /// A VM's `own` goals, with what the drain of `source` or a rollout at work puts in their place.
+    fn goals_for(&self, own: Goals, source: &str) -> Goals {
+        let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
+        let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
+        let max_brownout_ms = self.hosts[source].intent.max_brownout_ms.or(of_rollout);
+        Goals { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
+    }
+
     /// The planner must have found that the VM runs on `source` and suits `destination`.
     pub(super) fn order_move(
         &mut self,
@@ -95,14 +103,18 @@ impl Fleet {
         // faster clock.
         let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
         let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
+        let version =
+            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.goals_version);
+        let version = version(source).min(version(destination));
+        let goals = goals.unwrap_or_else(|| self.goals_for(copy.spec.goals, source));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
-            vm: copy.spec.clone(),
+            vm: VmSpec { goals: copy.spec.goals.known_to(version), ..copy.spec.clone() },
             epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),
-            goals: goals.unwrap_or(copy.spec.goals),
+            goals: goals.known_to(version),
         };
         let record = self.moves.entry(&ordered(&attempt));
         (record.ordered, record.ordering) = (true, true);

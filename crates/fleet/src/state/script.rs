@@ -87,6 +87,7 @@ impl Script {
             stream_port: 1,
             highest_epoch: 0,
             features: Vec::new(),
+            goals_version: decant_api::Goals::VERSION,
             vmms: vec!["vmm".into()],
             vms: copy.map(vm).into_iter().collect(),
             migrations: view.into_iter().collect(),

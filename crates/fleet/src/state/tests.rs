@@ -1,7 +1,7 @@
 //! The state machine against scripted agents, in the orders of events that real ones seldom hit.
 
 use decant_api::agent::{Attempt, Release};
-use decant_api::controller::{Drain, ReleaseVm, StartVm};
+use decant_api::controller::{Drain, ReleaseVm, StartDrain, StartVm};
 use decant_api::rollout::{Stage, StartRollout};
 use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 
@@ -74,6 +74,26 @@ fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
     let second = script.expect_move();
     assert_eq!((&*second.destination, second.epoch), ("c", 3));
     assert_ne!(second.ticket, first.ticket);
+}
+
+#[test]
+fn a_drains_brownout_goal_comes_before_a_rollouts_and_neither_reaches_the_first_release() {
+    let ordered = |of_drain, of_rollout, goals_version| {
+        let mut script = Script::new();
+        let report = script.report("b", None, None);
+        script.fleet.handle_report(Report { goals_version, ..report });
+        let mut rollout = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
+        rollout.policy.max_brownout_ms = of_rollout;
+        script.fleet.start_rollout(rollout, 0).unwrap();
+        script.fleet.drain_with("a", StartDrain { max_brownout_ms: of_drain }).unwrap();
+        // Asking again without a goal keeps the first.
+        script.drain("a");
+        script.expect_move()
+    };
+    let goal = |of_drain, of_rollout| ordered(of_drain, of_rollout, 1).goals.max_brownout_ms;
+    assert_eq!([goal(None, None), goal(None, Some(500)), goal(Some(0), Some(500))], [100, 500, 0]);
+    let for_old_agent = serde_json::to_string(&ordered(Some(0), Some(500), 0)).unwrap();
+    assert!(!for_old_agent.contains("brownout"), "{for_old_agent}");
 }
 
 #[test]

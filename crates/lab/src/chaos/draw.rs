@@ -1,6 +1,6 @@
 //! Draws a small fleet and its faults from a seed.
 
-use decant_api::Postcopy;
+use decant_api::{Goals, Postcopy};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -78,7 +78,15 @@ impl Dice {
             entropy: self.pick([1.0, 1.0, 0.25, 0.0]),
             groups: (0..self.pick([0, 1, 1, 2, 2, 3])).map(|_| self.group(rates)).collect(),
         };
-        Vm { name: format!("vm{index}"), host: host.into(), guest, postcopy, expect: None }
+        let max_brownout_ms = Goals::default().max_brownout_ms;
+        Vm {
+            name: format!("vm{index}"),
+            host: host.into(),
+            guest,
+            postcopy,
+            max_brownout_ms,
+            expect: None,
+        }
     }
 
     fn group(&mut self, rates: [f64; 3]) -> Group {

@@ -113,6 +113,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
             let guest = Guest { seed: random.random(), groups, ..Guest::idle(memory_mib) };
             let postcopy = if random.random_bool(0.25) { Postcopy::Force } else { Postcopy::Auto };
             vms.push(Vm {
+                max_brownout_ms: Goals::default().max_brownout_ms,
                 name: format!("{host}-{index}"),
                 host: host.clone(),
                 guest,

@@ -142,7 +142,13 @@ impl Testbed {
             memory_mib: vm.guest.memory_mib,
             vmm: "lab".into(),
             settings: serde_json::to_value(settings).expect("settings are plain data"),
-            goals: Goals { postcopy: vm.postcopy, streams, grace_ms, ..Goals::default() },
+            goals: Goals {
+                postcopy: vm.postcopy,
+                max_brownout_ms: vm.max_brownout_ms,
+                streams,
+                grace_ms,
+                ..Goals::default()
+            },
             group: None,
         }
     }

@@ -59,6 +59,7 @@ pub struct Vm {
     pub host: String,
     pub guest: Guest,
     pub postcopy: Postcopy,
+    pub max_brownout_ms: u64,
     pub expect: Option<Outcome>,
 }
 
@@ -113,6 +114,7 @@ struct VmEntry {
     seed: Option<i64>,
     #[serde(default)]
     postcopy: Postcopy,
+    max_brownout_ms: Option<u64>,
     expect: Option<Outcome>,
 }
 
@@ -245,6 +247,7 @@ impl VmEntry {
             host: self.host.clone(),
             guest: Guest { seed: guest.seed.wrapping_add(index.into()), ..guest.clone() },
             postcopy: self.postcopy,
+            max_brownout_ms: self.max_brownout_ms.unwrap_or(Goals::default().max_brownout_ms),
             expect: self.expect,
         };
         Ok((0..self.count).map(vm).collect())

@@ -1,25 +1,22 @@
-//! When to stop precopy, from measured rates.
+//! When to stop precopy, from measured rates. It is pure: [`precopy`](super::precopy) does the I/O.
 //!
-//! Precopy pays while what it sends stays sent. Once the guest makes pages stale at a third of the
-//! rate at which they are sent, each second saved from postcopy costs half a second of the link, and
-//! it only gets worse. That can be in the middle of a round.
+//! The [`meter`] makes rates of an [`Outlook`]. [`brownout`] decides if postcopy is allowed, and
+//! [`never`] if it is not.
 
+mod brownout;
+mod meter;
 mod never;
+#[cfg(test)]
+mod tests;
 
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use decant_api::{Goals, Postcopy};
+use decant_api::{BrownoutMiss, Goals, Postcopy};
 
+use self::brownout::{Brownout, Forecast, Reason};
+use self::meter::Meter;
 use self::never::Never;
-
-/// A postcopy this short is not worth another round.
-const BRIEF: Duration = Duration::from_millis(3);
-
-/// The shortest time over which a rate is believed.
-const SAMPLE: Duration = Duration::from_millis(20);
-
-/// Rounds after which postcopy starts whatever the rates say, if it may.
-const PATIENT_ROUNDS: u8 = 30;
 
 /// How things stand. Pages that are holes count for nothing.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,16 +27,40 @@ pub struct Outlook {
     pub sent: u64,
     /// Those of them that were acknowledged.
     pub delivered: u64,
+    /// What has gone for the first time.
+    pub first: Traffic,
+    /// What has gone again.
+    pub resent: Traffic,
     /// Pages that would be missing after a pause now.
     pub missing: u64,
+    /// Those of them that were never sent.
+    pub unsent: u64,
+    pub writes: Writes,
+    /// How long a scan of all memory takes.
+    pub scan: Duration,
     /// The round has sent all that it will.
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,
-    /// It has had to make way on the link since the last outlook, or has hardly been able to send.
+    /// It has had to make way on the link since the last outlook.
     pub yielded: bool,
     /// A stream has stopped with pages in flight, so the length of a pause cannot be told.
     pub straggling: bool,
+}
+
+/// Pages that were read, and the bytes that they came to on the wire.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub pages: u64,
+    pub bytes: u64,
+}
+
+/// How the guest has written since precopy began, to all its pages, whether sent or not.
+#[derive(Clone, Copy, Debug)]
+pub struct Writes {
+    pub pages_per_second: f64,
+    /// How much of a written page has to go again.
+    pub resent_share: f64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -49,113 +70,82 @@ pub enum Decision {
     GiveUp { pause: Duration },
 }
 
-/// Pages a second.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Rates {
-    pub transfer: f64,
-    /// Counting only pages that had been sent.
-    pub dirty: f64,
-    /// Whether they show what the migration can do with the link to itself.
-    fair: bool,
-}
-
 pub struct Policy {
-    goals: Goals,
-    pub rates: Rates,
-    /// Where the next sample of the rates starts.
-    base: Outlook,
-    rounds: u8,
+    postcopy: Postcopy,
+    meter: Meter,
+    brownout: Brownout,
     never: Never,
+    forecast: Forecast,
+    reason: Option<Reason>,
 }
 
 impl Policy {
     pub fn new(goals: Goals, missing: u64) -> Self {
-        let base = Outlook { missing, ..Outlook::default() };
         Self {
-            goals,
-            rates: Rates::default(),
-            base,
-            rounds: 0,
+            postcopy: goals.postcopy,
+            meter: Meter::new(missing),
+            brownout: Brownout::new(
+                Some(Duration::from_millis(goals.max_brownout_ms)).filter(|goal| !goal.is_zero()),
+            ),
             never: Never::new(Duration::from_millis(goals.max_pause_ms)),
+            forecast: Forecast::default(),
+            reason: None,
         }
     }
 
     pub fn decide(&mut self, outlook: Outlook) -> Decision {
-        self.measure(outlook);
-        self.rounds += u8::from(outlook.round_over);
-        let rest = match outlook.missing {
-            0 => Duration::ZERO,
-            missing => Duration::from_secs_f64(missing as f64 / self.rates.transfer.max(1.0)),
+        self.meter.update(&outlook);
+        self.forecast = Forecast::new(&self.meter, &outlook);
+        tracing::debug!(?outlook, rates = ?self.meter.rates, forecast = ?self.forecast);
+        let rest = self.forecast.rest;
+        self.reason = match self.postcopy {
+            Postcopy::Auto => self.brownout.decide(&self.forecast, &self.meter, &outlook),
+            Postcopy::Force => self.forecast.forced(&outlook),
+            Postcopy::Never => {
+                let seconds = outlook.missing as f64 / self.meter.rates.transfer.max(1.0);
+                return self.never.decide(&outlook, Duration::from_secs_f64(seconds));
+            }
         };
-        let wasteful =
-            self.rates.fair && !outlook.cold_left && 3.0 * self.rates.dirty > self.rates.transfer;
-        let switch =
-            |why: &str| Decision::SwitchOver(format!("{why}, with {rest:.1?} of sending left"));
-        match self.goals.postcopy {
-            Postcopy::Force if outlook.round_over || wasteful => switch("postcopy was forced"),
-            Postcopy::Auto if outlook.round_over && rest <= BRIEF => switch("it converged"),
-            Postcopy::Auto if wasteful => switch("the guest rewrote too much of what was sent"),
-            Postcopy::Auto if self.rounds >= PATIENT_ROUNDS => switch("the rounds ran out"),
-            Postcopy::Never => self.never.decide(&outlook, rest),
-            _ => Decision::Continue,
-        }
+        self.reason.map_or(Decision::Continue, |reason| {
+            Decision::SwitchOver(format!("{}, with {rest:.1?} of sending left", reason.describe()))
+        })
     }
 
-    fn measure(&mut self, now: Outlook) {
-        let base = &mut self.base;
-        base.yielded |= now.yielded;
-        let time = now.elapsed - base.elapsed;
-        let believable = time >= SAMPLE;
-        // A small guest may be done before then, so a rough rate is better than none.
-        if believable || base.elapsed.is_zero() {
-            let stale = (now.sent - base.sent + now.missing).saturating_sub(base.missing);
-            self.rates = Rates {
-                transfer: (now.delivered - base.delivered) as f64 / time.as_secs_f64(),
-                dirty: stale as f64 / time.as_secs_f64(),
-                fair: believable && !base.yielded,
-            };
-        }
-        if believable {
-            *base = Outlook { yielded: false, ..now };
-        }
+    /// Pages a second that go stale after they were sent.
+    pub fn dirty_rate(&self) -> f64 {
+        self.meter.rates.dirty
+    }
+
+    /// The brownout that a switchover at the last decision would bring, if the rates can tell.
+    pub fn forecast(&self) -> Option<Duration> {
+        let is_known = self.meter.rates.transfer > 0.0 || self.forecast.rest.is_zero();
+        (self.postcopy != Postcopy::Never && is_known).then_some(self.forecast.brownout)
+    }
+
+    /// Why the last decision may make the brownout miss its goal.
+    pub fn miss(&self) -> Option<BrownoutMiss> {
+        self.reason?.miss()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Looks at a migration that sends 1,000 pages a second, once a second.
-    fn decisions(postcopy: Postcopy, template: Outlook, missing: &[u64]) -> Vec<Decision> {
-        let mut policy = Policy::new(Goals { postcopy, ..Goals::default() }, 10_000);
-        let look = |(&missing, second): (&u64, u64)| {
-            let (elapsed, sent) = (Duration::from_secs(second), 1000 * second);
-            policy.decide(Outlook { elapsed, sent, delivered: sent, missing, ..template })
-        };
-        missing.iter().zip(1..).map(look).collect()
+impl Default for Writes {
+    fn default() -> Self {
+        Self { pages_per_second: 0.0, resent_share: 1.0 }
     }
+}
 
-    fn first_stop(postcopy: Postcopy, template: Outlook, missing: &[u64]) -> Option<usize> {
-        decisions(postcopy, template, missing).iter().position(|it| *it != Decision::Continue)
+impl Add for Traffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { pages: self.pages + other.pages, bytes: self.bytes + other.bytes }
     }
+}
 
-    #[test]
-    fn stops_in_mid_round_when_much_of_what_it_sends_goes_stale() {
-        let slowing = [9000, 8100, 7400, 6800];
-        assert_eq!(first_stop(Postcopy::Auto, Outlook::default(), &slowing), Some(3));
-        assert_eq!(first_stop(Postcopy::Never, Outlook::default(), &slowing), None);
-    }
+impl Sub for Traffic {
+    type Output = Self;
 
-    #[test]
-    fn does_not_blame_the_guest_for_waiting_its_turn_or_leave_cold_memory_to_postcopy() {
-        let stuck = [10_000; 4];
-        assert_eq!(
-            first_stop(Postcopy::Auto, Outlook { yielded: true, ..Outlook::default() }, &stuck),
-            None
-        );
-        assert_eq!(
-            first_stop(Postcopy::Auto, Outlook { cold_left: true, ..Outlook::default() }, &stuck),
-            None
-        );
+    fn sub(self, earlier: Self) -> Self {
+        Self { pages: self.pages - earlier.pages, bytes: self.bytes - earlier.bytes }
     }
 }

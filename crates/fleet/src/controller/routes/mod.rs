@@ -13,7 +13,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use decant_api::controller::{
-    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartVm,
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
 };
 use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
@@ -42,10 +42,7 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
         .route("/v1/hosts/{name}/migrations", get(host_migrations))
         .route("/v1/hosts/{name}/cordon", post(|at, name| amend(at, name, Fleet::cordon)))
         .route("/v1/hosts/{name}/uncordon", post(|at, name| amend(at, name, Fleet::uncordon)))
-        .route(
-            "/v1/hosts/{name}/drain",
-            get(drain_plan).post(|at, name| amend(at, name, Fleet::drain)),
-        )
+        .route("/v1/hosts/{name}/drain", get(drain_plan).post(drain))
         .route("/v1/vms", get(vms).post(start_vm))
         .route("/v1/vms/{name}", delete(stop_vm))
         .route("/v1/vms/{name}/stop-if-failed", post(stop_failed_vm))
@@ -146,10 +143,15 @@ async fn remove_host(Leading(leader): Leading, Path(name): Path<String>) -> Resu
     leader.saved().await
 }
 
+async fn drain(at: Leading, name: Path<String>, request: Option<Json<StartDrain>>) -> Reply<Host> {
+    let request = request.map(|Json(request)| request).unwrap_or_default();
+    amend(at, name, |fleet, name| fleet.drain_with(name, request)).await
+}
+
 async fn amend(
     Leading(leader): Leading,
     Path(name): Path<String>,
-    change: fn(&mut Fleet, &str) -> Result<(), state::Error>,
+    change: impl FnOnce(&mut Fleet, &str) -> Result<(), state::Error>,
 ) -> Reply<Host> {
     leader.update(|fleet| change(fleet, &name))?;
     leader.saved().await?;

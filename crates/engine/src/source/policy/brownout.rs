@@ -1,0 +1,165 @@
+//! With postcopy allowed: when to switch over, so that the brownout keeps to its goal.
+//!
+//! Everything turns on the *waste*: the share of the link that only makes up for what the guest
+//! dirties meanwhile. A second of precopy shortens the brownout by `1 - waste` seconds.
+//!
+//! | the forecast brownout | precopy goes on |
+//! | --- | --- |
+//! | meets the goal, or there is none | until the waste is a third |
+//! | is over it, and the guest writes faster than the link | until the waste is a half |
+//! | is over it, and the guest is slower than the link | for as long as the forecast falls |
+
+use std::time::Duration;
+
+use decant_api::BrownoutMiss;
+
+use super::Outlook;
+use super::meter::{Meter, cost};
+
+/// A postcopy this short is not worth another round.
+const BRIEF: Duration = Duration::from_millis(3);
+
+/// The waste at which precopy ends if only the length of the drain counts.
+const CHEAP_WASTE: f64 = 1.0 / 3.0;
+
+/// The waste above which precopy adds more to the drain than it takes off the brownout.
+const BREAK_EVEN_WASTE: f64 = 0.5;
+
+/// A guest whose writes need more of the link than this is taken not to converge.
+const MAX_LOAD: f64 = 0.9;
+
+/// A forecast has fallen if it is under this share of the lowest one before it.
+const GAIN: f64 = 0.9;
+
+/// The longest burst of writes that precopy waits out.
+const LONGEST_BURST: Duration = Duration::from_secs(2);
+
+/// Rounds after which postcopy starts whatever the rates say.
+const MAX_ROUNDS: u8 = 64;
+
+/// Why precopy ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Converged,
+    GoalMet,
+    Wasteful,
+    Forced,
+    Outrun,
+    NoProgress,
+}
+
+impl Reason {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Converged => "it converged",
+            Self::GoalMet => "the forecast brownout met the goal",
+            Self::Wasteful => "the guest rewrote too much of what was sent",
+            Self::Forced => "postcopy was forced",
+            Self::Outrun => "the guest writes faster than the link can send",
+            Self::NoProgress => "further rounds no longer shortened the brownout",
+        }
+    }
+
+    /// What is to blame if the brownout is then over its goal, unless that is the forecast.
+    pub fn miss(self) -> Option<BrownoutMiss> {
+        match self {
+            Self::Converged | Self::GoalMet | Self::Wasteful => None,
+            Self::Forced => Some(BrownoutMiss::Forced),
+            Self::Outrun => Some(BrownoutMiss::DirtyRate),
+            Self::NoProgress => Some(BrownoutMiss::NoProgress),
+        }
+    }
+}
+
+/// What the rates imply.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Forecast {
+    /// How long the missing pages would take to send.
+    pub rest: Duration,
+    /// How long the guest would wait for pages: that, and the last scan.
+    pub brownout: Duration,
+    /// See the [module](self). It is 0 unless the rates are fair and all cold memory has gone.
+    waste: f64,
+    /// The share of the link that the guest's writes would need if no page were missing.
+    load: f64,
+    /// How long all of memory takes to send.
+    pass: Duration,
+}
+
+impl Forecast {
+    pub fn new(meter: &Meter, outlook: &Outlook) -> Self {
+        // What was last sent again may have been cheaper than what is stale now: a database's
+        // pages go before a nursery's.
+        let sampled_cost = cost(outlook.writes.resent_share * meter.whole_page_bytes());
+        let resend_cost = meter.resend_cost.max(sampled_cost);
+        let stale = outlook.missing.saturating_sub(outlook.unsent) as f64;
+        let owed = outlook.unsent as f64 * meter.first_cost + stale * resend_cost;
+        let (throughput, link) = (meter.rates.throughput.max(1.0), meter.link().max(1.0));
+        let rest = Duration::from_secs_f64(owed / throughput);
+        let is_telling = meter.rates.fair && !outlook.cold_left;
+        let pages = (outlook.first.pages + outlook.unsent) as f64;
+        Self {
+            rest,
+            brownout: rest + outlook.scan,
+            waste: if is_telling { meter.rates.dirty * resend_cost / throughput } else { 0.0 },
+            load: outlook.writes.pages_per_second * sampled_cost / link,
+            pass: Duration::from_secs_f64(pages * meter.first_cost / link),
+        }
+    }
+
+    /// With postcopy forced, there is one round at most.
+    pub fn forced(&self, outlook: &Outlook) -> Option<Reason> {
+        (outlook.round_over || self.waste > CHEAP_WASTE).then_some(Reason::Forced)
+    }
+}
+
+pub struct Brownout {
+    goal: Option<Duration>,
+    rounds: u8,
+    /// The shortest `rest` so far, and the meter's fair time when it was forecast.
+    best: Option<(Duration, Duration)>,
+}
+
+impl Brownout {
+    pub fn new(goal: Option<Duration>) -> Self {
+        Self { goal, rounds: 0, best: None }
+    }
+
+    pub fn decide(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> Option<Reason> {
+        self.rounds += u8::from(outlook.round_over);
+        let is_stuck = self.is_stuck(now, meter, outlook);
+        match self.goal {
+            _ if outlook.round_over && now.rest <= BRIEF => Some(Reason::Converged),
+            _ if self.rounds >= MAX_ROUNDS => Some(Reason::NoProgress),
+            _ if now.waste <= CHEAP_WASTE => None,
+            None => Some(Reason::Wasteful),
+            Some(goal) if now.rest <= allowance(goal, outlook.scan) => Some(Reason::GoalMet),
+            Some(_) if now.load > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => Some(Reason::Outrun),
+            Some(_) => is_stuck.then_some(Reason::NoProgress),
+        }
+    }
+
+    /// Whether the forecast has not fallen for two rounds' time, nor for as long as a burst of writes
+    /// may last. Waiting for that adds at most a quarter to the move.
+    fn is_stuck(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> bool {
+        if outlook.yielded {
+            self.best = None;
+        }
+        match self.best {
+            _ if !meter.rates.fair => false,
+            Some((best, since)) if now.rest > best.mul_f64(GAIN) => {
+                meter.fair_time - since > (2 * best).max((now.pass / 4).min(LONGEST_BURST))
+            }
+            _ => {
+                self.best = Some((now.rest, meter.fair_time));
+                false
+            }
+        }
+    }
+}
+
+/// How much sending may be left to postcopy. It aims at half the goal, because a guest that has waited
+/// is late with its work until it has caught up. No round shortens the `scan`.
+fn allowance(goal: Duration, scan: Duration) -> Duration {
+    (goal / 2).saturating_sub(scan).max(goal / 10)
+}

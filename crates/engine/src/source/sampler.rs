@@ -1,0 +1,112 @@
+//! Measures how fast the guest writes, and how much of each page it changes, on a sample of its pages.
+//!
+//! The dirty log cannot tell either: it misses writes to pages that are dirty already. So this keeps
+//! copies of a few pages and compares them, much as QEMU's `calc-dirty-rate` does. The guest feels
+//! nothing.
+
+use std::time::{Duration, Instant};
+
+use decant_protocol::{PAGE_BYTES, Page, Span};
+
+use super::policy::Writes;
+
+/// A guest that writes as fast as the link changes about this many sampled pages in the first round,
+/// whatever its size. So the rate is known to a few percent.
+const SAMPLES: u64 = 1024;
+
+/// The most of a small guest that is sampled is one page in this many.
+const MIN_STRIDE: u64 = 16;
+
+/// Pages are compared no more often than this, since it takes a millisecond or two.
+const INTERVAL: Duration = Duration::from_millis(50);
+
+type Contents = [u8; PAGE_BYTES];
+
+pub struct Sampler {
+    copies: Vec<(Page, Contents)>,
+    /// How many pages each of those stands for.
+    stride: u64,
+    /// The unit in which a changed page is sent again.
+    block_bytes: usize,
+    began: Instant,
+    compared: Instant,
+    changed_pages: u64,
+    changed_blocks: u64,
+}
+
+impl Sampler {
+    /// Samples `data`, the stretches that can be read without filling a hole.
+    pub fn new(
+        data: &[Span],
+        block_bytes: usize,
+        now: Instant,
+        read: impl Fn(Page, &mut Contents),
+    ) -> Self {
+        let pages: u64 = data.iter().map(|span| u64::from(span.len())).sum();
+        // Odd, so as not to fall in step with the guest's own alignments.
+        let stride = pages.div_ceil(SAMPLES).max(MIN_STRIDE) | 1;
+        let sample = data.iter().flat_map(|span| span.pages()).step_by(stride as usize);
+        let mut copies: Vec<_> = sample.map(|page| (page, [0; PAGE_BYTES])).collect();
+        copies.iter_mut().for_each(|(page, copy)| read(*page, copy));
+        let (began, compared) = (now, now);
+        Self { copies, stride, block_bytes, began, compared, changed_pages: 0, changed_blocks: 0 }
+    }
+
+    /// Compares the pages with their copies, if that is due.
+    pub fn update(&mut self, now: Instant, read: impl Fn(Page, &mut Contents)) {
+        if now < self.compared + INTERVAL {
+            return;
+        }
+        self.compared = now;
+        let mut live = [0; PAGE_BYTES];
+        for (page, copy) in &mut self.copies {
+            read(*page, &mut live);
+            if live != *copy {
+                let blocks = live.chunks(self.block_bytes).zip(copy.chunks(self.block_bytes));
+                self.changed_blocks += blocks.filter(|(live, copy)| live != copy).count() as u64;
+                self.changed_pages += 1;
+                *copy = live;
+            }
+        }
+    }
+
+    pub fn writes(&self) -> Writes {
+        if self.changed_pages == 0 {
+            return Writes::default();
+        }
+        let (pages, seconds) =
+            (self.changed_pages as f64, (self.compared - self.began).as_secs_f64());
+        let bytes = self.changed_blocks as f64 * self.block_bytes as f64;
+        Writes {
+            pages_per_second: pages * self.stride as f64 / seconds,
+            resent_share: bytes / pages / PAGE_BYTES as f64,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_rate_of_writes_and_the_share_changed_without_reading_a_hole() {
+        let (data, hot) = ([Span::new(0, 100_000), Span::new(500_000, 900_000)], 600_000..700_000);
+        let began = Instant::now();
+        let guest_at = |second: u8| {
+            let hot = hot.clone();
+            move |page: Page, into: &mut Contents| {
+                assert!(data.iter().any(|span| span.pages().contains(&page)));
+                into[250..260].fill(if hot.contains(&page) { second } else { 0 });
+            }
+        };
+        for (block_bytes, share) in [(256, 0.125), (PAGE_BYTES, 1.0)] {
+            let mut sampler = Sampler::new(&data, block_bytes, began, guest_at(0));
+            for second in 1..4 {
+                sampler.update(began + Duration::from_secs(second.into()), guest_at(second));
+            }
+            let writes = sampler.writes();
+            assert!((99_000.0..101_000.0).contains(&writes.pages_per_second), "{writes:?}");
+            assert_eq!(writes.resent_share, share);
+        }
+    }
+}
