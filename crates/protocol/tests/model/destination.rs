@@ -3,11 +3,12 @@
 //! A frame lands at once, and a final page counts as seen by the guest. The engine's
 //! `interleavings` test looks at what happens in between.
 
-use decant_protocol::claims::{Claim, Claims};
+use decant_protocol::claims::{Base, Claim, Claims};
 use decant_protocol::handover::destination::{Action, Event, Found, Step};
 use decant_protocol::pages::{Fill, Run};
 use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
 
+use crate::deltas::Delta;
 use crate::host::{Duty, Host, Process};
 use crate::promises::Rare;
 use crate::scenario::{Bug, Scenario};
@@ -250,7 +251,23 @@ impl World {
         if self.destination.agent().claims.is_empty() {
             return;
         }
-        for (run, contents) in &frame.runs {
+        let (mut patched, mut refused) = (Vec::new(), Vec::new());
+        for &delta in &frame.deltas {
+            let run = Run { span: Span::page(delta.page), fill: Fill::Data };
+            let outcome = self.patch(scenario, delta, frame.round);
+            self.rare = Some(match outcome {
+                Ok(_) if delta.changed == 0 => Rare::EmptyDeltaPlaced,
+                Ok(_) if frame.round == Round::FINAL => Rare::FinalDeltaPlaced,
+                Ok(_) => Rare::DeltaPlaced,
+                Err(why) => why,
+            });
+            match outcome {
+                Ok(copy) => patched.push((run, vec![copy])),
+                Err(Rare::DeltaSuperseded) => {}
+                Err(_) => refused.push(delta.page),
+            }
+        }
+        for (run, contents) in frame.runs.iter().chain(&patched) {
             let pieces = run.span.split(CHUNK_PAGES).map(|span| Run { span, ..*run });
             let claims: Vec<_> =
                 pieces.flat_map(|piece| self.claim(scenario, piece, frame.round)).collect();
@@ -265,7 +282,8 @@ impl World {
                         ram.fill(0);
                         self.rare = Some(Rare::MarkerOverwrote);
                     }
-                    Fill::Zero | Fill::Keep | Fill::Delta => {}
+                    Fill::Zero | Fill::Keep => {}
+                    Fill::Delta => unreachable!("deltas are listed apart"),
                 }
                 if frame.round == Round::FINAL {
                     this.finals.insert(span);
@@ -275,7 +293,19 @@ impl World {
         let this = &mut self.destination;
         this.waiting = this.waiting.filter(|&page| !this.is_final(page));
         if let Some((stream, batch)) = frame.batch {
-            self.wire.send(Packet::Placed(stream, batch));
+            self.wire.send(Packet::Placed(stream, batch, refused));
+        } else if frame.round == Round::FINAL && !refused.is_empty() {
+            self.rare = Some(Rare::FetchedAgainAfterRefusal);
+            refused.into_iter().for_each(|page| self.wire.send(Packet::Fetch(page)));
+        }
+    }
+
+    fn patch(&mut self, scenario: &Scenario, delta: Delta, round: Round) -> Result<u8, Rare> {
+        let this = &mut self.destination;
+        match this.agent().claims[Span::page(delta.page).chunk()].base(delta.page, round) {
+            Base::Staged => delta.patch(scenario, this.host.ram[delta.page as usize]),
+            Base::Missing => Err(Rare::DeltaWithoutBase),
+            Base::Superseded => Err(Rare::DeltaSuperseded),
         }
     }
 

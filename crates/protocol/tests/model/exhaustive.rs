@@ -41,10 +41,26 @@ fn mismatch() -> Scenario {
     Scenario { zero_pages: ZeroPages::Literal, ..handover() }
 }
 
+/// Deltas overtake their bases. Among the writes, a page changes and changes back.
+fn delta_rounds() -> Scenario {
+    Scenario { deltas: true, ..rounds() }
+}
+
+/// A batch that goes again is read anew in its round, and either copy may be the one that lands.
+fn delta_stragglers() -> Scenario {
+    Scenario { deltas: true, ..stragglers() }
+}
+
+/// Agents die between a base and its delta, and the answers to fetches are refused.
+fn delta_handover() -> Scenario {
+    Scenario { deltas: true, accesses: 2, faults: 1, ..handover() }
+}
+
 #[test]
 fn the_promises_hold_in_every_state_and_every_rare_branch_is_taken() {
     let mut unreached: BTreeSet<_> = RARE.iter().map(|&(name, _)| name).collect();
-    for scenario in [mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults] {
+    let whole = [mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults];
+    for scenario in whole.into_iter().chain([delta_rounds, delta_stragglers, delta_handover]) {
         let promises = PROMISES.map(|(name, _)| name);
         let checker = search(scenario(), promises.into());
         let (states, depth) = (checker.unique_state_count(), checker.max_depth());
@@ -67,6 +83,9 @@ fn each_promise_is_broken_by_some_deliberate_bug() {
         (Bug::ZeroMarkersDropped, rounds(), EVERY_PAGE_RIGHT),
         (Bug::LastScanSkipped, rounds(), NO_STALE_PAGE),
         (Bug::BulkOverwritesFinalPages, rounds(), NO_STALE_PAGE),
+        (Bug::DeltaOnWrongBase, delta_rounds(), EVERY_PAGE_RIGHT),
+        (Bug::PatchedPageUnchecked, delta_stragglers(), EVERY_PAGE_RIGHT),
+        (Bug::RefusalIgnored, delta_stragglers(), EVERY_PAGE_RIGHT),
         (Bug::FinalBitsForgotten, handover(), NO_STALE_PAGE),
         (Bug::RestartDoesNotResume, handover(), SOURCE_RUNS_ON),
         (Bug::LostGuestSpared, handover(), FAILURE_STOPS),

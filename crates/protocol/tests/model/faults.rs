@@ -7,7 +7,7 @@ use decant_protocol::handover::{destination, source};
 
 use crate::host::{Host, Process};
 use crate::scenario::{Bug, Scenario};
-use crate::wire::{Packet, Session};
+use crate::wire::{Frame, Packet, Session};
 use crate::world::World;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +25,8 @@ pub enum Fault {
     LoseAnswers,
     /// A frame arrives twice, or a step that was once recorded is told again.
     Replay(Packet),
+    /// Changed blocks had kept their tags, so the deltas of this frame lack them.
+    MissBlocks(Frame),
     /// A cancellation or a timeout.
     SourceSuffers(source::Event),
     DestinationSuffers(destination::Event),
@@ -53,6 +55,12 @@ impl World {
             }
             faults.extend(self.wire.packets().any(Packet::is_answer).then_some(Fault::LoseAnswers));
         }
+        faults.extend(self.wire.packets().filter_map(|packet| match packet {
+            Packet::Pages(frame) if frame.deltas.iter().any(|delta| delta.changed != 0) => {
+                Some(Fault::MissBlocks(frame.clone()))
+            }
+            _ => None,
+        }));
         let frames = self.wire.packets().filter(|it| matches!(it, Packet::Pages(_))).cloned();
         let replays = frames
             .chain(self.source.host.records.iter().copied().map(Packet::SourceStep))
@@ -96,6 +104,11 @@ impl World {
                 self.repeat_faults();
             }
             Fault::Replay(packet) => self.deliver(scenario, packet),
+            Fault::MissBlocks(mut frame) => {
+                self.wire.remove(&Packet::Pages(frame.clone()));
+                frame.deltas.iter_mut().for_each(|delta| delta.changed = 0);
+                self.wire.inject(Packet::Pages(frame));
+            }
             Fault::SourceSuffers(event) => self.source_applies(scenario, event),
             Fault::DestinationSuffers(event) => self.destination_applies(event),
             Fault::Source(blow) => {
@@ -122,6 +135,7 @@ impl World {
             Fault::Retire { .. } | Fault::Cut { .. } | Fault::LoseAnswers | Fault::Replay(_) => {
                 true
             }
+            Fault::MissBlocks(_) => true,
             Fault::Source(Blow::KillAgent) | Fault::SourceSuffers(source::Event::Abort) => {
                 self.committed
             }

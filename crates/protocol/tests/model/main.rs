@@ -5,6 +5,7 @@
 //! guest may write and one of the [`faults`] may strike; after each, the [`promises`] are checked.
 //! [`exhaustive`] visits every state of small worlds, and [`simulation`] walks through large ones.
 
+mod deltas;
 mod destination;
 mod exhaustive;
 mod faults;

@@ -5,6 +5,7 @@ use decant_protocol::handover::source::Step;
 use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
 use decant_protocol::{BatchId, Page, PageSet, Round, Span, StreamId};
 
+use crate::deltas::Bases;
 use crate::promises::Rare;
 use crate::scenario::{Bug, Scenario};
 use crate::wire::{Frame, Packet, Session};
@@ -13,6 +14,7 @@ use crate::world::World;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Outbox {
     pub backlog: Backlog,
+    pub bases: Bases,
     /// What this round, or the last scan, has yet to cover, last first.
     unscanned: Vec<Span>,
     /// Where the push of missing pages goes on.
@@ -31,12 +33,22 @@ pub enum Work {
 
 impl Outbox {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { backlog: Backlog::new(holes(&scenario.ram)), unscanned: plan(scenario), cursor: 0 }
+        Self {
+            backlog: Backlog::new(holes(&scenario.ram)),
+            bases: Bases::default(),
+            unscanned: plan(scenario),
+            cursor: 0,
+        }
     }
 
     /// As a session starts it after the pause.
     pub fn resumed(finals: &PageSet, ram: &[u8]) -> Self {
-        Self { backlog: Backlog::missing(finals, holes(ram)), unscanned: Vec::new(), cursor: 0 }
+        Self {
+            backlog: Backlog::missing(finals, holes(ram)),
+            bases: Bases::default(),
+            unscanned: Vec::new(),
+            cursor: 0,
+        }
     }
 
     pub fn pause(&mut self) {
@@ -64,7 +76,8 @@ impl World {
     pub fn outbox_does(&mut self, scenario: &Scenario, work: Work) {
         let (source, alive) = (self.source.agent.as_mut(), self.source.host.is_alive());
         let outbox = source.and_then(|agent| agent.outbox.as_mut()).expect("it has work");
-        let (Outbox { backlog, unscanned, cursor }, kernel) = (outbox, &mut self.source.written);
+        let (Outbox { backlog, unscanned, cursor, .. }, kernel) =
+            (outbox, &mut self.source.written);
         match work {
             Work::Scan => {
                 let span = unscanned.pop().unwrap();
@@ -97,30 +110,49 @@ impl World {
         }
     }
 
-    pub fn placed(&mut self, batch: BatchId) {
-        if self.source.outbox().backlog.placed(batch).is_none() {
+    pub fn placed(&mut self, scenario: &Scenario, batch: BatchId, refused: &[Page]) {
+        let refused = if scenario.has(Bug::RefusalIgnored) { &[] } else { refused };
+        if self.source.outbox().backlog.placed_except(batch, refused).is_none() {
             self.rare = Some(Rare::AcknowledgedTooLate);
         }
     }
 
-    pub fn fetch(&mut self, page: Page) {
+    pub fn fetch(&mut self, scenario: &Scenario, page: Page) {
         let (span, outbox) = (Span::page(page), self.source.outbox());
         self.rare = (!outbox.backlog.is_judged()).then_some(Rare::FetchedBeforeVerdict);
         outbox.backlog.fetched(span);
         outbox.cursor = page;
         let mut batch = Batch::empty(Round::FINAL);
         batch.runs.push(Run { span, fill: Fill::Data });
-        let runs = read(&self.source.host.ram, &batch);
-        self.wire.send(Packet::Pages(Frame { round: Round::FINAL, runs, batch: None }));
+        let answer = self.encode(scenario, &batch);
+        self.wire.send(Packet::Pages(answer));
     }
 
     /// Reads the pages at once, since that gives the oldest copy that a stream could send.
     fn launch(&mut self, scenario: &Scenario, batch: Batch) {
         let first = batch.runs.first().map_or(0, |run| run.span.start / scenario.stride);
         let stream = StreamId((first + u32::from(batch.round.0)) % scenario.streams);
-        let (round, runs) = (batch.round, read(&self.source.host.ram, &batch));
+        let frame = self.encode(scenario, &batch);
         let id = self.source.outbox().backlog.launch(stream, batch);
-        self.wire.send(Packet::Pages(Frame { round, runs, batch: Some((stream, id)) }));
+        self.wire.send(Packet::Pages(Frame { batch: Some((stream, id)), ..frame }));
+    }
+
+    fn encode(&mut self, scenario: &Scenario, batch: &Batch) -> Frame {
+        let (mut whole, mut deltas) = (batch.clone(), Vec::new());
+        if scenario.deltas {
+            let data = |run: &mut Run| run.fill == Fill::Data;
+            for Run { span, fill } in whole.runs.extract_if(.., data).collect::<Vec<_>>() {
+                let first = deltas.len();
+                deltas.extend(span.pages().filter_map(|page| {
+                    let copy = self.source.host.ram[page as usize];
+                    self.source.outbox().bases.encode(batch, page, copy)
+                }));
+                let rest = span.without(deltas[first..].iter().map(|delta| Span::page(delta.page)));
+                whole.runs.extend(rest.map(|span| Run { span, fill }));
+            }
+        }
+        let runs = read(&self.source.host.ram, &whole);
+        Frame { round: batch.round, runs, deltas, batch: None }
     }
 }
 

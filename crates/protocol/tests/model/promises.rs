@@ -110,4 +110,12 @@ rare![
     ResumedOnRenunciation,
     HeldCopyReleased,
     OutlivedItsSource,
+    DeltaPlaced,
+    FinalDeltaPlaced,
+    EmptyDeltaPlaced,
+    DeltaSuperseded,
+    DeltaWithoutBase,
+    DeltaOnOtherBase,
+    DeltaFailedDigest,
+    FetchedAgainAfterRefusal,
 ];

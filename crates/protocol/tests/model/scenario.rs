@@ -14,6 +14,7 @@ pub struct Scenario {
     pub streams: u32,
     pub rounds: u8,
     pub postcopy: bool,
+    pub deltas: bool,
     /// The destination's format. The source sends markers.
     pub zero_pages: ZeroPages,
     /// How often the guest writes or faults, on both hosts together.
@@ -41,6 +42,9 @@ pub enum Bug {
     CommitNotRecorded,
     CompletedBeforeWhole,
     CommitBeforeSettled,
+    DeltaOnWrongBase,
+    PatchedPageUnchecked,
+    RefusalIgnored,
     /// Not a mistake in the code, but a breach of what it assumes: records last as long as guests.
     SourceRecordRolledBackUnderItsGuest,
 }
@@ -55,6 +59,7 @@ impl Scenario {
             streams: 2,
             rounds: 1,
             postcopy: true,
+            deltas: false,
             zero_pages: ZeroPages::Markers,
             accesses: 1,
             faults: 0,

@@ -74,7 +74,7 @@ fn is_prompt(scenario: &Scenario, world: &World, action: &Action) -> bool {
 /// Whether `packet` will change nothing, whenever it arrives.
 fn is_spent(world: &World, packet: &Packet) -> bool {
     match *packet {
-        Packet::Placed(_, batch) => {
+        Packet::Placed(_, batch, _) => {
             let outbox = world.source.agent.as_ref().and_then(|agent| agent.outbox.clone());
             outbox.is_none_or(|mut outbox| outbox.backlog.placed(batch).is_none())
         }

@@ -19,7 +19,10 @@ use crate::scenario::{Bug, Scenario};
 use crate::source::Work;
 use crate::world::{Action, World};
 
-const SEEDS: Range<u64> = 0..3000;
+const SEEDS: Range<u64> = 0..4500;
+
+/// From this seed on, the hosts have agreed on deltas.
+const FIRST_WITH_DELTAS: u64 = 3000;
 
 /// Faults stop after this many actions, if they have not run out.
 const STORM: usize = 5_000;
@@ -50,6 +53,7 @@ impl Run {
             streams: rng.random_range(1..=16),
             rounds: rng.random_range(1..=12),
             postcopy: rng.random_bool(0.8),
+            deltas: seed >= FIRST_WITH_DELTAS,
             zero_pages: if rng.random_bool(0.98) { ZeroPages::Markers } else { ZeroPages::Literal },
             accesses: 1000,
             faults: rng.random_range(0..12),

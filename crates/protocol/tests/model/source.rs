@@ -134,8 +134,8 @@ impl World {
     pub fn source_receives(&mut self, scenario: &Scenario, packet: Packet) {
         match packet {
             Packet::DestinationStep(peer) => self.source_hears(scenario, peer),
-            Packet::Placed(_, batch) => self.placed(batch),
-            Packet::Fetch(page) => self.fetch(page),
+            Packet::Placed(_, batch, refused) => self.placed(scenario, batch, &refused),
+            Packet::Fetch(page) => self.fetch(scenario, page),
             _ => unreachable!("{packet:?} is not for the source"),
         }
     }
@@ -235,7 +235,9 @@ impl World {
                 Peer::Loaded | Peer::Running => self.destination.finals.clone(),
                 _ => PageSet::empty(scenario.pages()),
             };
-            *self.source.outbox() = Outbox::resumed(&finals, &self.source.host.ram);
+            let mut outbox = Outbox::resumed(&finals, &self.source.host.ram);
+            outbox.bases = std::mem::take(&mut self.source.outbox().bases);
+            *self.source.outbox() = outbox;
         }
         if !peer.is_over() {
             self.wire.session = Session::Up;

@@ -7,13 +7,16 @@ use decant_protocol::handover::{destination, source};
 use decant_protocol::pages::{Fill, Run};
 use decant_protocol::{BatchId, Page, Round, StreamId};
 
+use crate::deltas::Delta;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Packet {
     Pages(Frame),
     State,
     SourceStep(source::Step),
     DestinationStep(destination::Step),
-    Placed(StreamId, BatchId),
+    /// With the pages whose deltas were refused.
+    Placed(StreamId, BatchId, Vec<Page>),
     Fetch(Page),
 }
 
@@ -22,6 +25,7 @@ pub struct Frame {
     pub round: Round,
     /// Each run, with a byte for each page if it is `Data`.
     pub runs: Vec<(Run, Vec<u8>)>,
+    pub deltas: Vec<Delta>,
     /// What to acknowledge. Nothing, if it is urgent or its session has ended.
     pub batch: Option<(StreamId, BatchId)>,
 }
@@ -44,7 +48,7 @@ impl Packet {
     /// The bulk stream that carries it, or that it answers.
     pub fn stream(&self) -> Option<StreamId> {
         match *self {
-            Self::Pages(Frame { batch: Some((stream, _)), .. }) | Self::Placed(stream, _) => {
+            Self::Pages(Frame { batch: Some((stream, _)), .. }) | Self::Placed(stream, ..) => {
                 Some(stream)
             }
             _ => None,
