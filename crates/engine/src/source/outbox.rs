@@ -49,6 +49,8 @@ struct State {
     due: u64,
     /// The scanner waits for the queue to fall to this many batches.
     low_water: usize,
+    /// The chunks of a round that starts as soon as the scanner has finished this one.
+    next_round: Option<Vec<Span>>,
     /// The scanner has taken chunks off the plan, and has yet to queue them.
     is_scanning: bool,
     /// Why precopy cannot go on.
@@ -81,7 +83,9 @@ pub enum Work {
 
 pub struct Progress {
     pub sent: u64,
-    pub round_over: bool,
+    pub round: Round,
+    /// All that was planned has been sent.
+    pub is_drained: bool,
 }
 
 /// How things stood a moment ago. It is only advice: nothing is called clean on its word.
@@ -92,6 +96,10 @@ pub struct Survey {
     pub stale: PageSet,
     /// How many pages would have to be read and sent after a pause.
     pub missing: u64,
+    /// Those of them that were never sent.
+    pub unsent: u64,
+    /// Those of them that are queued.
+    pub queued: u64,
     pub sent: u64,
     pub delivered: u64,
     pub first: Traffic,
@@ -190,11 +198,23 @@ impl Outbox {
         });
     }
 
+    /// Has a round of `chunks` follow the current one without a gap.
+    pub fn plan_next(&self, mut chunks: Vec<Span>) {
+        chunks.reverse();
+        self.change(|state| state.next_round = Some(chunks));
+    }
+
     /// Puts the rest of the round in order of `heat`, and gives the chunk that is now next.
     pub fn reorder(&self, heat: impl Fn(Span) -> u32) -> Option<Span> {
-        let mut chunks: Vec<_> = self.state.lock().plan()?.iter().copied().enumerate().collect();
+        let mut state = self.state.lock();
+        let round = state.backlog.round();
+        let mut chunks: Vec<_> = state.plan()?.iter().copied().enumerate().collect();
+        drop(state);
         chunks.sort_by_cached_key(|&(_, chunk)| Reverse((heat(chunk), chunk.start)));
         let mut state = self.state.lock();
+        if state.backlog.round() != round {
+            return None;
+        }
         let plan = state.plan()?;
         // The scanner may have taken chunks off the end meanwhile.
         chunks.retain(|&(place, _)| place < plan.len());
@@ -205,26 +225,41 @@ impl Outbox {
     pub fn survey(&self) -> Result<Survey, Error> {
         let state = self.state.lock();
         let (mut stale, hollow) = (state.backlog.owed().clone(), state.backlog.hollow().clone());
-        let (sent, delivered, queued) = (state.sent, state.delivered, state.backlog.queued_pages());
-        let (first, resent) = (state.first, state.resent);
+        let (sent, delivered, queued) =
+            (state.sent, state.delivered, u64::from(state.backlog.queued_pages()));
+        let (first, resent, round) = (state.first, state.resent, state.backlog.round());
         drop(state);
 
         let holes: u32 = hollow.runs(self.all()).map(|hole| stale.count(hole)).sum();
+        // A page that was written is owed only for a moment, from its scan until it is queued.
+        let unsent =
+            u64::from(stale.len() - holes) + if round == Round::FIRST { queued } else { 0 };
         let spans = self.dirty_log().dirty()?;
         spans.iter().for_each(|&span| stale.insert(span));
-        let missing = u64::from(stale.len() - holes) + u64::from(queued);
+        let missing = u64::from(stale.len() - holes) + queued;
         let written = PageSet::of(self.all().end, spans);
-        Ok(Survey { written, stale, missing, sent, delivered, first, resent })
+        Ok(Survey { written, stale, missing, unsent, queued, sent, delivered, first, resent })
     }
 
-    /// Waits up to `patience` for `due` pages to have been sent in all, or for the round to end.
-    pub fn await_progress(&self, due: u64, patience: Duration) -> Result<Progress, Error> {
+    /// Waits up to `patience` for `due` pages to have been sent in all, or for `round` to end.
+    pub fn await_progress(
+        &self,
+        due: u64,
+        round: Round,
+        patience: Duration,
+    ) -> Result<Progress, Error> {
         let mut state = self.state.lock();
         state.due = due;
-        let waiting = |state: &mut State| state.sent < due && state.has_plan();
+        let waiting = |state: &mut State| {
+            state.sent < due && state.has_plan() && state.backlog.round() == round
+        };
         self.progress.wait_while_for(&mut state, waiting, patience);
         state.check_open()?;
-        Ok(Progress { sent: state.sent, round_over: !state.has_plan() })
+        Ok(Progress {
+            sent: state.sent,
+            round: state.backlog.round(),
+            is_drained: !state.has_plan(),
+        })
     }
 
     /// Waits for what is in flight to be acknowledged, but not for stragglers. Says if none is left.
@@ -258,10 +293,20 @@ impl Outbox {
     pub fn await_refill(&self, low_water: usize) -> Option<u32> {
         let mut state = self.state.lock();
         state.low_water = low_water;
-        while state.plan()?.is_empty() || state.backlog.queued_batches() > low_water {
-            self.refill.wait(&mut state);
+        loop {
+            let is_finished = state.plan()?.is_empty();
+            if state.backlog.queued_batches() > low_water
+                || (is_finished && state.next_round.is_none())
+            {
+                self.refill.wait(&mut state);
+            } else if is_finished {
+                state.stage = Stage::Precopy(state.next_round.take()?);
+                state.backlog.next_round();
+                self.progress.notify_all();
+            } else {
+                return Some(state.backlog.batch_limit());
+            }
         }
-        Some(state.backlog.batch_limit())
     }
 
     /// Takes the round's next chunk, which must go to [`queue`](Self::queue) in the end.
@@ -449,6 +494,7 @@ impl State {
             resent: Traffic::default(),
             due: 0,
             low_water: 0,
+            next_round: None,
             is_scanning: false,
             failure: None,
         }
@@ -496,7 +542,8 @@ impl State {
 
     /// Whether a round of precopy has more to send.
     fn has_plan(&self) -> bool {
-        let is_sending = self.is_scanning || self.backlog.peek().is_some();
+        let is_sending =
+            self.is_scanning || self.next_round.is_some() || self.backlog.peek().is_some();
         matches!(&self.stage, Stage::Precopy(plan) if is_sending || !plan.is_empty())
     }
 }

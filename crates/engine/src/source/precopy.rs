@@ -34,11 +34,10 @@ pub struct Precopy<'a> {
     flow: &'a Flow,
     policy: Policy,
     sampler: Sampler,
-    /// Pages that held data when tracking began.
-    data_pages: u64,
     /// How long the quickest survey took.
     scan: Duration,
     began: Instant,
+    round: Round,
     /// When the round began, and how many pages had been sent.
     round_began: (Instant, u64),
     /// Pages that can be sent before another survey is likely to change anything.
@@ -73,7 +72,7 @@ pub fn run(
                 began,
                 read,
             ),
-            data_pages,
+            round: Round::FIRST,
             scan: Duration::MAX,
             began,
             round_began: (began, 0),
@@ -97,18 +96,23 @@ impl Precopy<'_> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / SURVEYS_A_PASS);
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
-            let progress = self.outbox.await_progress(due, TICK)?;
+            let progress = self.outbox.await_progress(due, self.round, TICK)?;
+            let has_rolled_over = progress.round > self.round;
+            if has_rolled_over {
+                self.end_round();
+                self.round = progress.round;
+            }
             if self.this.is_postcopy_requested() {
                 self.this.figures(|figures| figures.brownout_miss = Some(BrownoutMiss::Forced));
                 return Ok("an operator asked for postcopy".into());
             }
-            let is_due = progress.round_over || progress.sent >= due;
+            let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
             if is_due {
                 due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap.max(self.leeway));
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
-                if let Some(reason) = self.review(progress.round_over)? {
+                if let Some(reason) = self.review(progress.is_drained)? {
                     return Ok(reason);
                 }
                 self.sampler
@@ -122,17 +126,17 @@ impl Precopy<'_> {
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
     fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
-        let is_promised = self.this.attempt().goals.postcopy == Postcopy::Never;
+        let postcopy = self.this.attempt().goals.postcopy;
+        let is_promised = postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_placed();
-        let (elapsed, round) = (self.began.elapsed(), self.outbox.round());
-        let Survey { written, stale, missing, sent, delivered, first, resent } =
+        let (elapsed, round) = (self.began.elapsed(), self.round);
+        let Survey { written, stale, missing, unsent, queued, sent, delivered, first, resent } =
             self.outbox.survey()?;
         self.scan = self.scan.min(self.began.elapsed() - elapsed);
         self.leeway = missing.saturating_sub(16 * u64::from(written.len())) / 4;
         let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
-        let unsent = if round == Round::FIRST { self.data_pages.saturating_sub(sent) } else { 0 };
         let outlook = Outlook {
             elapsed,
             sent,
@@ -140,7 +144,8 @@ impl Precopy<'_> {
             first,
             resent,
             missing,
-            unsent: unsent.min(missing),
+            unsent,
+            round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
             round_over,
@@ -161,11 +166,16 @@ impl Precopy<'_> {
                 return Err(Error::NotConverging { rounds: round.0, pause });
             }
             Decision::Continue if round_over => {
-                let chunks = stale.bounds().split(CHUNK_PAGES);
-                let mut chunks: Vec<_> = chunks.filter(|&chunk| stale.count(chunk) > 0).collect();
-                chunks.sort_by_cached_key(|&chunk| heat(&written, chunk));
                 self.end_round();
-                self.outbox.plan(round.next(), chunks);
+                self.round = round.next();
+                self.outbox.plan(self.round, coldest_first(&stale, &written));
+            }
+            // A busy guest would gain on a link that stood idle during the survey between two rounds.
+            Decision::Continue
+                if postcopy == Postcopy::Auto
+                    && u64::from(written.len()) > queued.max(FIRST_GAP) =>
+            {
+                self.outbox.plan_next(coldest_first(&written, &written));
             }
             Decision::Continue => {}
         }
@@ -181,6 +191,14 @@ impl Precopy<'_> {
         };
         self.this.figures(|figures| figures.rounds.push(round));
     }
+}
+
+/// The chunks that hold any of `pages`.
+fn coldest_first(pages: &PageSet, written: &PageSet) -> Vec<Span> {
+    let chunks = pages.bounds().split(CHUNK_PAGES);
+    let mut chunks: Vec<_> = chunks.filter(|&chunk| pages.count(chunk) > 0).collect();
+    chunks.sort_by_cached_key(|&chunk| heat(written, chunk));
+    chunks
 }
 
 /// Coarse, so that chunks that are about as hot stay in address order.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use decant_api::BrownoutMiss;
 
 use super::Outlook;
-use super::meter::{Meter, cost};
+use super::meter::{Meter, Rates, cost};
 
 /// A postcopy this short is not worth another round.
 const BRIEF: Duration = Duration::from_millis(3);
@@ -28,7 +28,7 @@ const BREAK_EVEN_WASTE: f64 = 0.5;
 /// A guest whose writes need more of the link than this is taken not to converge.
 const MAX_LOAD: f64 = 0.9;
 
-/// A forecast has fallen if it is under this share of the lowest one before it.
+/// Precopy has gained if the missing pages are under this share of the fewest before.
 const GAIN: f64 = 0.9;
 
 /// The longest burst of writes that precopy waits out.
@@ -94,14 +94,21 @@ impl Forecast {
         let resend_cost = meter.resend_cost.max(sampled_cost);
         let stale = outlook.missing.saturating_sub(outlook.unsent) as f64;
         let owed = outlook.unsent as f64 * meter.first_cost + stale * resend_cost;
-        let (throughput, link) = (meter.rates.throughput.max(1.0), meter.link().max(1.0));
-        let rest = Duration::from_secs_f64(owed / throughput);
-        let is_telling = meter.rates.fair && !outlook.cold_left;
+        let Rates { transfer, dirty, throughput, fair } = meter.rates;
+        let (throughput, link) = (throughput.max(1.0), meter.link().max(1.0));
+        // Seconds to send so many pages of such a total cost. Deltas may be too small to fill the
+        // link, and then it is the number of pages that counts.
+        let time = |pages: f64, cost: f64| match outlook.resent.pages {
+            0 => cost / throughput,
+            _ => (cost / link.max(throughput)).max(pages / transfer.max(1.0)),
+        };
+        let rest = Duration::from_secs_f64(time(outlook.missing as f64, owed));
+        let is_telling = fair && !outlook.cold_left;
         let pages = (outlook.first.pages + outlook.unsent) as f64;
         Self {
             rest,
             brownout: rest + outlook.scan,
-            waste: if is_telling { meter.rates.dirty * resend_cost / throughput } else { 0.0 },
+            waste: if is_telling { time(dirty, dirty * resend_cost) } else { 0.0 },
             load: outlook.writes.pages_per_second * sampled_cost / link,
             pass: Duration::from_secs_f64(pages * meter.first_cost / link),
         }
@@ -115,22 +122,28 @@ impl Forecast {
 
 pub struct Brownout {
     goal: Option<Duration>,
-    rounds: u8,
-    /// The shortest `rest` so far, and the meter's fair time when it was forecast.
-    best: Option<(Duration, Duration)>,
+    best: Option<Best>,
+}
+
+/// The moment at which the fewest pages were missing.
+#[derive(Clone, Copy)]
+struct Best {
+    missing: u64,
+    rest: Duration,
+    /// The meter's fair time.
+    at: Duration,
 }
 
 impl Brownout {
     pub fn new(goal: Option<Duration>) -> Self {
-        Self { goal, rounds: 0, best: None }
+        Self { goal, best: None }
     }
 
     pub fn decide(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> Option<Reason> {
-        self.rounds += u8::from(outlook.round_over);
         let is_stuck = self.is_stuck(now, meter, outlook);
         match self.goal {
             _ if outlook.round_over && now.rest <= BRIEF => Some(Reason::Converged),
-            _ if self.rounds >= MAX_ROUNDS => Some(Reason::NoProgress),
+            _ if outlook.round >= MAX_ROUNDS => Some(Reason::NoProgress),
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
             Some(goal) if now.rest <= allowance(goal, outlook.scan) => Some(Reason::GoalMet),
@@ -139,19 +152,21 @@ impl Brownout {
         }
     }
 
-    /// Whether the forecast has not fallen for two rounds' time, nor for as long as a burst of writes
-    /// may last. Waiting for that adds at most a quarter to the move.
+    /// Whether precopy has gained nothing for two rounds' time, nor for as long as the brownout would
+    /// now last, nor for as long as a burst of writes may.
     fn is_stuck(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> bool {
         if outlook.yielded {
             self.best = None;
         }
         match self.best {
             _ if !meter.rates.fair => false,
-            Some((best, since)) if now.rest > best.mul_f64(GAIN) => {
-                meter.fair_time - since > (2 * best).max((now.pass / 4).min(LONGEST_BURST))
+            Some(best) if outlook.missing as f64 > GAIN * best.missing as f64 => {
+                let burst = (now.pass / 4).min(LONGEST_BURST);
+                meter.fair_time - best.at > (2 * best.rest).max(now.rest).max(burst)
             }
             _ => {
-                self.best = Some((now.rest, meter.fair_time));
+                self.best =
+                    Some(Best { missing: outlook.missing, rest: now.rest, at: meter.fair_time });
                 false
             }
         }

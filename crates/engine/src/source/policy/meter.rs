@@ -85,8 +85,9 @@ impl Meter {
         let transfer = (now.delivered - base.delivered) as f64 / seconds;
         let throughput = transfer * mean_cost(first + resent).unwrap_or(self.first_cost);
         // A window in which the link fails or recovers says little about the guest.
-        let before = self.rates.throughput;
-        let is_steady = throughput < 2.0 * before && before < 2.0 * throughput;
+        let is_near = |now: f64, before: f64| now < 2.0 * before && before < 2.0 * now;
+        let is_steady =
+            is_near(throughput, self.rates.throughput) || is_near(transfer, self.rates.transfer);
         let fair = believable && is_steady && !base.yielded;
         self.rates = Rates { transfer, dirty: stale as f64 / seconds, throughput, fair };
         if fair {

@@ -38,7 +38,9 @@ pub struct Outlook {
     pub writes: Writes,
     /// How long a scan of all memory takes.
     pub scan: Duration,
-    /// The round has sent all that it will.
+    /// The number of the round, from 1.
+    pub round: u8,
+    /// The round has sent all that it will, and no other has been planned.
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,

@@ -58,6 +58,7 @@ fn run(model: Model, goals: Goals) -> Outcome {
         (model.cold + model.hot, meter::cost(model.share * WHOLE) / meter::cost(WHOLE));
     let mut policy = Policy::new(goals, pages(all));
     let (mut unsent, mut stale, mut resent, mut round_left) = (all, 0.0, 0.0, all);
+    let mut round = 1;
     for step in 1..100_000 {
         let now = f64::from(step) * STEP;
         let (link, yielded) = (model.link)(now);
@@ -85,6 +86,7 @@ fn run(model: Model, goals: Goals) -> Outcome {
             },
             round_over: round_left == 0.0,
             cold_left: unsent > model.hot,
+            round,
             yielded,
             ..Outlook::default()
         };
@@ -94,7 +96,7 @@ fn run(model: Model, goals: Goals) -> Outcome {
             return Outcome { reason, precopy: now, rest, forecast: forecast.as_secs_f64(), ratio };
         }
         if round_left == 0.0 {
-            round_left = stale;
+            (round, round_left) = (round + 1, stale);
         }
     }
     panic!("precopy never ended");
