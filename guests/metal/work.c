@@ -23,7 +23,8 @@ struct orders {
     u64 ticks_a_write;  /* for each vCPU */
     u64 ticks_of_slack; /* how far a vCPU that has fallen behind catches up */
     u64 sweeps;         /* raise it to have every page checked */
-    u64 unused[9];
+    u64 parts;          /* a write changes the version, and one of this many parts of the page; a power of two */
+    u64 unused[8];
 };
 
 struct tally {
@@ -65,21 +66,33 @@ static u64 word(u64 number, u64 version, u64 index)
     return scramble((number << 38 | version << 9 | index) * 0x9e3779b97f4a7c15);
 }
 
-static void write_page(u64 number, u64 version)
+/* Word 0 of a page is its version, so the first part is a word short. */
+static void write_words(u64 number, u64 version, u64 from, u64 to)
 {
     u64 *page = locate(number);
     page[0] = version;
-    for (u64 index = 1; index < PAGE_WORDS; index++)
+    for (u64 index = from ? from : 1; index < to; index++)
         page[index] = word(number, version, index);
 }
 
-/* Returns the page's version. */
-static u64 check_page(u64 number, volatile struct tally *tally)
+/* A page's versions go through its parts in turn. */
+static void write_page(u64 number, u64 version, u64 parts)
 {
-    const u64 *page = locate(number);
+    u64 part = (number + version) & (parts - 1), words = PAGE_WORDS / parts;
+    write_words(number, version, part * words, (part + 1) * words);
+}
+
+/* Returns the page's version. */
+static u64 check_page(u64 number, u64 parts, volatile struct tally *tally)
+{
+    const u64 *page = locate(number), words = PAGE_WORDS / parts;
     u64 version = page[0], difference = 0;
-    for (u64 index = 1; index < PAGE_WORDS; index++)
-        difference |= page[index] ^ word(number, version, index);
+    for (u64 part = 0; part < parts; part++) {
+        u64 age = (number + version - part) & (parts - 1);
+        u64 written = age < version ? version - age : 0;
+        for (u64 index = part ? part * words : 1; index < (part + 1) * words; index++)
+            difference |= page[index] ^ word(number, written, index);
+    }
     if (difference)
         tally->wrong_pages++;
     return version;
@@ -101,10 +114,10 @@ void work(u64 cpu)
         tally->clock = __builtin_ia32_rdtsc();
 
     const u64 cpus = orders->cpus, pages = orders->pages, first = FIRST_PAGE + cpu;
-    const u64 hot = orders->hot_pages / cpus;
+    const u64 hot = orders->hot_pages / cpus, parts = orders->parts;
     const int64_t pace = orders->ticks_a_write, slack = orders->ticks_of_slack;
     for (u64 number = first; number < pages; number += cpus)
-        write_page(number, 0);
+        write_words(number, 0, 0, PAGE_WORDS);
 
     for (u64 writes = 0, due = 0, before = 0;;) {
         u64 sweeps = orders->sweeps;
@@ -113,7 +126,7 @@ void work(u64 cpu)
         if (tally->sweeps < sweeps) {
             u64 versions = 0;
             for (u64 number = first; number < pages; number += cpus)
-                versions += check_page(number, tally);
+                versions += check_page(number, parts, tally);
             if (versions != writes)
                 tally->wrong_pages++;
             tally->sweeps++;
@@ -133,7 +146,7 @@ void work(u64 cpu)
         due += pace;
 
         u64 number = first + scramble(scramble(writes * cpus + cpu + 1)) % hot * cpus;
-        write_page(number, check_page(number, tally) + 1);
+        write_page(number, check_page(number, parts, tally) + 1, parts);
         tally->writes = ++writes;
     }
 }

@@ -31,6 +31,8 @@ pub enum Mover {
     DecantPlaintext,
     /// QEMU's precopy over 16 channels, with that limit on its pause in milliseconds.
     Multifd(u64),
+    /// QEMU's precopy with XBZRLE, which allows one channel only, and with that limit on its pause.
+    Xbzrle(u64),
     /// One pass of QEMU's precopy, then its postcopy with the urgent socket.
     Postcopy,
 }
@@ -92,7 +94,10 @@ pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Re
     let trials = trials(memory_mib).filter(|trial| trial.case.starts_with(only));
     let mut rows: Vec<_> =
         trials.map(|trial| Row { trial, samples: Vec::new(), unfinished: 0 }).collect();
-    anyhow::ensure!(!rows.is_empty(), "no case begins with `{only}`: try quiet, hot or overrun");
+    anyhow::ensure!(
+        !rows.is_empty(),
+        "no case begins with `{only}`: try quiet, hot, overrun or small"
+    );
     for repeat in 1..=repeats {
         for row in &mut rows {
             progress(format_args!("{repeat}/{repeats}  {}: {}", row.trial.case, row.trial.mover));
@@ -108,13 +113,15 @@ pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Re
 
 /// The cases are like `workloads/`, and QEMU's modes are those that suit each best.
 fn trials(memory_mib: u64) -> impl Iterator<Item = Trial> {
-    use Mover::{Decant, DecantPlaintext, Multifd, Postcopy};
-    let hot = Work { memory_mib, hot_mib: memory_mib / 4, gb_s: 2.0 };
+    use Mover::{Decant, DecantPlaintext, Multifd, Postcopy, Xbzrle};
+    let hot = Work::new(memory_mib, memory_mib / 4, 2.0);
     let quiet = Work { gb_s: 0.006, ..hot };
-    let cases: [(_, _, _, &[Mover]); 5] = [
+    let small = Work { write_bytes: 128, ..hot };
+    let cases: [(_, _, _, &[Mover]); 6] = [
         ("quiet, 25 Gbit", quiet, Some(25.0), &[Multifd(10)]),
         ("hot, 25 Gbit", hot, Some(25.0), &[Multifd(30), Postcopy]),
         ("overrun, 10 Gbit", hot, Some(10.0), &[Postcopy]),
+        ("small writes, 10 Gbit", small, Some(10.0), &[Xbzrle(300), Postcopy]),
         ("quiet, unthrottled", quiet, None, &[Multifd(10)]),
         ("hot, unthrottled", hot, None, &[Multifd(30), Postcopy]),
     ];
@@ -148,6 +155,7 @@ impl std::fmt::Display for Mover {
             Self::Decant => write!(f, "decant, TLS"),
             Self::DecantPlaintext => write!(f, "decant, plain TCP"),
             Self::Multifd(limit) => write!(f, "QEMU multifd, {limit} ms"),
+            Self::Xbzrle(limit) => write!(f, "QEMU XBZRLE, {limit} ms"),
             Self::Postcopy => write!(f, "QEMU postcopy"),
         }
     }

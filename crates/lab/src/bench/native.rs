@@ -100,7 +100,7 @@ impl Qemu {
         let pid = host.enter(|| Ok(tune_tcp().and_then(|()| command.spawn())?.id()))?;
 
         let mut monitor = connect(&socket)?;
-        configure(&mut monitor, trial.mover)?;
+        configure(&mut monitor, trial)?;
         let vcpus = monitor.call("query-cpus-fast", json!({}))?;
         let vcpus = vcpus.as_array().into_iter().flatten();
         let vcpu_threads = vcpus.filter_map(|vcpu| vcpu["thread-id"].as_u64()).collect();
@@ -128,9 +128,10 @@ fn tune_tcp() -> std::io::Result<()> {
     fs::write("/proc/sys/net/ipv4/tcp_wmem", "4096 65536 1048576")
 }
 
-fn configure(monitor: &mut Monitor, mover: Mover) -> Result<()> {
-    let (capabilities, limit_ms): (&[&str], _) = match mover {
+fn configure(monitor: &mut Monitor, trial: &Trial) -> Result<()> {
+    let (capabilities, limit_ms): (&[&str], _) = match trial.mover {
         Mover::Multifd(limit_ms) => (&["events", "multifd"], limit_ms),
+        Mover::Xbzrle(limit_ms) => (&["events", "xbzrle"], limit_ms),
         // The low limit keeps the first pass whole.
         _ => (&["events", "postcopy-ram", "postcopy-preempt"], 1),
     };
@@ -140,6 +141,8 @@ fn configure(monitor: &mut Monitor, mover: Mover) -> Result<()> {
         "max-postcopy-bandwidth": 0,
         "multifd-channels": 16,
         "downtime-limit": limit_ms,
+        // The cache is direct-mapped, so this size has room for every page that the guest rewrites.
+        "xbzrle-cache-size": (2 * trial.work.hot_mib).next_power_of_two() << 20,
     });
     Ok(monitor.call("migrate-set-parameters", parameters).map(drop)?)
 }

@@ -46,7 +46,7 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
             measure(&rig, trial, mailbox, &mut Decant { rig: &rig, reserve, id: None })
         }
-        Mover::Multifd(_) | Mover::Postcopy => {
+        Mover::Multifd(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
             let (mut native, mailbox) = Native::boot(&rig, trial)?;
             measure(&rig, trial, mailbox, &mut native)
         }

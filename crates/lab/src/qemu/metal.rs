@@ -30,6 +30,7 @@ const SLOT_BYTES: u64 = 128;
 const CPUS: u64 = 0;
 const TICKS_OF_SLACK: u64 = 5;
 const SWEEPS_ORDERED: u64 = 6;
+const PARTS: u64 = 7;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
@@ -49,11 +50,18 @@ pub struct Work {
     pub memory_mib: u64,
     /// How much of that it rewrites, at random.
     pub hot_mib: u64,
-    /// How fast, in GB/s.
+    /// How fast, in GB/s of pages.
     pub gb_s: f64,
+    /// How much of a page a write changes, besides its version: a power of two from 8 to 4096.
+    pub write_bytes: u64,
 }
 
 impl Work {
+    /// A guest that rewrites whole pages.
+    pub const fn new(memory_mib: u64, hot_mib: u64, gb_s: f64) -> Self {
+        Self { memory_mib, hot_mib, gb_s, write_bytes: PAGE_BYTES }
+    }
+
     /// The pages that the guest fills and checks.
     pub fn pages(&self) -> u64 {
         (self.memory_mib << 20) / PAGE_BYTES - UNCHECKED_PAGES
@@ -113,6 +121,7 @@ impl Mailbox {
         for (word, value) in (CPUS + 1..).zip([pages, low, hot, pace as u64, slack as u64]) {
             self.write(word, value)?;
         }
+        self.write(PARTS, PAGE_BYTES / work.write_bytes)?;
         self.write(CPUS, VCPUS)?;
         ensure!(self.sweep()? == 0, "the guest found wrong pages before it had moved");
         Ok(())

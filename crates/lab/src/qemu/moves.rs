@@ -83,7 +83,7 @@ impl Report {
     }
 
     fn move_metal(&mut self, rig: &Rig, memory_mib: u64, moves: u64) -> Result<()> {
-        let work = Work { memory_mib, hot_mib: memory_mib / 4, gb_s: 2.0 };
+        let work = Work::new(memory_mib, memory_mib / 4, 2.0);
         let mut mailbox = metal::boot(rig, work)?;
         for _ in 0..moves {
             let (started, before) = (clock::now(), mailbox.written_gb()?);

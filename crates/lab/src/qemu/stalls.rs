@@ -14,7 +14,7 @@ use super::metal::{self, Mailbox, Work};
 use crate::clock::{self, Seconds};
 use crate::testbed::Options;
 
-const WORK: Work = Work { memory_mib: 256, hot_mib: 128, gb_s: 0.1 };
+const WORK: Work = Work::new(256, 128, 0.1);
 
 /// Bytes a second. At this rate a move is still in its first round when it is cancelled.
 const BANDWIDTH: u64 = 1 << 20;

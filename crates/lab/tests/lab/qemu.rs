@@ -240,7 +240,7 @@ fn the_kvm_guest_notices_one_stale_page() {
         if !has_kvm(&rig) {
             return Ok(());
         }
-        let mailbox = metal::boot(&rig, Work { memory_mib: 512, hot_mib: 2, gb_s: 0.01 })?;
+        let mailbox = metal::boot(&rig, Work::new(512, 2, 0.01))?;
         let ram = File::options().read(true).write(true).open(rig.ram("a")?)?;
         let read = || {
             let mut page = [0; 4096];
@@ -263,7 +263,7 @@ fn the_kvm_guest_notices_a_stale_kvmclock_or_steal_time() {
         if !has_kvm(&rig) {
             return Ok(());
         }
-        metal::boot(&rig, Work { memory_mib: 64, hot_mib: 2, gb_s: 0.01 })?;
+        metal::boot(&rig, Work::new(64, 2, 0.01))?;
         // KVM writes to a kvmclock at a move, and seldom otherwise.
         assert_eq!(outcome(&rig, rig.send("b", Postcopy::Never)?)?, (Phase::Completed, None));
         let mailbox = metal::Mailbox::on(&rig, "b")?;
