@@ -31,9 +31,6 @@ const MAX_LOAD: f64 = 0.9;
 /// Precopy has gained if the missing pages are under this share of the fewest before.
 const GAIN: f64 = 0.9;
 
-/// The longest burst of writes that precopy waits out.
-const LONGEST_BURST: Duration = Duration::from_secs(2);
-
 /// Rounds after which postcopy starts whatever the rates say.
 const MAX_ROUNDS: u8 = 64;
 
@@ -148,12 +145,13 @@ impl Brownout {
             None => Some(Reason::Wasteful),
             Some(goal) if now.rest <= allowance(goal, outlook.scan) => Some(Reason::GoalMet),
             Some(_) if now.load > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => Some(Reason::Outrun),
-            Some(_) => is_stuck.then_some(Reason::NoProgress),
+            // Between bursts it may be gaining again. If that is not enough, the next burst ends it.
+            Some(_) => (is_stuck && now.waste > MAX_LOAD).then_some(Reason::NoProgress),
         }
     }
 
-    /// Whether precopy has gained nothing for two rounds' time, nor for as long as the brownout would
-    /// now last, nor for as long as a burst of writes may.
+    /// Whether precopy has gained nothing for two rounds' time. The cause may be a burst of writes, so it
+    /// waits longer if a long brownout is at stake, up to half a pass over memory.
     fn is_stuck(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> bool {
         if outlook.yielded {
             self.best = None;
@@ -161,8 +159,8 @@ impl Brownout {
         match self.best {
             _ if !meter.rates.fair => false,
             Some(best) if outlook.missing as f64 > GAIN * best.missing as f64 => {
-                let burst = (now.pass / 4).min(LONGEST_BURST);
-                meter.fair_time - best.at > (2 * best.rest).max(now.rest).max(burst)
+                let burst = (4 * now.rest).min(now.pass / 2);
+                meter.fair_time - best.at > (2 * best.rest).max(burst)
             }
             _ => {
                 self.best =
