@@ -43,7 +43,7 @@ pub(crate) struct Sandbox {
 }
 
 impl Sandbox {
-    /// The process will own the file `ram`, and find it at the same path.
+    /// The process will find the file `ram` at the same path, and own it until [`reclaim_ram`].
     pub fn new(first_uid: u32, mount_point: &Path, ram: &Path, readable: &[PathBuf]) -> Self {
         let system = SYSTEM.into_iter().map(PathBuf::from).filter(|path| path.exists());
         Self {
@@ -146,6 +146,13 @@ impl Sandbox {
         unmount(".", UnmountFlags::DETACH)?;
         Ok(chdir("/")?)
     }
+}
+
+/// Leaves a process that has mapped its RAM file no way to open it for writing, and so to resize it.
+/// Its group may still read the file.
+pub(crate) fn reclaim_ram(ram: &Path) -> io::Result<()> {
+    chown(ram, Some(rustix::process::geteuid().as_raw()), None)?;
+    fs::set_permissions(ram, Permissions::from_mode(0o640))
 }
 
 fn create(path: &Path) -> io::Result<File> {

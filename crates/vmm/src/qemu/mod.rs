@@ -29,7 +29,7 @@ use self::status::Status;
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};
 use crate::process::Memory;
-use crate::{Attachment, Error, Plan, Process, Vmm, output};
+use crate::{Attachment, Error, Plan, Process, Vmm, output, sandbox};
 
 // Files in the VMM's directory.
 const MONITOR: &str = "qmp";
@@ -83,6 +83,7 @@ impl Qemu {
             ..Self::reattach(process, plan.directory, plan.ram)?
         };
         qemu.talk("start", configure)?;
+        sandbox::reclaim_ram(plan.ram).map_err(failed)?;
         // Refuses a QEMU whose disks cannot be waited for now, rather than at the first move.
         qemu.await_device_writes()?;
         Ok(qemu)

@@ -102,6 +102,23 @@ fn a_guest_that_takes_qemu_over_reaches_nothing_of_the_host_or_another_vm() {
     assert!(error.contains("Failed to fork"), "{error}");
 }
 
+/// Shrinking it would fault the agent, and growing it would take other guests' room.
+#[test]
+fn a_guest_that_takes_qemu_over_cannot_resize_its_ram_file() {
+    let (guest, home) = (Guest::new("read"), Home::new());
+    let vmm = guest.launch(&home, false, &[]).unwrap();
+    let (ram, uid) = (fs::metadata(home.ram()).unwrap(), status(&*vmm, "Uid:"));
+    for descriptor in fs::read_dir(format!("/proc/{}/fd", vmm.attachment().pid)).unwrap() {
+        let file = fs::metadata(descriptor.unwrap().path()).unwrap();
+        assert_ne!((file.dev(), file.ino()), (ram.dev(), ram.ino()), "it has the file open");
+    }
+    assert!(!uid.starts_with(&ram.uid().to_string()), "it could change the file's mode");
+    let backend = json!({ "type": "file", "data": { "out": home.ram() } });
+    let opened =
+        take_over(vmm, &home).call("chardev-add", json!({ "id": "c", "backend": backend }));
+    assert!(opened.unwrap_err().to_string().contains("Permission denied"));
+}
+
 #[test]
 fn an_image_that_names_another_file_is_refused() {
     let mut guest = Guest::new("read");
