@@ -7,7 +7,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo package try-package test sabotage fuzz inquest openapi lint packages test-packages rust
+.PHONY: bench build demo package try-package test sabotage fuzz inquest paging openapi lint packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -41,6 +41,11 @@ sabotage: rust
 # The independent check of the promises: six fleets side by side, on fresh seeds. See docs/promises.md.
 inquest: build
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab inquest --seed {} --logs target/inquest/{}
+
+# Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
+paging: test-packages
+	cargo build --workspace --locked
+	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored paging::
 
 # Ten minutes for each target, side by side. For less: make fuzz FUZZ_SECONDS=30
 fuzz: rust

@@ -39,7 +39,7 @@ pub fn test(kernel_args: &str, test: impl FnOnce()) {
     }
     let program = env::current_exe().expect("a test can find its own program");
     let name = thread::current().name().expect("a test's thread has its name").to_owned();
-    let script = format!("{} --exact --nocapture {name}", quoted(&program));
+    let script = format!("{} --exact --nocapture --include-ignored {name}", quoted(&program));
     let output = run(kernel_args, &script).unwrap_or_else(|error| panic!("{error:#}"));
     print!("{output}");
     assert!(output.contains("ok. 1 passed"), "the test did not run");

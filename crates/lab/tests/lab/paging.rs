@@ -14,16 +14,21 @@ use decant_lab::verdict::violations;
 use decant_memory::HUGE_PAGE_BYTES;
 use decant_nested::kernel::{self, Cgroup, Migrator};
 
-use crate::support::{Cores, fleet, migrate, options, sandboxed, two_hosts};
+use crate::support::{Cores, PATIENCE, fleet, migrate_within, options, sandboxed, two_hosts};
 
-/// Half of its pages are rewritten. The rest are only read, so that nothing would mend a wrong one.
-const GUEST: &str = "guest = { memory_mib = 16, zero_share = 0.2, group = [
-    { threads = 2, rate = 400, write = 0.9, zero = 0.1, region = [0, 0.5] },
-    { threads = 2, rate = 400 },
-] }";
+/// How hard the kernel is driven.
+struct Pressure {
+    /// Multiplies the guest, its rate of access, the link and each step of swapping.
+    scale: u32,
+    /// Whether the kernel rests for as long as it has worked, so that the hosts get a share of the
+    /// machine however slow it is.
+    rests: bool,
+    /// This only turns a hang into a failure.
+    seconds_a_move: f64,
+}
 
-/// So that a pass over the guest takes two seconds, and many pages are fetched.
-const LINK_GBIT: f64 = 0.05;
+const MODERATE: Pressure = Pressure { scale: 1, rests: true, seconds_a_move: PATIENCE };
+const RELENTLESS: Pressure = Pressure { scale: 2, rests: false, seconds_a_move: 400.0 };
 
 /// With full preemption, the kernel can be interrupted half way through a page's migration.
 const KERNEL_ARGS: &str = "preempt=full";
@@ -32,21 +37,54 @@ type Counts = BTreeMap<String, u64>;
 
 #[test]
 fn huge_pages_survive_migration_swap_and_compaction() {
+    with_huge_pages(&MODERATE);
+}
+
+#[test]
+fn small_pages_survive_migration_swap_and_compaction() {
+    with_small_pages(&MODERATE);
+}
+
+#[test]
+#[ignore = "it takes seven minutes; `make paging` runs it"]
+fn huge_pages_survive_paging_without_a_break() {
+    with_huge_pages(&RELENTLESS);
+}
+
+#[test]
+#[ignore = "it takes seven minutes; `make paging` runs it"]
+fn small_pages_survive_paging_without_a_break() {
+    with_small_pages(&RELENTLESS);
+}
+
+fn with_huge_pages(pressure: &Pressure) {
     in_nested_machine(|| {
-        for counts in move_to_and_fro() {
+        for counts in move_to_and_fro(pressure) {
             assert!(counts["thp_file_alloc"] > 0 && counts["thp_migration_success"] > 0);
         }
     });
 }
 
-#[test]
-fn small_pages_survive_migration_swap_and_compaction() {
+fn with_small_pages(pressure: &Pressure) {
     in_nested_machine(|| {
         kernel::deny_huge_pages().unwrap();
-        for counts in move_to_and_fro() {
+        for counts in move_to_and_fro(pressure) {
             assert_eq!(counts["thp_file_alloc"], 0);
         }
     });
+}
+
+/// Half of the guest's pages are rewritten. The rest are only read, so that nothing would mend a
+/// wrong one. A pass over them takes two seconds on the link, so that many are fetched.
+fn fleet_file(scale: u32) -> String {
+    let (memory_mib, rate) = (16 * scale, 400 * scale);
+    let guest = format!(
+        "guest = {{ memory_mib = {memory_mib}, zero_share = 0.2, group = [
+            {{ threads = 2, rate = {rate}, write = 0.9, zero = 0.1, region = [0, 0.5] }},
+            {{ threads = 2, rate = {rate} }},
+        ] }}"
+    );
+    two_hosts(0.05 * f64::from(scale), &guest)
 }
 
 fn in_nested_machine(test: impl FnOnce()) {
@@ -55,9 +93,9 @@ fn in_nested_machine(test: impl FnOnce()) {
 }
 
 /// Returns what the kernel did during the moves in precopy, and during those in postcopy.
-fn move_to_and_fro() -> [Counts; 2] {
+fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
     progress("starting the hosts");
-    let testbed = Testbed::start(fleet(&two_hosts(LINK_GBIT, GUEST)), options()).unwrap();
+    let testbed = Testbed::start(fleet(&fleet_file(pressure.scale)), options()).unwrap();
     let hosts = Cgroup::create("hosts").unwrap();
     for host in &testbed.hosts {
         hosts.add(host.agent.pid().unwrap() as i32).unwrap();
@@ -70,7 +108,8 @@ fn move_to_and_fro() -> [Counts; 2] {
         for host in ["b", "a"].repeat(2) {
             let goals = Goals { postcopy, streams: 2, max_pause_ms: 8000, ..Goals::default() };
             let order = MigrateVm { destination: Some(host.into()), goals: Some(goals) };
-            let migration = while_paging(&hosts, &mut counts, || migrate(&testbed, &order));
+            let migrate = || migrate_within(pressure.seconds_a_move, &testbed, &order);
+            let migration = while_paging(pressure, &hosts, &mut counts, migrate);
             *counts.entry("remote_faults".into()).or_default() += migration.figures.remote_faults;
             progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
             check_every_page(&testbed);
@@ -102,14 +141,15 @@ fn check_every_page(testbed: &Testbed) {
 /// Runs `work` while the kernel moves the hosts' pages about, and adds what it did to `counts`.
 /// `vmstat` counts the agents' own pages too, so guest RAM has two counts of its own.
 fn while_paging<T: Send>(
+    pressure: &Pressure,
     hosts: &Cgroup,
     counts: &mut Counts,
     work: impl FnOnce() -> T + Send,
 ) -> T {
     let (before, done) = (kernel::vmstat().unwrap(), AtomicBool::new(false));
     let (result, migrated, swapped) = thread::scope(|scope| {
-        let migrated = scope.spawn(|| migrate_until(hosts, &done));
-        let swapped = scope.spawn(|| swap_and_compact_until(hosts, &done));
+        let migrated = scope.spawn(|| migrate_until(pressure, hosts, &done));
+        let swapped = scope.spawn(|| swap_and_compact_until(pressure, hosts, &done));
         // On a thread, so that the other two are stopped even if it panics.
         let result = scope.spawn(work).join();
         done.store(true, Relaxed);
@@ -125,7 +165,7 @@ fn while_paging<T: Send>(
 }
 
 /// Migrates RAM through every mapping of it, the agents' too, since only they map staged pages.
-fn migrate_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
+fn migrate_until(pressure: &Pressure, hosts: &Cgroup, done: &AtomicBool) -> u64 {
     let (mut migrator, mut migrated) = (Migrator::start().unwrap(), 0);
     while !done.load(Relaxed) {
         for (pid, maps) in proc_files(hosts, "maps") {
@@ -134,7 +174,7 @@ fn migrate_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
                 let [start, end] = [(); 2].map(|()| bounds.next().unwrap().unwrap());
                 let chunks = (start..end).step_by(HUGE_PAGE_BYTES);
                 for address in chunks.take_while(|_| !done.load(Relaxed)) {
-                    migrated += then_rest(|| migrator.migrate(pid, address).unwrap());
+                    migrated += pressure.apply(|| migrator.migrate(pid, address).unwrap());
                 }
             }
         }
@@ -142,26 +182,28 @@ fn migrate_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
     migrated
 }
 
-fn swap_and_compact_until(hosts: &Cgroup, done: &AtomicBool) -> u64 {
+fn swap_and_compact_until(pressure: &Pressure, hosts: &Cgroup, done: &AtomicBool) -> u64 {
     let mut swapped = 0;
     while !done.load(Relaxed) {
-        swapped += then_rest(|| {
+        swapped += pressure.apply(|| {
             let before = ram_kib_in_swap(hosts);
-            hosts.swap_out(4).unwrap();
+            hosts.swap_out(4 * u64::from(pressure.scale)).unwrap();
             ram_kib_in_swap(hosts).saturating_sub(before)
         });
-        then_rest(|| kernel::compact().unwrap());
+        pressure.apply(|| kernel::compact().unwrap());
     }
     swapped
 }
 
-/// Sleeps after `work` for as long as it took, so that however slow the machine, the hosts get a
-/// share of it.
-fn then_rest<T>(work: impl FnOnce() -> T) -> T {
-    let started = Instant::now();
-    let result = work();
-    thread::sleep(started.elapsed());
-    result
+impl Pressure {
+    fn apply<T>(&self, work: impl FnOnce() -> T) -> T {
+        let started = Instant::now();
+        let result = work();
+        if self.rests {
+            thread::sleep(started.elapsed());
+        }
+        result
+    }
 }
 
 /// The most that any one mapping of RAM has there.

@@ -53,7 +53,7 @@ pub fn sandboxed_on(cores: usize, test: impl FnOnce()) {
     let _cores = Cores::take(cores);
     let mut command = Sandbox::command(Path::new(LAB));
     command.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
-    command.arg("--nocapture");
+    command.args(["--nocapture", "--include-ignored"]);
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let output = Sandbox::start(command).unwrap().wait().unwrap();
     assert!(text(&output).contains("ok. 1 passed"), "{}", text(&output));
@@ -108,16 +108,24 @@ pub fn boot(fleet: Fleet) -> Arc<Testbed> {
 
 /// Moves `vm`, and returns once the fleet is at rest and the controller knows it.
 pub fn migrate(testbed: &Testbed, order: &MigrateVm) -> Migration {
+    migrate_within(PATIENCE, testbed, order)
+}
+
+pub fn migrate_within(seconds: f64, testbed: &Testbed, order: &MigrateVm) -> Migration {
     let id = testbed.insist(async |api| api.migrate_vm("vm", order).await).unwrap().id;
     let migration = || testbed.insist(async |api| api.migration(id).await).unwrap();
-    eventually("the migration to end", || migration().phase.is_over());
+    within(seconds, "the migration to end", || migration().phase.is_over());
     assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
     assert_eq!(migration().phase, Phase::Completed, "{:?}", migration().failure);
     migration()
 }
 
-pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = clock::now() + PATIENCE;
+pub fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    within(PATIENCE, what, holds);
+}
+
+fn within(seconds: f64, what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = clock::now() + seconds;
     while !holds() {
         assert!(clock::now() < deadline, "timed out waiting for {what}");
         thread::sleep(Duration::from_millis(5));
