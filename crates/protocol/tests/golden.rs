@@ -77,6 +77,8 @@ fn a_frame() {
 fn the_handshake() {
     let offers = ["joint-answers", "lz4"].map(String::from).into();
     let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
+    let is_still_offered = format.offers.is_subset(&Format::ours(ZeroPages::Markers).offers);
+    assert!(is_still_offered, "the first release knows its features by these names");
     let ticket = "000102030405060708090a0b0c0d0e0f".into();
     let hello = Hello {
         format: format.clone(),

@@ -203,6 +203,21 @@ fn a_held_copy_is_settled_by_its_destinations_word() {
 }
 
 #[test]
+fn a_guest_that_its_vmm_has_stopped_is_as_alive_as_one_that_runs() {
+    let (mut script, _) = in_doubt();
+    script.says("b", Some((VmState::Paused, 2)), None);
+    let refusal = script.fleet.release_vm("vm", ReleaseVm { resume: true });
+    assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
+    assert_eq!(script.step(), release(false));
+
+    let mut script = Script::new();
+    script.says("a", Some((VmState::Paused, 1)), None);
+    script.says("b", Some((Failed, 9)), None);
+    let [vm] = script.fleet.vms().try_into().unwrap();
+    assert_eq!((&*vm.host, vm.state), ("a", VmState::Paused));
+}
+
+#[test]
 fn a_held_copy_does_not_linger_behind_a_successor_that_died_with_no_record_of_the_move() {
     let mut script = Script::new();
     script.says("a", Some((Held, 2)), None);
