@@ -42,6 +42,10 @@ use crate::record::{Record, Step};
 /// The most bulk streams that a migration may have.
 pub const MAX_STREAMS: u8 = 64;
 
+/// A peer that tells a step while a driver has this many inputs waiting loses its connection. An
+/// honest one tells a few in a session, and tells its latest again on a new connection.
+const MAX_INBOX: usize = 4096;
+
 /// Ended migrations that are kept for people to look at.
 const HISTORY: usize = 64;
 

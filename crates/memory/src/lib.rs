@@ -11,6 +11,7 @@ mod final_bits;
 mod mapping;
 mod procfs;
 mod ram;
+mod sigbus;
 mod tracker;
 mod userfault;
 mod view;
@@ -59,6 +60,12 @@ pub enum Error {
     /// The tmpfs has no room.
     #[error("the tmpfs that holds guest memory is full: free some of it, or enlarge it")]
     Full,
+    /// Part of the RAM file could not be accessed.
+    #[error(
+        "part of the guest's RAM file is gone: its VMM has truncated it or punched a hole in it, \
+         or swap has failed; stop the VM"
+    )]
+    Damaged,
     /// The guest's mapping is gone, or no longer tracked.
     #[error("the guest's writes are no longer tracked; its process has probably exited")]
     Untracked,

@@ -24,7 +24,7 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
-    /// Maps `file`, which must not shrink while it is mapped.
+    /// Maps `file`, in which an access past the end raises `SIGBUS` if it shrinks.
     pub fn new(file: &File) -> io::Result<Self> {
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
         let protection = ProtFlags::READ | ProtFlags::WRITE;

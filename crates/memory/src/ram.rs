@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use decant_protocol::{PAGE_BYTES, Page, Span};
@@ -11,13 +11,16 @@ use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
 use crate::procfs::FileId;
+use crate::sigbus::Guarded;
 use crate::{Error, Mapping, cachestat};
 
 /// A RAM file and a mapping of it.
+///
+/// The VMM can take pages from under a copy. Call [`check`](Self::check) before relying on one.
 #[derive(Debug)]
 pub struct Ram {
     file: File,
-    mapping: Mapping,
+    mapping: Guarded,
     all: Span,
 }
 
@@ -29,7 +32,7 @@ impl Ram {
             let mapping = Mapping::new(&file)?;
             match Page::try_from(mapping.size() / PAGE_BYTES) {
                 Ok(pages) if mapping.size() % PAGE_BYTES == 0 => {
-                    Ok(Self { file, mapping, all: Span::new(0, pages) })
+                    Ok(Self { file, mapping: Guarded::new(mapping), all: Span::new(0, pages) })
                 }
                 _ => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
             }
@@ -45,23 +48,39 @@ impl Ram {
     /// Copies pages out. Reading a hole fills it, so look for holes first.
     pub fn read(&self, span: Span, into: &mut [u8]) {
         assert_eq!(into.len(), span.bytes().len());
-        self.mapping.read(span.bytes().start, into);
+        self.mapping.access(|mapping| mapping.read(span.bytes().start, into));
+    }
+
+    /// Copies pages out with a system call, which is slower but fills no hole.
+    pub fn read_sparse(&self, span: Span, into: &mut [u8]) {
+        assert_eq!(into.len(), span.bytes().len());
+        if self.file.read_exact_at(into, span.bytes().start as u64).is_err() {
+            self.mapping.set_faulted();
+        }
+    }
+
+    /// Fails if any copy so far, by any thread, may have missed the file.
+    pub fn check(&self) -> Result<(), Error> {
+        if self.mapping.has_faulted() { Err(Error::Damaged) } else { Ok(()) }
     }
 
     /// Copies pages in. They must have been [allocated](Self::allocate).
     pub fn write(&self, span: Span, from: &[u8]) {
         assert_eq!(from.len(), span.bytes().len());
-        self.mapping.write(span.bytes().start, from);
+        self.mapping.access(|mapping| mapping.write(span.bytes().start, from));
     }
 
     /// Stores zeros in pages that have been [allocated](Self::allocate).
     pub fn zero(&self, span: Span) {
-        self.mapping.zero(span.bytes());
+        self.mapping.access(|mapping| mapping.zero(span.bytes()));
     }
 
     /// Gives pages their memory, so that writing them cannot fail.
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
-        self.mapping.populate(span.bytes()).map_err(|cause| match Errno::from_io_error(&cause) {
+        let populated = self.mapping.access(|mapping| mapping.populate(span.bytes()));
+        let is_cut_off = || self.file.metadata().is_ok_and(|it| it.len() < span.bytes().end as u64);
+        populated.map_err(|cause| match Errno::from_io_error(&cause) {
+            Some(Errno::FAULT) if is_cut_off() => Error::Damaged,
             Some(Errno::FAULT) => Error::Full,
             _ => Error::trying("allocate guest memory")(cause),
         })
@@ -85,7 +104,7 @@ impl Ram {
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        rustix::fs::fallocate(&self.file, punch, 0, self.mapping.size() as u64)
+        rustix::fs::fallocate(&self.file, punch, 0, self.all.bytes().end as u64)
             .map_err(Error::trying("empty the guest's memory"))
     }
 }

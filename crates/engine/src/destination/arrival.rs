@@ -19,7 +19,7 @@ use super::session::Session;
 use super::stage::{self, Stage};
 use crate::link::Link;
 use crate::silence::{Ear, TICK};
-use crate::{Move, haste, net};
+use crate::{Move, haste};
 
 /// Threads that allocate ahead of the streams, and publish ahead of the guest.
 const CHORE_THREADS: usize = 4;
@@ -47,6 +47,7 @@ pub struct Arrival {
     soon: Queue,
     later: Queue,
     forecast: Mutex<Forecast>,
+    has_state: AtomicBool,
     closed: AtomicBool,
 }
 
@@ -71,6 +72,7 @@ impl Arrival {
             soon,
             later,
             forecast: Mutex::default(),
+            has_state: false.into(),
             closed,
         });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
@@ -92,6 +94,19 @@ impl Arrival {
         _ = self.inbox.send(input);
     }
 
+    pub fn is_inbox_full(&self) -> bool {
+        self.inbox.len() >= crate::MAX_INBOX
+    }
+
+    /// Hands the driver the first device state that comes. There is only one pause.
+    pub fn load(&self, state: Vec<u8>) {
+        if !self.has_state.swap(true, Ordering::Relaxed) {
+            self.report(Input::State(state));
+            // The source answers no fetch before the pause.
+            self.repeat_faults();
+        }
+    }
+
     pub fn close(&self) {
         self.closed.store(true, Ordering::Relaxed);
     }
@@ -101,14 +116,12 @@ impl Arrival {
     }
 
     /// Places a frame of pages. Gives those whose deltas were refused.
-    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, net::Error> {
+    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, stage::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
-        let placed = match self.with_room(is_full, || self.stage.place(pages, hasher)) {
-            Ok(placed) => placed,
-            Err(stage::Error::Frame(malformed)) => return Err(malformed.into()),
-            Err(stage::Error::Memory(error)) => return Err(self.fail(error)),
-        };
-        if self.stage.is_whole() {
+        let placed = self.with_room(is_full, || self.stage.place(pages, hasher))?;
+        self.stage.memory().ram.check()?;
+        // Any input wakes the driver, which then looks for itself.
+        if self.stage.is_whole() && self.inbox.is_empty() {
             self.report(Input::Whole);
         }
         let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
@@ -116,7 +129,7 @@ impl Arrival {
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
             // A chunk that was kept only in part is one that the guest has been writing.
             let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
-            _ = queue.0.send(Chore::Publish(spans[0].start));
+            self.enqueue(queue, Chore::Publish(spans[0].start));
         }
         if placed.stale > 0 || !placed.refused.is_empty() {
             self.this.figures(|figures| {
@@ -125,13 +138,6 @@ impl Arrival {
             });
         }
         Ok(placed.refused)
-    }
-
-    /// Ends the attempt, and gives the error with which to end a connection.
-    pub fn fail(&self, error: decant_memory::Error) -> net::Error {
-        let echo = std::io::Error::other(error.to_string());
-        self.report(Input::Failed(error.into()));
-        echo.into()
     }
 
     /// Makes every thread that waits for a page fault again.
@@ -151,7 +157,15 @@ impl Arrival {
         self.forecast
             .lock()
             .advance(arrived)
-            .for_each(|page| _ = self.later.0.send(Chore::Allocate(page)));
+            .for_each(|page| self.enqueue(&self.later, Chore::Allocate(page)));
+    }
+
+    /// Drops the chore if the queue has two for every chunk already. A page that is needed is then
+    /// allocated or published on demand.
+    fn enqueue(&self, (queue, _): &Queue, chore: Chore) {
+        if queue.len() < 2 * self.stage.all().len().div_ceil(CHUNK_PAGES) as usize {
+            _ = queue.send(chore);
+        }
     }
 
     /// Answers a fault if its page is final, and says whether it was. Its neighbours follow.
@@ -160,7 +174,7 @@ impl Arrival {
         if answered {
             self.waits.lock().end(page, Instant::now());
             if self.stage.has_hidden(page) {
-                _ = self.soon.0.send(Chore::Publish(page));
+                self.enqueue(&self.soon, Chore::Publish(page));
             }
         }
         Ok(answered)

@@ -141,7 +141,7 @@ impl Driver {
             // A guest that has all its pages no longer needs the source, whatever becomes of it.
             Input::Heard(..) if self.step == Step::Running && self.is_whole() => {}
             Input::Heard(peer, reason) => self.suffer(Event::Heard(peer), Error::from_peer(reason)),
-            Input::State(state) if self.step == Step::Receiving && self.hurry.is_none() => {
+            Input::State(state) if self.step == Step::Receiving => {
                 self.hurry = Some(self.host.link.hurry());
                 self.ask_vmm("load", Input::Loaded, move |guest| Ok(guest.vmm.load(&state)?));
             }
@@ -170,7 +170,8 @@ impl Driver {
         let Some(arrival) = self.arrival.clone().filter(|_| !self.step.is_over()) else { return };
         if self.is_whole() && !std::mem::replace(&mut self.released, true) {
             // Every page is right, so the guest may see them all, without their being published.
-            if let Err(error) = arrival.stage.memory().view.reveal_all() {
+            let GuestMemory { ram, view, .. } = arrival.stage.memory();
+            if let Err(error) = ram.check().and_then(|()| view.reveal_all()) {
                 return self.suffer(Event::Failed, error.into());
             }
             arrival.waits.lock().end_all(Instant::now());

@@ -2,9 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-/// Above TCP's shortest retransmission timeout, so that one lost packet replaces nothing.
-const TIMEOUT: Duration = Duration::from_millis(500);
-
 #[derive(Default)]
 pub struct FetchTimer {
     unanswered: u32,
@@ -23,8 +20,9 @@ impl FetchTimer {
         self.since = (self.unanswered > 0).then_some(now);
     }
 
-    pub fn has_expired(&self, now: Instant) -> bool {
-        self.since.is_some_and(|since| now - since > TIMEOUT)
+    /// For how long fetches have waited with no answer to any.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.since.map_or(Duration::ZERO, |since| now - since)
     }
 }
 
@@ -33,14 +31,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn expires_only_while_fetches_wait_and_none_is_answered() {
+    fn runs_only_while_fetches_wait_and_none_is_answered() {
         let (mut timer, start) = (FetchTimer::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         (0..3).for_each(|fetch| timer.on_fetch(at(200 * fetch)));
-        assert!(!timer.has_expired(at(499)) && timer.has_expired(at(501)));
+        assert_eq!(timer.waited(at(500)).as_millis(), 500);
         timer.on_answer(2, at(600));
-        assert!(!timer.has_expired(at(1099)) && timer.has_expired(at(1101)));
+        assert_eq!(timer.waited(at(1100)).as_millis(), 500);
         timer.on_answer(1, at(1200));
-        assert!(!timer.has_expired(at(9000)));
+        assert_eq!(timer.waited(at(9000)), Duration::ZERO);
     }
 }

@@ -9,7 +9,7 @@ use super::stage::Memory;
 use crate::{Error, Guest};
 
 pub struct GuestMemory {
-    ram: Ram,
+    pub ram: Ram,
     pub view: GuestView,
     pub finals: FinalBits,
 }

@@ -1,8 +1,9 @@
 //! The destination's end of one session's connections.
 //!
-//! Any connection may carry any frame, and losing one ends no other. Acknowledgements and steps go
-//! on the connection that the source names as the control connection. Fetches go on the urgent
-//! connection, or on the control connection while there is no urgent one that answers.
+//! Any connection may carry any frame, and losing one ends no other, unless the source lacks the
+//! `failover` feature. Acknowledgements and steps go on the connection that the source names as the
+//! control connection. Fetches go on the urgent connection, or on the control connection while there
+//! is no urgent one that answers.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -22,9 +23,13 @@ use parking_lot::{Condvar, Mutex};
 use super::arrival::Arrival;
 use super::driver::Input;
 use super::fetch_timer::FetchTimer;
+use super::stage;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{MAX_STREAMS, Move, haste, record, silence};
+
+/// Above TCP's shortest retransmission timeout, so that one lost packet replaces nothing.
+const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Session {
     id: u64,
@@ -130,8 +135,11 @@ impl Session {
         self.emptied.notify_all();
         if self.arrival().is_some() && !self.lanes.lock().closed {
             tracing::info!(?lane, %error, "a connection ended");
-            if let Lane::Bulk(stream) = lane {
-                self.tell(&ToSource::StreamLost(stream));
+            match lane {
+                Lane::Bulk(stream) => self.tell(&ToSource::StreamLost(stream)),
+                // Only a new session makes such a source resend the answers that were lost.
+                Lane::Control | Lane::Urgent if !self.can_fail_over => self.close(),
+                Lane::Control | Lane::Urgent => {}
             }
         }
     }
@@ -167,8 +175,10 @@ impl Session {
 
     /// Stops using an urgent connection that does not answer.
     pub fn check_urgent(&self) {
-        let now = Instant::now();
-        if !matches!(&self.lanes.lock().urgent, Urgent::Open(_, timer) if timer.has_expired(now)) {
+        // Without failover the whole session goes with it, which is worth a longer wait.
+        let timeout = if self.can_fail_over { URGENT_TIMEOUT } else { silence::CONNECTION };
+        let has_expired = |timer: &FetchTimer| timer.waited(Instant::now()) > timeout;
+        if !matches!(&self.lanes.lock().urgent, Urgent::Open(_, timer) if has_expired(timer)) {
             return;
         }
         tracing::warn!("the urgent connection has stalled");
@@ -255,13 +265,13 @@ impl Session {
                     if message == ToDestination::MoveControl {
                         receiver.allow_large_messages();
                     }
-                    self.handle(message, sender);
+                    self.handle(message, sender)?;
                 }
             }
         }
     }
 
-    fn handle(&self, message: ToDestination, sender: &Sender) {
+    fn handle(&self, message: ToDestination, sender: &Sender) -> Result<(), Malformed> {
         let arrival = self.arrival();
         if let Some(arrival) = &arrival {
             arrival.ear.hear();
@@ -276,6 +286,9 @@ impl Session {
                     retired.close();
                 }
             }
+            (ToDestination::Step(..), Some(arrival)) if arrival.is_inbox_full() => {
+                return Err(Malformed::Invalid("it repeats its step without end"));
+            }
             (ToDestination::Step(peer, reason), arrival) => {
                 if let Some(arrival) = arrival {
                     arrival.report(Input::Heard(peer, reason));
@@ -288,18 +301,32 @@ impl Session {
             (ToDestination::Allocate(stretches), Some(arrival)) => {
                 arrival.allocate_ahead(&stretches)
             }
-            (ToDestination::State(state), Some(arrival)) => {
-                arrival.report(Input::State(state));
-                // The source answers no fetch before the pause.
-                arrival.repeat_faults();
-            }
+            (ToDestination::State(state), Some(arrival)) => arrival.load(state),
             (ToDestination::Allocate(_) | ToDestination::State(_), None) => {}
         }
+        Ok(())
     }
 
-    fn place(&self, header: Header, body: &[u8], sender: &Sender) -> Result<(), Error> {
+    /// A failure of this host's memory ends the attempt, but not the connection, which may be the
+    /// one that has to tell the source why.
+    fn place(&self, header: Header, body: &[u8], sender: &Sender) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
         arrival.ear.hear();
+        match self.place_in(&arrival, header, body, sender) {
+            Ok(()) => {}
+            Err(stage::Error::Frame(malformed)) => return Err(malformed),
+            Err(stage::Error::Memory(error)) => arrival.report(Input::Failed(error.into())),
+        }
+        Ok(())
+    }
+
+    fn place_in(
+        &self,
+        arrival: &Arrival,
+        header: Header,
+        body: &[u8],
+        sender: &Sender,
+    ) -> Result<(), stage::Error> {
         let pages = Pages::parse(body, header.round, arrival.stage.all().end)?;
         if header.batch != BatchId::default() {
             self.tell(&match arrival.place(&pages, self.hasher.as_ref())? {
@@ -314,7 +341,7 @@ impl Session {
         let (refused, mut answered) = (arrival.place(&pages, self.hasher.as_ref())?, 0);
         // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
         for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
-            arrival.answer(page).map_err(|error| arrival.fail(error))?;
+            arrival.answer(page)?;
             answered += 1;
         }
         if let Urgent::Open(urgent, timer) = &mut self.lanes.lock().urgent

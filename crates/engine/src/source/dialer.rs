@@ -86,6 +86,10 @@ impl Dialer {
         _ = self.inbox.send(input);
     }
 
+    pub fn is_inbox_full(&self) -> bool {
+        self.inbox.len() >= crate::MAX_INBOX
+    }
+
     pub fn on_pong(&self) {
         *self.last_pong.lock() = Some(Instant::now());
     }

@@ -175,6 +175,9 @@ impl Driver {
         if self.paused_at.is_some_and(|at| at.elapsed() > LONGEST_PAUSE) {
             self.suffer(Event::Abort, Error::PauseTooLong(LONGEST_PAUSE));
         }
+        if let Some(Err(error)) = self.outbox.as_ref().map(|outbox| outbox.reader.check()) {
+            self.suffer(Event::Abort, error);
+        }
         if !self.is_guest_alive() {
             self.suffer(Event::GuestExited, decant_vmm::Error::Exited.into());
         }

@@ -36,9 +36,9 @@ impl Reader {
         Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
     }
 
-    /// Copies a page that is not a hole.
+    /// Copies a page that is not known to be a hole.
     pub fn copy(&self, page: Page, into: &mut [u8; PAGE_BYTES]) {
-        self.ram.read(Span::page(page), into);
+        self.read_page(Span::page(page), into);
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder.
@@ -47,7 +47,7 @@ impl Reader {
         for &run in &batch.runs {
             if run.fill == Fill::Data {
                 for page in run.span.split(1) {
-                    let copy = |into: &mut [u8]| self.ram.read(page, into);
+                    let copy = |into: &mut [u8]| self.read_page(page, into);
                     body.page_or_delta(page, self.elide_zeros, copy, |copy| {
                         encoder?.encode(batch, page.start, copy)
                     });
@@ -56,5 +56,15 @@ impl Reader {
                 body.mark(run);
             }
         }
+    }
+
+    /// Fails if what has been read so far may be wrong.
+    pub fn check(&self) -> Result<(), Error> {
+        Ok(self.ram.check()?)
+    }
+
+    /// Without markers no holes are looked for, so any page may be one.
+    fn read_page(&self, page: Span, into: &mut [u8]) {
+        if self.elide_zeros { self.ram.read(page, into) } else { self.ram.read_sparse(page, into) }
     }
 }

@@ -169,11 +169,12 @@ impl Streams<'_> {
         Ok(())
     }
 
-    /// Says whether the pages may be sent. A held copy may have been resumed while they were read.
+    /// Says whether the pages may be sent. While they were read, a held copy may have been resumed,
+    /// or the RAM file truncated.
     fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
         let encoder = self.features.contains(delta::FEATURE).then_some(&self.dialer.deltas);
         self.outbox.reader.read(batch, body, encoder);
-        !self.dialer.this.is_released()
+        !self.dialer.this.is_released() && self.outbox.reader.check().is_ok()
     }
 
     fn read(
@@ -217,12 +218,16 @@ impl Streams<'_> {
                     _ = self.events.send(Event::Pong { from, rtt, has_arrivals });
                 }
                 self.dialer.on_pong();
-                if !self.outbox.has_unacknowledged() {
+                // With no connection that could carry pages, none is ever unacknowledged.
+                if pool.idlest(false).is_some() && !self.outbox.has_unacknowledged() {
                     self.dialer.progress.hear();
                 }
             }
             ToSource::Placed(batch) => self.on_placed(&mut pool, batch, &[]),
             ToSource::Refused(batch, pages) => self.on_placed(&mut pool, batch, &pages),
+            ToSource::Step(..) if self.dialer.is_inbox_full() => {
+                return Err(Malformed::Invalid("it repeats its step without end").into());
+            }
             ToSource::Step(peer, reason) => self.dialer.report(Input::Heard(peer, reason)),
             ToSource::StreamLost(stream) => pool.remove(stream),
             ToSource::UrgentStalled => pool.remove_urgent(),

@@ -2,11 +2,14 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::thread;
+use std::time::Duration;
 
 use decant_api::Postcopy;
 use decant_engine::Custody;
 use decant_protocol::StreamId;
 use decant_protocol::handshake::Lane;
+use decant_protocol::message::ToDestination;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -65,12 +68,18 @@ fn the_source_gets_in_despite(addresses: u32) {
         let _after = flood(port, addresses);
         for (lane, peer) in &mut peers {
             peer.greet(&hello(&pair.attempt, *lane));
-            // A stream may be refused, since this session is not kept alive. But it was heard.
-            assert!(peer.reply().is_some(), "{lane:?} was kept out");
+            assert!(matches!(peer.reply(), Some(Ok(_))), "{lane:?} was kept out");
         }
         peers
     };
-    let _control = dial(vec![Lane::Control]);
+    let (_, mut control) = dial(vec![Lane::Control]).remove(0);
+    // As a source does, or the destination would give the attempt up.
+    thread::spawn(move || {
+        while control.listen().is_some() {
+            control.tell(&ToDestination::Ping);
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
     dial((0..16).map(|number| Lane::Bulk(StreamId(number))).collect());
 }
 

@@ -2,14 +2,17 @@
 //! them that can hold any frame. Creating a userfaultfd needs root.
 
 mod crowds;
+mod floods;
 mod guest;
 mod handover;
 mod holes;
 mod impostors;
 mod nonsense;
+mod old_peers;
 mod ordering;
 mod pair;
 mod peer;
 mod progress;
+mod ram_file;
 mod revocation;
 mod wiretap;

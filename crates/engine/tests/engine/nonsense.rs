@@ -8,15 +8,16 @@ use decant_engine::{Custody, Move};
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
-use decant_protocol::message::{self, ToDestination, ToSource};
+use decant_protocol::message::{self, Fetch, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Round, Span, StreamId};
 
 use crate::guest::PAGES;
+use crate::old_peers::first_release;
 use crate::pair::{FILLED, INITIAL, Moves, Pair, loopback, until};
 use crate::peer::{BULK, Peer, hello, label, poison};
 
-fn join(pair: &Pair, lane: Lane) -> Peer {
+pub fn join(pair: &Pair, lane: Lane) -> Peer {
     let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
     peer.greet(&hello(&pair.attempt, lane));
     peer.reply().unwrap().unwrap();
@@ -78,6 +79,21 @@ fn a_malformed_frame_ends_its_connection_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn only_the_control_connection_takes_large_messages() {
+    let pair = Pair::new(Postcopy::Auto);
+    let _into = pair.receive();
+    for lane in [Lane::Control, Lane::Urgent, BULK] {
+        let control = join(&pair, Lane::Control);
+        let mut peer = if lane == Lane::Control { control } else { join(&pair, lane) };
+        peer.tell(&ToDestination::Allocate(vec![Span::new(u32::MAX, u32::MAX); 400_000]));
+        peer.tell(&ToDestination::Ping);
+        let pong = message::encode(&ToSource::Pong { has_arrivals: false });
+        let is_answered = std::iter::from_fn(|| peer.listen()).any(|(_, body)| body == pong);
+        assert_eq!(is_answered, lane == Lane::Control, "{lane:?}");
+    }
+}
+
+#[test]
 fn the_longest_greeting_is_refused_like_any_other() {
     let pair = Pair::new(Postcopy::Auto);
     let into = pair.receive();
@@ -92,7 +108,7 @@ fn the_longest_greeting_is_refused_like_any_other() {
 
 /// Starts the source against a destination that gives every connection `reply` and acknowledges no
 /// page, so that the guest is never paused. Also gives those connections, as they come.
-fn false_destination(pair: &Pair, reply: Reply) -> (Move, mpsc::Receiver<(Lane, Peer)>) {
+pub fn false_destination(pair: &Pair, reply: Reply) -> (Move, mpsc::Receiver<(Lane, Peer)>) {
     let listener = TcpListener::bind(loopback(0)).unwrap();
     let (out, label) = (pair.send(listener.local_addr().unwrap()), label(&pair.attempt));
     let (accepted, connections) = mpsc::channel();
@@ -127,12 +143,18 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
         ToSource::Finals(vec![u64::MAX; 3]),
     ];
     let steps = Step::ALL.map(|step| ToSource::Step(step, None));
-    let control = control.iter().chain(&steps).map(|it| (Lane::Control, message::encode(it)));
-    let urgent =
-        [1, PAGES, u32::MAX].map(|page| (Lane::Urgent, message::encode(&ToSource::Fetch(page))));
-    for (lane, body) in control.chain(urgent) {
+    let (new, old) = (Format::ours(ZeroPages::Markers), first_release());
+    let control = control.iter().chain(&steps).map(|it| (&new, Lane::Control, message::encode(it)));
+    let fetches = [1, PAGES, u32::MAX].into_iter().flat_map(|page| {
+        [
+            (&new, Lane::Control, message::encode(&ToSource::Fetch(page))),
+            (&new, Lane::Urgent, message::encode(&ToSource::Fetch(page))),
+            (&old, Lane::Urgent, message::encode(&Fetch(page))),
+        ]
+    });
+    for (format, lane, body) in control.chain(fetches) {
         let pair = Pair::new(Postcopy::Auto);
-        let (out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+        let (out, connections) = false_destination(&pair, Ok(format.clone()));
         let session = 2 + usize::from(pair.attempt.goals.streams);
         let mut peers: Vec<_> = connections.iter().take(session).collect();
         let (_, mut peer) = peers.remove(peers.iter().position(|it| it.0 == lane).unwrap());

@@ -73,13 +73,14 @@ fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
 fn a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch() {
     let pair = Pair::new(Postcopy::Force);
     let (in_flight, written, fetched) = (Flag::default(), Flag::default(), Flag::default());
-    // Another frame is held until this, so that postcopy lasts.
+    // Another frame is held until this, so that postcopy lasts. That frame is the later of the two,
+    // since the page's must not queue behind it.
     let landed = Flag::default();
     let tap = {
         let (in_flight, written, fetched, landed) =
             (in_flight.clone(), written.clone(), fetched.clone(), landed.clone());
         move |frame: &mut Frame| {
-            match (frame.lane, frame.copy_of(PAGE), frame.copy_of(0)) {
+            match (frame.lane, frame.copy_of(PAGE), frame.copy_of(PAGE + 64)) {
                 (Lane::Urgent, Some(1), _) => drop(fetched.raise()),
                 (Lane::Bulk(_), Some(1), _) => {
                     in_flight.raise();
@@ -92,7 +93,7 @@ fn a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch() {
         }
     };
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
-        (0..64).chain([PAGE]).for_each(|page| guest.write(page, 1));
+        (PAGE..=PAGE + 64).for_each(|page| guest.write(page, 1));
         Ok(())
     }));
     let moves = pair.start(tap);

@@ -1,0 +1,119 @@
+//! A peer that has the ticket repeats a message, while the thread that acts on it is busy.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::{env, fs, thread};
+
+use decant_api::{Phase, Postcopy};
+use decant_engine::Settings;
+use decant_protocol::frame::Kind;
+use decant_protocol::handover::{destination, source};
+use decant_protocol::handshake::{Format, Lane, ZeroPages};
+use decant_protocol::message::{self, ToDestination, ToSource};
+use decant_protocol::pages::{Builder, Fill, Run};
+use decant_protocol::{Round, Span};
+
+use crate::guest::PAGES;
+use crate::nonsense::{false_destination, join};
+use crate::pair::{Flag, Pair, until};
+use crate::peer::Peer;
+
+const FLOOD_BYTES: usize = 64 << 20;
+const MAX_GROWTH_KIB: u64 = 16 << 10;
+
+/// Runs the calling test again in a process of its own, so that no other test's memory counts.
+fn alone(test: impl FnOnce()) {
+    const VARIABLE: &str = "DECANT_TEST_ALONE";
+    if env::var_os(VARIABLE).is_some() {
+        return test();
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.env(VARIABLE, "1").args(["--exact", thread::current().name().unwrap()]);
+    let output = command.output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("ok. 1 passed"), "{text}");
+}
+
+/// Each host's driver stops for good at its first change of phase.
+fn with_stuck_drivers() -> Pair {
+    let stick = |settings: &mut Settings| {
+        settings.on_change = Arc::new(|| {
+            if matches!(thread::current().name(), Some("source" | "destination")) {
+                Flag::default().wait("the test ends");
+            }
+        });
+    };
+    Pair::with_settings(Postcopy::Auto, stick, stick)
+}
+
+fn anonymous_kib() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+fn assert_takes_no_memory(mut peer: Peer, frame: &[u8]) {
+    let burst = frame.repeat((1 << 20) / frame.len());
+    let before = anonymous_kib();
+    (0..FLOOD_BYTES / burst.len()).for_each(|_| peer.write(&burst));
+    // Being hung up on shows that all of it has been read.
+    peer.write(&[0; 64]);
+    peer.hear_out();
+    let growth = anonymous_kib().saturating_sub(before);
+    assert!(growth < MAX_GROWTH_KIB, "the engine grew by {growth} KiB");
+}
+
+/// The source first makes every page final, after which no chore is done.
+fn flood_the_destination(kind: Kind, round: Round, body: &[u8]) {
+    let pair = with_stuck_drivers();
+    let into = pair.receive();
+    let mut peer = join(&pair, Lane::Control);
+    until("the driver is stuck", || into.migration().phase == Phase::Active);
+    peer.send(Kind::Pages, Round::FINAL, &zeros(Span::new(0, PAGES)));
+    let frame = peer.seal(kind, round, body);
+    assert_takes_no_memory(peer, &frame);
+}
+
+fn flood_the_destination_with(message: &ToDestination) {
+    flood_the_destination(Kind::Message, Round(0), &message::encode(message));
+}
+
+fn zeros(span: Span) -> Vec<u8> {
+    let mut body = Builder::default();
+    body.mark(Run { span, fill: Fill::Zero });
+    body.finish().to_vec()
+}
+
+#[test]
+fn a_source_cannot_fill_memory_with_device_state() {
+    alone(|| flood_the_destination_with(&ToDestination::State(vec![1; 500_000])));
+}
+
+#[test]
+fn a_source_cannot_fill_memory_with_steps() {
+    alone(|| flood_the_destination_with(&ToDestination::Step(source::Step::Precopy, None)));
+}
+
+#[test]
+fn a_source_cannot_fill_memory_with_requests_to_allocate() {
+    alone(|| flood_the_destination_with(&ToDestination::Allocate(vec![Span::new(0, PAGES)])));
+}
+
+#[test]
+fn a_source_cannot_fill_memory_with_pages_that_have_arrived_already() {
+    alone(|| flood_the_destination(Kind::Pages, Round::FINAL, &zeros(Span::page(0))));
+}
+
+#[test]
+fn a_destination_cannot_fill_memory_with_steps() {
+    alone(|| {
+        let pair = with_stuck_drivers();
+        let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+        let session = 2 + usize::from(pair.attempt.goals.streams);
+        let mut peers: Vec<_> = connections.iter().take(session).collect();
+        let (_, control) = peers.remove(0);
+        let step = message::encode(&ToSource::Step(destination::Step::Receiving, None));
+        let frame = control.seal(Kind::Message, Round(0), &step);
+        assert_takes_no_memory(control, &frame);
+    });
+}

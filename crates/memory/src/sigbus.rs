@@ -1,0 +1,103 @@
+//! Turns `SIGBUS` in a copy to or from guest RAM into a flag.
+//!
+//! A VMM can truncate its RAM file, or punch a hole that a full tmpfs cannot fill, at any moment.
+//! No check beforehand can rule that out, and the signal would end every migration on the host. So
+//! the handler maps a blank page over the one that faulted, and the copy goes on.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ptr;
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
+
+use rustix::mm::{self, MapFlags, ProtFlags};
+
+use crate::{Mapping, PAGE_BYTES};
+
+/// A mapping whose faults are caught.
+#[derive(Debug)]
+pub(crate) struct Guarded {
+    mapping: Mapping,
+    has_faulted: AtomicBool,
+}
+
+thread_local! {
+    /// What this thread is copying to or from. With a constant start and no destructor, a signal
+    /// handler may read it.
+    static IN_USE: Cell<*const Guarded> = const { Cell::new(ptr::null()) };
+}
+
+impl Guarded {
+    pub fn new(mapping: Mapping) -> Self {
+        static HANDLER: Once = Once::new();
+        HANDLER.call_once(install_handler);
+        Self { mapping, has_faulted: false.into() }
+    }
+
+    /// Runs `work`, which may meet blank pages in place of the file's.
+    pub fn access<T>(&self, work: impl FnOnce(&Mapping) -> T) -> T {
+        struct Reset;
+        impl Drop for Reset {
+            fn drop(&mut self) {
+                compiler_fence(Ordering::SeqCst);
+                IN_USE.set(ptr::null());
+            }
+        }
+        IN_USE.set(self);
+        let _reset = Reset;
+        compiler_fence(Ordering::SeqCst);
+        work(&self.mapping)
+    }
+
+    /// Whether any access so far may have met a blank page.
+    pub fn has_faulted(&self) -> bool {
+        // The caller has just read pages, and those loads must not move past this one.
+        std::sync::atomic::fence(Ordering::Acquire);
+        self.has_faulted.load(Ordering::SeqCst)
+    }
+
+    pub fn set_faulted(&self) {
+        self.has_faulted.store(true, Ordering::SeqCst);
+    }
+
+    /// Says whether `address` is in the mapping, and can now be accessed.
+    fn blank(&self, address: usize) -> bool {
+        let start = self.mapping.address() as usize;
+        if !(start..start + self.mapping.size()).contains(&address) {
+            return false;
+        }
+        // First, since other threads will meet the blank page with no signal.
+        self.set_faulted();
+        let page = (address - address % PAGE_BYTES) as *mut c_void;
+        let (protection, flags) =
+            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
+        // SAFETY: this replaces a page of our own mapping, into which no slice points.
+        unsafe { mm::mmap_anonymous(page, PAGE_BYTES, protection, flags) }.is_ok()
+    }
+}
+
+fn install_handler() {
+    // SAFETY: all zeros is a valid `sigaction`, and the handler has the type that `SA_SIGINFO` asks
+    // for. It makes only system calls, and takes no lock.
+    let result = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_sigbus as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO;
+        libc::sigaction(libc::SIGBUS, &raw const action, ptr::null_mut())
+    };
+    assert_eq!(result, 0, "SIGBUS can be handled");
+}
+
+extern "C" fn on_sigbus(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: the kernel passes a valid `info`, and `IN_USE` is set only while its target is borrowed.
+    let (info, in_use) = unsafe { (&*info, IN_USE.get().as_ref()) };
+    // SAFETY: a signal with this code has an address.
+    let address = (info.si_code == libc::BUS_ADRERR).then(|| unsafe { info.si_addr() } as usize);
+    if !in_use.zip(address).is_some_and(|(guarded, address)| guarded.blank(address)) {
+        // SAFETY: both calls are safe in a handler. The signal ends the process once this returns.
+        unsafe {
+            libc::signal(libc::SIGBUS, libc::SIG_DFL);
+            libc::raise(libc::SIGBUS);
+        }
+    }
+}
