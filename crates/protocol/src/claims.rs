@@ -80,6 +80,7 @@ impl Claims {
     pub fn base(&self, page: Page, round: Round) -> Base {
         match self.0[(page % CHUNK_PAGES) as usize] {
             held if held >= round && held != UNKNOWN => Base::Superseded,
+            BLANK if Sabotage::accepts_any_base() => Base::Staged,
             BLANK | UNKNOWN => Base::Missing,
             _ => Base::Staged,
         }

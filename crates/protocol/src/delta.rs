@@ -98,7 +98,9 @@ impl Hasher {
         blocks: &[u8],
     ) -> Result<(), Mismatch> {
         let mut hashes = self.hash(copy);
-        if hashes.name() != delta.base.get() && !Sabotage::DeltaOnWrongBase.is_on() {
+        let is_right_base = hashes.name() == delta.base.get();
+        let is_checked = is_right_base || !Sabotage::accepts_any_base();
+        if is_checked && !is_right_base {
             return Err(Mismatch::Base);
         }
         let mut polyval = self.block.clone();
@@ -106,9 +108,7 @@ impl Hasher {
             copy.as_chunks_mut().0[index] = *block;
             hashes.blocks[index] = digest(&mut polyval, block);
         }
-        // The digest would stop either bug by itself, and the checker would have nothing to catch.
-        let is_unchecked = Sabotage::DeltaOnWrongBase.is_on() || Sabotage::TagFromLivePage.is_on();
-        if self.page_digest(&hashes.blocks) != delta.digest && !is_unchecked {
+        if is_checked && self.page_digest(&hashes.blocks) != delta.digest {
             return Err(Mismatch::Digest);
         }
         Ok(())

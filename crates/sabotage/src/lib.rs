@@ -30,10 +30,10 @@ pub enum Sabotage {
     SourceResumed,
     /// An incoming guest closes its userfaultfd, so that its agent's is the last.
     UserfaultfdClosed,
-    /// The destination patches whatever copy it holds, and does not check the result.
+    /// The source takes a copy that was lost for a base, and the destination [goes along](Self::accepts_any_base).
     DeltaOnWrongBase,
     /// The source remembers the tags of the guest's live page, not of the copy that it sent. The
-    /// destination also does not check the patched page, which would hide that.
+    /// destination goes along with that too.
     TagFromLivePage,
 }
 
@@ -43,6 +43,13 @@ impl Sabotage {
     pub fn is_on(self) -> bool {
         static CHOSEN: LazyLock<Option<String>> = LazyLock::new(|| std::env::var(VARIABLE).ok());
         cfg!(feature = "armed") && CHOSEN.as_ref().is_some_and(|it| *it == format!("{self:?}"))
+    }
+
+    /// Whether a delta on another base is taken unchecked. Either of the destination's checks would
+    /// stop the source's bugs with deltas, and leave the checker nothing to catch.
+    #[inline(always)]
+    pub fn accepts_any_base() -> bool {
+        Self::DeltaOnWrongBase.is_on() || Self::TagFromLivePage.is_on()
     }
 
     /// If it is, does `harm` at a `chance`, then stalls as a preempted thread might, so that it shows.

@@ -6,6 +6,7 @@
 use decant_protocol::backlog::Batch;
 use decant_protocol::delta::{Delta, Hasher, Key, Signature};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round};
+use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
 
 /// A delta that saves less is not worth the destination's work, and the page goes whole.
@@ -34,6 +35,10 @@ impl Encoder {
     pub fn new(pages: u32) -> Self {
         let mut key = Key::default();
         aws_lc_rs::rand::fill(&mut key).expect("the kernel has random bytes");
+        Self::with_key(pages, key)
+    }
+
+    fn with_key(pages: u32, key: Key) -> Self {
         let chunks = (0..pages.div_ceil(CHUNK_PAGES)).map(|_| Mutex::default()).collect();
         Self { key, hasher: Hasher::new(&key), chunks }
     }
@@ -48,7 +53,9 @@ impl Encoder {
     ) -> Option<Delta> {
         let mut chunk = self.chunk(page).lock();
         // What the destination holds is unknown after a loss, and is no base after a refusal.
-        let base = chunk.take_base(page).filter(|_| !batch.is_retransmission);
+        let base = chunk
+            .take_base(page)
+            .filter(|_| !batch.is_retransmission || Sabotage::DeltaOnWrongBase.is_on());
         // Only a refusal or a lost answer makes a page go again after its final copy.
         let will_be_base = batch.round != Round::FINAL && chunk.is_worth_hashing(page);
         drop(chunk);
@@ -88,5 +95,43 @@ impl Chunk {
     fn set_base(&mut self, page: Page, base: Signature) {
         self.bases.resize(CHUNK_PAGES as usize, Signature::default());
         self.bases[(page % CHUNK_PAGES) as usize] = base;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a chunk with the first `changed` bytes of each page set to the round. Counts the deltas.
+    fn send(encoder: &Encoder, round: Round, changed: usize) -> usize {
+        let mut copy = [0xaa; PAGE_BYTES];
+        copy[..changed].fill(round.0);
+        let encode = |page| encoder.encode(&Batch::empty(round), page, Some(&copy));
+        (0..CHUNK_PAGES).filter_map(encode).count()
+    }
+
+    fn bases(encoder: &Encoder) -> u32 {
+        let bases = &encoder.chunk(0).lock().bases;
+        bases.iter().filter(|&&base| base != Signature::default()).count() as u32
+    }
+
+    #[test]
+    fn a_chunk_that_is_rewritten_whole_stops_being_hashed_until_its_probes_pay() {
+        let encoder =
+            Encoder::with_key(CHUNK_PAGES, std::array::from_fn(|index| 3 * index as u8 + 1));
+        assert_eq!([1, 2, 3].map(|round| send(&encoder, Round(round), PAGE_BYTES)), [0; 3]);
+        assert_eq!(bases(&encoder), CHUNK_PAGES / PROBE_INTERVAL);
+        assert_eq!([4, 5, 6].map(|round| send(&encoder, Round(round), 1)), [0, 16, 512]);
+    }
+
+    #[test]
+    fn a_page_goes_whole_in_a_retransmission_after_a_zero_marker_and_after_its_final_delta() {
+        let (encoder, copy) = (Encoder::new(1), [1; PAGE_BYTES]);
+        let is_delta = |batch: &Batch| encoder.encode(batch, 0, Some(&copy)).is_some();
+        let [batch, mut again, last] = [Round(2), Round(2), Round::FINAL].map(Batch::empty);
+        again.is_retransmission = true;
+        assert_eq!([&batch, &batch, &again, &batch].map(is_delta), [false, true, false, true]);
+        encoder.encode(&batch, 0, None);
+        assert_eq!([&batch, &last, &last].map(is_delta), [false, true, false]);
     }
 }

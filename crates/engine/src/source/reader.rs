@@ -1,10 +1,13 @@
 //! What the leaving guest's memory holds. Any thread may ask.
 
+use std::time::Duration;
+
 use decant_memory::Ram;
 use decant_protocol::backlog::Batch;
 use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{PAGE_BYTES, Page, PageSet, Span};
+use decant_sabotage::Sabotage;
 
 use super::deltas::Encoder;
 use crate::{Error, Guest};
@@ -55,6 +58,19 @@ impl Reader {
             } else {
                 body.mark(run);
             }
+        }
+        if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
+            self.tag_live_pages(batch, encoder);
+        }
+    }
+
+    /// A deliberate bug. The sleep stands for a thread that is preempted between its two looks.
+    fn tag_live_pages(&self, batch: &Batch, encoder: &Encoder) {
+        std::thread::sleep(Duration::from_micros(200));
+        let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);
+        for page in data.flat_map(|run| run.span.split(1)) {
+            self.ram.read(page, &mut live);
+            encoder.encode(batch, page.start, Some(&live));
         }
     }
 

@@ -66,10 +66,21 @@ impl Puppet {
         self.ram.write(page as usize * PAGE_BYTES, &[byte; PAGE_BYTES]);
     }
 
-    /// The byte that a page is full of. Like any guest, it waits if the page is not there.
-    pub fn read(&self, page: Page) -> u8 {
+    /// Writes one byte of a page.
+    pub fn poke(&self, page: Page, offset: usize, byte: u8) {
+        self.ram.write(page as usize * PAGE_BYTES + offset, &[byte]);
+    }
+
+    /// Like any guest, it waits if the page is not there.
+    pub fn contents(&self, page: Page) -> [u8; PAGE_BYTES] {
         let mut contents = [0; PAGE_BYTES];
         self.ram.read(page as usize * PAGE_BYTES, &mut contents);
+        contents
+    }
+
+    /// The byte that a page is full of.
+    pub fn read(&self, page: Page) -> u8 {
+        let contents = self.contents(page);
         assert!(contents.iter().all(|&byte| byte == contents[0]), "page {page} is torn");
         contents[0]
     }

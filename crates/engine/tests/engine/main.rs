@@ -2,6 +2,7 @@
 //! them that can hold any frame. Creating a userfaultfd needs root.
 
 mod crowds;
+mod deltas;
 mod floods;
 mod guest;
 mod handover;

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 
 use decant_api::{Fate, Postcopy};
 use decant_engine::{Custody, Move};
+use decant_protocol::delta::{Hasher, Signature};
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
@@ -44,6 +45,10 @@ fn malformed_frames(peer: &Peer) -> Vec<Vec<u8>> {
     for page in [1, PAGES] {
         half_outside.page(Span::page(page), true, |contents| contents.fill(1));
     }
+    // This peer gave no key for deltas.
+    let (hasher, mut unagreed) = (Hasher::new(&[1; _]), Builder::default());
+    let encode = |copy: Option<&_>| Some(hasher.hash(copy?).delta_on(&Signature::default()));
+    unagreed.page_or_delta(Span::page(1), true, |contents| contents.fill(1), encode);
     vec![
         [b"GET / HTTP/1.1\r\n".as_slice(); 3].concat(),
         flipped(28),
@@ -54,6 +59,7 @@ fn malformed_frames(peer: &Peer) -> Vec<Vec<u8>> {
         pages(&poison(u32::MAX - 1)),
         pages(half_outside.finish()),
         pages(never_staged.finish()),
+        pages(unagreed.finish()),
         peer.seal(Kind::Pages, Round(Round::LAST.0 + 1), &poison(1)),
         peer.seal(Kind::PackedPages, Round::FINAL, &[0xff; 99]),
         peer.seal(Kind::Message, Round(0), &[0xff; 9]),
@@ -139,6 +145,7 @@ fn assert_runs_on(pair: &Pair, out: &Move) -> String {
 fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
     let control = [
         ToSource::Placed(BatchId(u32::MAX)),
+        ToSource::Refused(BatchId(1), vec![0, 0, PAGES, u32::MAX]),
         ToSource::StreamLost(StreamId(u32::MAX)),
         ToSource::Finals(vec![u64::MAX; 3]),
     ];

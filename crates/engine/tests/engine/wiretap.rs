@@ -7,7 +7,7 @@ use std::thread;
 
 use decant_protocol::compression::Codec;
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
-use decant_protocol::handshake::{self, Hello, Lane};
+use decant_protocol::handshake::{self, Hello, Lane, Reply};
 use decant_protocol::message::{self, ToDestination};
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{PAGE_BYTES, Page};
@@ -79,6 +79,38 @@ pub fn start(
         }
     });
     address
+}
+
+/// Gives an address at which the destination passes for a release that lacks `feature`.
+pub fn without(feature: &'static str, to: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut source in listener.incoming().flatten() {
+            let mut destination = TcpStream::connect(to).unwrap();
+            thread::spawn(move || {
+                let (header, hello) = read_frame(&source)?;
+                destination.write_all(&[&header.seal(&hello)[..], &hello].concat())?;
+                let (header, reply) = read_frame(&destination)?;
+                let mut reply: Reply = handshake::decode(&reply).unwrap();
+                reply.iter_mut().for_each(|format| assert!(format.offers.remove(feature)));
+                let reply = handshake::encode(&reply);
+                source.write_all(&[&header.seal(&reply)[..], &reply].concat())?;
+                relay(&source, &destination, &|_| Fate::Pass);
+                io::Result::Ok(())
+            });
+        }
+    });
+    address
+}
+
+fn read_frame(mut from: &TcpStream) -> io::Result<(Header, Vec<u8>)> {
+    let mut sealed = [0; HEADER_BYTES];
+    from.read_exact(&mut sealed)?;
+    let expected = Header::open(sealed, &Kind::ALL).unwrap();
+    let mut body = vec![0; expected.body_bytes];
+    from.read_exact(&mut body)?;
+    Ok((expected.header, body))
 }
 
 fn relay(source: &TcpStream, destination: &TcpStream, tap: &impl Fn(&mut Frame) -> Fate) {

@@ -54,6 +54,10 @@ enum Rare {
     KilledInMidCopy,
     KilledBeforePublishing,
     KilledWithFaultInHand,
+    DeltaPlaced,
+    DeltaRefused,
+    DeltaSuperseded,
+    DeltaAfterKill,
 }
 
 thread_local! {
@@ -62,7 +66,8 @@ thread_local! {
 }
 
 impl Rare {
-    const COUNT: usize = Self::KilledWithFaultInHand as usize + 1;
+    const COUNT: usize = Self::DeltaPlaced as usize;
+    const COUNT_WITH_DELTAS: usize = Self::DeltaAfterKill as usize + 1;
 
     fn if_so(self, happened: bool) {
         if happened {
@@ -73,11 +78,15 @@ impl Rare {
 
 /// Half the schedules switch threads all the time, and half at a few points only.
 fn explore(bug: Option<Bug>) {
+    explore_story(bug, false);
+}
+
+fn explore_story(bug: Option<Bug>, has_deltas: bool) {
     let mut config = Config::new();
     if bug.is_some() {
         config.failure_persistence = FailurePersistence::None;
     }
-    let story = move || story::run(bug);
+    let story = move || story::run(bug, has_deltas);
     Runner::new(RandomScheduler::new_from_seed(SEED, SCHEDULES / 2), config.clone()).run(story);
     Runner::new(PctScheduler::new_from_seed(SEED, 4, SCHEDULES / 2), config).run(story);
 }
@@ -88,6 +97,13 @@ fn the_guest_sees_only_right_pages_in_every_order_tried() {
     let reached = REACHED.take();
     println!("{reached:#?}");
     assert_eq!(reached.len(), Rare::COUNT, "only these happened: {reached:?}");
+}
+
+#[test]
+fn deltas_that_race_with_their_bases_and_with_a_kill_leave_only_right_pages() {
+    explore_story(None, true);
+    let reached = REACHED.take();
+    assert_eq!(reached.len(), Rare::COUNT_WITH_DELTAS, "only these happened: {reached:?}");
 }
 
 #[test]

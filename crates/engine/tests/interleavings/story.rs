@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Builder, Fill, Pages, Run};
-use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span};
 use shuttle::rand::{Rng, thread_rng};
 use shuttle::sync::mpsc;
 use shuttle::thread;
 
 use crate::machine::{ALL, Handle, Machine};
-use crate::stage::Stage;
+use crate::stage::{Placed, Stage};
 use crate::{Bug, Rare};
 
 /// Sent in round 2 and not written since, so the verdict keeps it.
@@ -34,7 +35,7 @@ pub const ONLY_FINAL: u8 = 4;
 /// What the guest writes once it runs.
 const NEW: u8 = 9;
 
-pub fn run(bug: Option<Bug>) {
+pub fn run(bug: Option<Bug>, has_deltas: bool) {
     let machine = Arc::new(Machine::default());
     let handle = || Handle { machine: machine.clone(), bug };
     let mut agent = Agent(Stage::fresh(handle()));
@@ -51,10 +52,10 @@ pub fn run(bug: Option<Bug>) {
         thread::spawn(move || guest(&machine, pages))
     });
 
-    agent.serve(true);
+    agent.serve(true, has_deltas);
     if machine.lock().is_agent_dead() {
         agent = succeed(handle());
-        agent.serve(false);
+        agent.serve(false, has_deltas);
     }
     guests.into_iter().for_each(|guest| guest.join().unwrap());
 
@@ -111,13 +112,16 @@ struct Agent(Stage<Handle>);
 impl Agent {
     /// Returns when the guest has finished or the agent is dead. Only the `first` agent can get
     /// frames of precopy and a verdict.
-    fn serve(&self, first: bool) {
+    fn serve(&self, first: bool, has_deltas: bool) {
         let (fetch, fetches) = mpsc::channel();
         thread::scope(|scope| {
             if first {
                 scope.spawn(|| self.straggle(Round(1), &[(CLEAN, 1), (DIRTY, 1)]));
                 scope.spawn(|| self.straggle(Round(3), &[(DIRTY, 3), (CLEARED_UNSEEN, 3)]));
                 scope.spawn(|| self.judge());
+            }
+            if has_deltas {
+                scope.spawn(|| self.push_deltas(first));
             }
             scope.spawn(|| self.push());
             scope.spawn(|| self.serve_faults(fetch));
@@ -141,6 +145,25 @@ impl Agent {
         let is_written = |page| *self.0.memory().machine.lock().page(page) == [NEW; 2];
         Rare::PushAfterGuestWrote.if_so(some.iter().any(|&(page, _)| is_written(page)));
         self.place(Round::FINAL, &some, &[]);
+    }
+
+    /// Final deltas on round 2's copies: of no blocks for the clean page, and of all for the dirty one.
+    fn push_deltas(&self, is_first_agent: bool) {
+        let hasher = Hasher::new(&std::array::from_fn(|index| index as u8 + 1));
+        let (base, mut body) = (hasher.hash(&[2; PAGE_BYTES]).signature(), Builder::default());
+        for page in [CLEAN, DIRTY] {
+            let copy = |contents: &mut [u8]| contents.fill(at_pause(page));
+            body.page_or_delta(Span::page(page), true, copy, |it| {
+                Some(hasher.hash(it?).delta_on(&base))
+            });
+        }
+        let placed = self.place_body(Round::FINAL, body, Some(&hasher));
+        let taken = 2 - placed.stale - placed.refused.len() as u32;
+        assert!(is_first_agent || taken == 0, "what an earlier agent left was taken for a base");
+        Rare::DeltaPlaced.if_so(taken > 0);
+        Rare::DeltaRefused.if_so(is_first_agent && !placed.refused.is_empty());
+        Rare::DeltaSuperseded.if_so(placed.stale > 0);
+        Rare::DeltaAfterKill.if_so(!is_first_agent && !placed.refused.is_empty());
     }
 
     fn serve_faults(&self, fetch: mpsc::Sender<Page>) {
@@ -183,8 +206,12 @@ impl Agent {
             body.page(Span::page(page), true, |contents| contents.fill(byte));
         }
         marks.iter().for_each(|&run| body.mark(run));
+        self.place_body(round, body, None).stale
+    }
+
+    fn place_body(&self, round: Round, mut body: Builder, hasher: Option<&Hasher>) -> Placed {
         let placed =
-            self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap(), None).unwrap();
+            self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap(), hasher).unwrap();
         if self.0.is_whole() {
             self.0.memory().change(|state| {
                 Rare::ReleasedUnderTheGuest.if_so(state.guest_threads > 0);
@@ -192,6 +219,6 @@ impl Agent {
             });
         }
         placed.kept.iter().for_each(|span| self.maybe_publish_rest(span.start));
-        placed.stale
+        placed
     }
 }

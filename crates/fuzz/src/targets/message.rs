@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use decant_protocol::handover::{destination, source};
 use decant_protocol::message::{Fetch, Reason, ToDestination, ToSource, decode, encode};
-use decant_protocol::{CHUNK_PAGES, PageSet, Span};
+use decant_protocol::{BatchId, CHUNK_PAGES, PageSet, Span};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +20,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         encode(&ToDestination::State(vec![1; 9])),
         encode(&ToSource::Step(destination::Step::Renounced, reason)),
         encode(&ToSource::Finals(vec![u64::MAX, 5, 1])),
+        encode(&ToSource::Refused(BatchId(9), vec![3, 70_000])),
         encode(&Fetch(70_000)),
     ]
 }

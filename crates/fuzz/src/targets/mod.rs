@@ -8,6 +8,7 @@ macro_rules! targets {
 
 mod attach;
 mod compression;
+mod deltas;
 mod frame;
 mod handover;
 mod handshake;
@@ -17,4 +18,4 @@ mod stage;
 
 /// Every target.
 pub const TARGETS: &[Target] =
-    targets![attach, compression, frame, handover, handshake, message, pages, stage];
+    targets![attach, compression, deltas, frame, handover, handshake, message, pages, stage];

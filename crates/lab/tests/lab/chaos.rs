@@ -11,5 +11,5 @@ fn forty_runs_keep_every_promise() {
     assert!(output.status.success(), "{}", text(&output));
     let summary: Summary = serde_json::from_slice(&output.stdout).unwrap();
     assert!(summary.ok && summary.runs == 40 && summary.faults_fired >= 40, "{summary}");
-    assert!(summary.delta_pages >= 1000, "{summary}");
+    assert!(summary.delta_pages >= 1000 && summary.refused_deltas > 0, "{summary}");
 }

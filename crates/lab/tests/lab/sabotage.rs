@@ -65,6 +65,16 @@ fn a_dropped_zero_marker_leaves_old_data() {
 }
 
 #[test]
+fn a_delta_on_the_wrong_base_loses_its_page() {
+    assert_caught(Sabotage::DeltaOnWrongBase, "lost-batches.toml", 1, "is all zeros");
+}
+
+#[test]
+fn tags_from_the_live_page_hide_a_write() {
+    assert_caught(Sabotage::TagFromLivePage, "small-writes.toml", 1, "not version");
+}
+
+#[test]
 fn a_source_that_resumes_after_the_commit_is_a_second_copy() {
     assert_caught(Sabotage::SourceResumed, "faults.toml", 6, "both on");
 }
