@@ -204,6 +204,18 @@ impl Outbox {
         self.change(|state| state.next_round = Some(chunks));
     }
 
+    /// Takes chunks off the plan of the first round, if another is planned. They stay owed.
+    pub fn postpone(&self, is_postponed: impl Fn(Span) -> bool) {
+        self.change(|state| {
+            if state.backlog.round() == Round::FIRST
+                && state.next_round.is_some()
+                && let Some(plan) = state.plan()
+            {
+                plan.retain(|&chunk| !is_postponed(chunk));
+            }
+        });
+    }
+
     /// Puts the rest of the round in order of `heat`, and gives the chunk that is now next.
     pub fn reorder(&self, heat: impl Fn(Span) -> u32) -> Option<Span> {
         let mut state = self.state.lock();

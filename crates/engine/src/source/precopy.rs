@@ -134,7 +134,8 @@ impl Precopy<'_> {
             self.outbox.survey()?;
         self.scan = self.scan.min(self.began.elapsed() - elapsed);
         self.leeway = missing.saturating_sub(16 * u64::from(written.len())) / 4;
-        let coldest = self.outbox.reorder(|chunk| heat(&written, chunk));
+        let heat = |chunk| heat(&written, &self.sampler, chunk);
+        let coldest = self.outbox.reorder(heat);
         let cold_left =
             round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
         let outlook = Outlook {
@@ -166,16 +167,18 @@ impl Precopy<'_> {
                 return Err(Error::NotConverging { rounds: round.0, pause });
             }
             Decision::Continue if round_over => {
+                self.outbox.plan(round.next(), coldest_first(&stale, heat));
                 self.end_round();
                 self.round = round.next();
-                self.outbox.plan(self.round, coldest_first(&stale, &written));
             }
             // A busy guest would gain on a link that stood idle during the survey between two rounds.
             Decision::Continue
                 if postcopy == Postcopy::Auto
                     && u64::from(written.len()) > queued.max(FIRST_GAP) =>
             {
-                self.outbox.plan_next(coldest_first(&written, &written));
+                self.outbox.plan_next(coldest_first(&stale, heat));
+                // What else goes stale in the first round then goes again before a nursery goes at all.
+                self.outbox.postpone(|chunk| self.sampler.is_nursery(chunk));
             }
             Decision::Continue => {}
         }
@@ -194,14 +197,14 @@ impl Precopy<'_> {
 }
 
 /// The chunks that hold any of `pages`.
-fn coldest_first(pages: &PageSet, written: &PageSet) -> Vec<Span> {
+fn coldest_first(pages: &PageSet, heat: impl Fn(Span) -> u32) -> Vec<Span> {
     let chunks = pages.bounds().split(CHUNK_PAGES);
     let mut chunks: Vec<_> = chunks.filter(|&chunk| pages.count(chunk) > 0).collect();
-    chunks.sort_by_cached_key(|&chunk| heat(written, chunk));
+    chunks.sort_by_cached_key(|&chunk| heat(chunk));
     chunks
 }
 
-/// Coarse, so that chunks that are about as hot stay in address order.
-fn heat(written: &PageSet, chunk: Span) -> u32 {
-    (written.count(chunk) + 1).ilog2()
+/// Coarse, so that chunks that are about as hot stay in address order. A nursery is above all others.
+fn heat(written: &PageSet, sampler: &Sampler, chunk: Span) -> u32 {
+    (written.count(chunk) + 1).ilog2() + if sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 }
 }

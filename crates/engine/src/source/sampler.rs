@@ -20,18 +20,28 @@ const MIN_STRIDE: u64 = 16;
 /// Pages are compared no more often than this, since it takes a millisecond or two.
 const INTERVAL: Duration = Duration::from_millis(50);
 
+/// A chunk is judged by this many samples around it.
+const NEIGHBOURS: usize = 5;
+
 type Contents = [u8; PAGE_BYTES];
 
+struct Sample {
+    page: Page,
+    copy: Contents,
+    /// How often it was found changed, and how many bytes would have gone again in all.
+    changes: u64,
+    bytes: u64,
+}
+
 pub struct Sampler {
-    copies: Vec<(Page, Contents)>,
+    /// In address order.
+    samples: Vec<Sample>,
     /// How many pages each of those stands for.
     stride: u64,
     /// The unit in which a changed page is sent again.
     block_bytes: usize,
     began: Instant,
     compared: Instant,
-    changed_pages: u64,
-    changed_blocks: u64,
 }
 
 impl Sampler {
@@ -46,10 +56,11 @@ impl Sampler {
         // Odd, so as not to fall in step with the guest's own alignments.
         let stride = pages.div_ceil(SAMPLES).max(MIN_STRIDE) | 1;
         let sample = data.iter().flat_map(|span| span.pages()).step_by(stride as usize);
-        let mut copies: Vec<_> = sample.map(|page| (page, [0; PAGE_BYTES])).collect();
-        copies.iter_mut().for_each(|(page, copy)| read(*page, copy));
-        let (began, compared) = (now, now);
-        Self { copies, stride, block_bytes, began, compared, changed_pages: 0, changed_blocks: 0 }
+        let mut samples: Vec<_> = sample
+            .map(|page| Sample { page, copy: [0; PAGE_BYTES], changes: 0, bytes: 0 })
+            .collect();
+        samples.iter_mut().for_each(|sample| read(sample.page, &mut sample.copy));
+        Self { samples, stride, block_bytes, began: now, compared: now }
     }
 
     /// Compares the pages with their copies, if that is due.
@@ -59,24 +70,35 @@ impl Sampler {
         }
         self.compared = now;
         let mut live = [0; PAGE_BYTES];
-        for (page, copy) in &mut self.copies {
+        for Sample { page, copy, changes, bytes } in &mut self.samples {
             read(*page, &mut live);
             if live != *copy {
                 let blocks = live.chunks(self.block_bytes).zip(copy.chunks(self.block_bytes));
-                self.changed_blocks += blocks.filter(|(live, copy)| live != copy).count() as u64;
-                self.changed_pages += 1;
+                *bytes +=
+                    (blocks.filter(|(live, copy)| live != copy).count() * self.block_bytes) as u64;
+                *changes += 1;
                 *copy = live;
             }
         }
     }
 
+    /// Whether most pages around `chunk` have been rewritten nearly whole, as in a garbage collector's
+    /// nursery. A copy of such a page is soon stale, and is no base for a delta.
+    pub fn is_nursery(&self, chunk: Span) -> bool {
+        let middle = self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2);
+        let around =
+            self.samples.iter().skip(middle.saturating_sub(NEIGHBOURS / 2)).take(NEIGHBOURS);
+        let is_rewritten = |it: &&Sample| 4 * it.bytes > 3 * it.changes * PAGE_BYTES as u64;
+        around.filter(is_rewritten).count() > NEIGHBOURS / 2
+    }
+
     pub fn writes(&self) -> Writes {
-        if self.changed_pages == 0 {
+        let pages: f64 = self.samples.iter().map(|it| it.changes as f64).sum();
+        if pages == 0.0 {
             return Writes::default();
         }
-        let (pages, seconds) =
-            (self.changed_pages as f64, (self.compared - self.began).as_secs_f64());
-        let bytes = self.changed_blocks as f64 * self.block_bytes as f64;
+        let seconds = (self.compared - self.began).as_secs_f64();
+        let bytes: f64 = self.samples.iter().map(|it| it.bytes as f64).sum();
         Writes {
             pages_per_second: pages * self.stride as f64 / seconds,
             resent_share: bytes / pages / PAGE_BYTES as f64,
@@ -107,6 +129,9 @@ mod tests {
             let writes = sampler.writes();
             assert!((99_000.0..101_000.0).contains(&writes.pages_per_second), "{writes:?}");
             assert_eq!(writes.resent_share, share);
+            let is_nursery =
+                [0, 650_000].map(|page| sampler.is_nursery(Span::new(page, page + 512)));
+            assert_eq!(is_nursery, [false, share == 1.0]);
         }
     }
 }
