@@ -27,7 +27,11 @@ struct Up {
 
 impl Up {
     fn start() -> Self {
-        let (file, _cores) = (file(&two_hosts(5.0, BUSY)), Cores::take(1));
+        Self::with(&two_hosts(5.0, BUSY))
+    }
+
+    fn with(fleet: &str) -> Self {
+        let (file, _cores) = (file(fleet), Cores::take(1));
         let mut lab = lab(&["up"])
             .arg(file.path())
             .stdout(Stdio::piped())
@@ -138,6 +142,36 @@ fn a_dry_run_changes_nothing_and_ctrl_c_ends_only_the_waiting() {
     eventually("it to be tidy", || up.vm() == "running on a");
     let story = text(&up.decant("migration show vm"));
     assert!(story.contains("running on a") && story.contains("to try again"), "{story}");
+}
+
+/// A guest that rewrites half its memory, at three fifths of 0.4 Gbit/s.
+const HOT: &str =
+    "guest = { memory_mib = 128, group = [{ region = [0.5, 1], rate = 7300, write = 1 }] }";
+
+#[test]
+fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
+    let up = Up::with(&two_hosts(0.4, HOT));
+    let moved = |command: &str, to: &str| {
+        up.json(command);
+        eventually("it to be tidy", || up.vm() == format!("running on {to}"));
+        let figures = up.json("migration show vm")["figures"].take();
+        (
+            figures["brownout_forecast_us"].as_u64().unwrap() / 1000,
+            text(&up.decant("migration show vm")),
+        )
+    };
+    let (forecast_ms, story) = moved("host drain a --max-brownout none", "b");
+    assert!(
+        forecast_ms > 200 && story.contains("no limit") && !story.contains("missed"),
+        "{story}"
+    );
+
+    up.json("host uncordon a");
+    let (forecast_ms, story) = moved("vm migrate vm", "a");
+    assert!(forecast_ms <= 100 && story.contains("goal 100"), "{story}");
+
+    let (_, story) = moved("vm migrate vm --bandwidth 150mbit", "b");
+    assert!(story.contains("goal missed    the guest writes faster than the link"), "{story}");
 }
 
 #[test]

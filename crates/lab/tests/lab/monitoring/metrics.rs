@@ -73,6 +73,7 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
 
         let id = start_moving(testbed, crawling());
         await_true(r#"sum(decant_agent_migrations{phase="active"}) == 2"#);
+        await_true(r#"decant_agent_brownout_forecast_seconds{vm="vm"} > 1"#);
         let mut names = BTreeSet::from_iter(lint(&Curl::agent(testbed, "a", &monitor())));
         testbed.insist(async |api| api.postcopy(id).await).unwrap();
         await_phase(testbed, id, Phase::Completed);
@@ -86,6 +87,7 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
         await_true(&format!("sum(decant_agent_sent_bytes_total) == {}", figures.sent_bytes));
         let pause_us = figures.pause_us.unwrap();
         await_true(&format!("round(1e6 * sum(decant_agent_pause_seconds_sum)) == {pause_us}"));
+        await_true("sum(decant_agent_brownout_seconds_count) == 1");
 
         let policy = Policy { window_ms: Some(1), ..Policy::default() };
         let start = StartRollout { hosts: vec!["a".into()], policy };

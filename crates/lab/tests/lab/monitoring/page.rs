@@ -58,6 +58,7 @@ fn follow_a_move(testbed: &Testbed, browser: &Browser) {
     browser.await_text("#migration svg", "pause, ");
     browser.await_text("#migration .completed", "completed");
     browser.await_text("#migration svg", "precopy");
+    browser.await_text("#migration", "goal 100 ms");
     for curve in ["remaining", "transfer", "dirty"] {
         browser.await_true(&format!("{} > 1", points(curve)));
     }
