@@ -10,9 +10,10 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use decant_api::agent::{
-    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, Release, Report, Stamp,
+    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Release, Report,
+    Stamp,
 };
-use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec, VmState, openapi};
+use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState, openapi};
 use decant_engine::Move;
 use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines, revocation_routes};
 use decant_trust::{Identity, Principal};
@@ -105,11 +106,17 @@ async fn watch(Reader(agent): Reader) -> Response {
 
 async fn deltas(Reader(agent): Reader, headers: HeaderMap) -> Response {
     let features = headers.get(FEATURES_HEADER).and_then(|value| value.to_str().ok());
-    let knows_paused = features.is_some_and(|list| list.split(',').any(|it| it == PAUSED_FEATURE));
+    let knows = |feature| features.is_some_and(|list| list.split(',').any(|it| it == feature));
+    let (knows_paused, knows_queued) = (knows(PAUSED_FEATURE), knows(QUEUED_FEATURE));
     let mut last = Report::default();
     lines(reports(agent).map(move |mut report| {
         for vm in report.vms.iter_mut().filter(|vm| vm.state == VmState::Paused && !knows_paused) {
             vm.state = VmState::Running;
+        }
+        for it in
+            report.migrations.iter_mut().filter(|it| it.phase == Phase::Queued && !knows_queued)
+        {
+            it.phase = Phase::Setup;
         }
         let delta = Delta::between(&last, &report);
         last = report;

@@ -29,6 +29,9 @@ pub const FEATURES_HEADER: &str = "decant-features";
 /// parse the report, so it is told `running`, with the reason.
 pub const PAUSED_FEATURE: &str = "paused";
 
+/// The feature of understanding [`Phase::Queued`]. A controller that lacks it is told `setup`.
+pub const QUEUED_FEATURE: &str = "queued";
+
 /// The whole truth about one host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {

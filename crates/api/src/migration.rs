@@ -63,7 +63,7 @@ pub struct Goals {
     pub grace_ms: Option<u64>,
     /// Bulk streams, from 1 to 64.
     pub streams: u8,
-    /// A cap on the bytes a second that it sends, before compression. It is lifted at the pause.
+    /// A cap on the bytes a second that it puts on the wire. It is lifted at the pause.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bandwidth: Option<u64>,
 }
@@ -154,6 +154,8 @@ pub struct Channels {
 pub enum Phase {
     /// Connecting.
     Setup,
+    /// Waiting for other migrations to leave the link. Its guest is not tracked.
+    Queued,
     /// Copying memory while the guest runs on the source.
     Active,
     /// The guest is paused and not yet committed.
@@ -172,8 +174,14 @@ pub enum Phase {
 
 impl Phase {
     /// Those that are not over.
-    pub const UNDER_WAY: [Self; 5] =
-        [Self::Setup, Self::Active, Self::Handover, Self::PostcopyActive, Self::PostcopyPaused];
+    pub const UNDER_WAY: [Self; 6] = [
+        Self::Setup,
+        Self::Queued,
+        Self::Active,
+        Self::Handover,
+        Self::PostcopyActive,
+        Self::PostcopyPaused,
+    ];
 
     /// Whether nothing more will happen.
     pub fn is_over(self) -> bool {
@@ -270,6 +278,9 @@ pub struct Figures {
     pub delta_saved_bytes: u64,
     /// Bytes a second that reach the destination, as sent: after compression, and without zero pages.
     pub transfer_rate: u64,
+    /// Bytes a second that the path to the destination carries when it is kept full. 0: not measured.
+    #[serde(default)]
+    pub path_rate: u64,
     /// Bytes a second that the guest makes stale.
     pub dirty_rate: u64,
     /// Each round of precopy.

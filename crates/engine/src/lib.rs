@@ -78,7 +78,6 @@ struct Host {
     format: Format,
     listener: TcpListener,
     link: Link,
-    porters: Arc<net::Porters>,
     moves: Mutex<BTreeMap<MigrationId, Move>>,
     /// The incoming migrations that still take connections.
     arrivals: Mutex<BTreeMap<MigrationId, Arc<Arrival>>>,
@@ -92,7 +91,6 @@ impl Engine {
             net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
         Ok(Self(Arc::new(Host {
             format: Format::ours(settings.zero_pages),
-            porters: net::Porters::start(),
             link: Link::new(settings.bandwidth),
             settings,
             listener,
@@ -200,7 +198,8 @@ impl Host {
                 Step::Source(handover::source::Step::Precopy)
                     | Step::Destination(handover::destination::Step::Receiving)
             );
-            !(is_first_step && matches!(this.migration().phase, Phase::Setup | Phase::Active))
+            !(is_first_step
+                && matches!(this.migration().phase, Phase::Setup | Phase::Queued | Phase::Active))
         });
     }
 

@@ -9,7 +9,7 @@ const [UPPER, LOWER] = [[38, 138], [176, 276]];
 // A rate is taken over at least this long, since bytes are counted a frame at a time.
 const RATE_MS = 250;
 
-const PHASES = { setup: "setup", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
+const PHASES = { setup: "setup", queued: "queued", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
 const FATES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
 
 const MISSES = {
@@ -19,7 +19,7 @@ const MISSES = {
   "slow-postcopy": "postcopy itself was slow",
 };
 const isUnderWay = (phase) => phase in PHASES;
-const isPrecopy = ({ phase }) => phase === "setup" || phase === "active";
+const isPrecopy = ({ phase }) => ["setup", "queued", "active"].includes(phase);
 
 export function showMigrations(migrations, chosen) {
   const line = ({ migration, vm, source, destination, total_bytes, phase }) => {

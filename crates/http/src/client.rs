@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{FEATURES_HEADER, Fence, PAUSED_FEATURE};
+use decant_api::agent::{FEATURES_HEADER, Fence, PAUSED_FEATURE, QUEUED_FEATURE};
 use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
@@ -123,7 +123,8 @@ impl Client {
         if body == "null" {
             body.clear();
         }
-        let mut request = Request::builder().header(FEATURES_HEADER, PAUSED_FEATURE);
+        let features = [PAUSED_FEATURE, QUEUED_FEATURE].join(",");
+        let mut request = Request::builder().header(FEATURES_HEADER, features);
         if let Some(fence) = &self.fence {
             request = request.header(FENCE_HEADER, fence);
         }

@@ -13,7 +13,7 @@ use super::arrival::Arrival;
 use super::memory::{GuestMemory, finals_path};
 use super::session::Session;
 use super::stage::Stage;
-use crate::link::Hurry;
+use crate::link::ArrivalGuard;
 use crate::silence::{self, Silence, TICK};
 use crate::{Custody, Error, Guest, Host, Move, record};
 
@@ -51,8 +51,8 @@ pub struct Driver {
     missing: u32,
     heard_at: Option<Instant>,
     is_stalled: bool,
-    /// From the handover on, the guest's requests must not queue behind this host's own sending.
-    hurry: Option<Hurry>,
+    /// From the handover on, whoever sends to this host should keep its queue short.
+    hurry: Option<ArrivalGuard>,
     released: bool,
     resumed_at: Option<Instant>,
     /// Why the attempt ended.
@@ -87,7 +87,7 @@ impl Driver {
             missing: 0,
             heard_at: None,
             is_stalled: false,
-            hurry: (step == Step::Running).then(|| host.link.hurry()),
+            hurry: (step == Step::Running).then(|| host.link.arrival()),
             released: false,
             resumed_at: None,
             cause: Error::Restarted,
@@ -142,7 +142,7 @@ impl Driver {
             Input::Heard(..) if self.step == Step::Running && self.is_whole() => {}
             Input::Heard(peer, reason) => self.suffer(Event::Heard(peer), Error::from_peer(reason)),
             Input::State(state) if self.step == Step::Receiving => {
-                self.hurry = Some(self.host.link.hurry());
+                self.hurry = Some(self.host.link.arrival());
                 self.ask_vmm("load", Input::Loaded, move |guest| Ok(guest.vmm.load(&state)?));
             }
             Input::Loaded => self.apply(Event::Loaded),

@@ -1,14 +1,14 @@
-//! The host's link, which all its migrations share. The [`scheduler`] decides; this makes threads
-//! wait for it.
+//! The host's link, which all its outgoing migrations share.
+//!
+//! TCP fills the link, and its backpressure is all that limits a writer. The [`scheduler`] puts
+//! migrations in order, with no I/O; this file makes threads wait.
 
-mod crew;
-mod meter;
+mod estimator;
 mod pacer;
 mod path;
 mod scheduler;
-mod turns;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,199 +16,258 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-pub use self::path::Ping;
+pub use self::path::SocketQueues;
+pub use self::scheduler::Writer as WriterState;
 use self::scheduler::{FlowId, Scheduler, Turn};
-pub use self::turns::{Quota, Turns};
 
 #[derive(Clone)]
-pub struct Link(Arc<Mutex<State>>);
+pub struct Link(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    /// Guests in postcopy on this host.
+    arrivals: AtomicUsize,
+}
 
 struct State {
     scheduler: Scheduler,
-    /// The flows that wait for room, not for a time.
-    blocked: BTreeMap<FlowId, Arc<Condvar>>,
+    queues: BTreeMap<FlowId, WaitQueue>,
 }
 
-/// One outgoing migration's bulk traffic. Older flows go first.
+/// One flow's writers that wait for their turn. The first keeps the timer.
+#[derive(Default)]
+struct WaitQueue {
+    /// How to wake each, and the size of its frame.
+    writers: VecDeque<(Arc<Condvar>, usize)>,
+    /// When the first is to ask again.
+    alarm: Option<Instant>,
+    /// The session is closing, so its writers need not wait.
+    is_closed: bool,
+}
+
+/// One outgoing migration's bulk traffic.
 pub struct Flow {
     link: Link,
     id: FlowId,
-    turn: Arc<Condvar>,
-    /// Urgent bytes that the scheduler has yet to hear of. A fault must not wait for its lock.
-    unannounced: AtomicUsize,
+    /// Answers to faults that the scheduler has yet to hear of. A fault must not wait for its lock.
+    urgent_bytes: AtomicUsize,
 }
 
-/// Room for one frame, which is given back when this is dropped.
-pub struct Permit {
-    link: Link,
-    to: IpAddr,
-    bytes: usize,
-    since: Instant,
-    delivered: bool,
+/// One writer thread's place in its flow.
+pub struct Writer<'a> {
+    flow: &'a Flow,
+    state: WriterState,
+    wake: Arc<Condvar>,
 }
 
-/// Keeps the link's queue short, for a guest that is arriving on this host, until it is dropped.
-pub struct Hurry(Link);
+/// Marks a guest as in postcopy on this host, until it is dropped. Its sources then pace.
+pub struct ArrivalGuard(Link);
 
 impl Link {
     /// `cap` is the operator's limit, in bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
-        let scheduler = Scheduler::new(cap, Instant::now());
-        Self(Arc::new(Mutex::new(State { scheduler, blocked: BTreeMap::new() })))
+        let state =
+            State { scheduler: Scheduler::new(cap, Instant::now()), queues: BTreeMap::new() };
+        Self(Arc::new(Shared { state: state.into(), arrivals: 0.into() }))
     }
 
     /// `cap` is a limit for this flow alone, which holds until it is urgent.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
-        let id = self.change(|scheduler, now| scheduler.open(to, cap, now));
-        Flow { link: self.clone(), id, turn: Arc::default(), unannounced: 0.into() }
+        let mut state = self.0.state.lock();
+        let id = state.scheduler.open(to, cap, Instant::now());
+        state.queues.insert(id, WaitQueue::default());
+        Flow { link: self.clone(), id, urgent_bytes: 0.into() }
     }
 
-    pub fn hurry(&self) -> Hurry {
-        self.change(|scheduler, _| scheduler.arrivals += 1);
-        Hurry(self.clone())
-    }
-
-    /// How many threads should write to it.
-    pub fn quota(&self) -> Quota {
-        self.0.lock().scheduler.quota(Instant::now())
+    pub fn arrival(&self) -> ArrivalGuard {
+        self.0.arrivals.fetch_add(1, Ordering::Relaxed);
+        ArrivalGuard(self.clone())
     }
 
     /// Whether a guest that is arriving here depends on short queues.
     pub fn has_arrivals(&self) -> bool {
-        self.0.lock().scheduler.arrivals > 0
+        self.0.arrivals.load(Ordering::Relaxed) > 0
+    }
+}
+
+impl State {
+    /// Lets every writer go whose turn has come, and sets the timers of the rest.
+    fn grant_turns(&mut self, now: Instant) {
+        while self
+            .queues
+            .iter_mut()
+            .any(|(&id, queue)| queue.grant_turn(id, &mut self.scheduler, now))
+        {}
     }
 
-    /// Changes the scheduler, and wakes the flows that this lets through.
-    fn change<T>(&self, change: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
-        let (State { scheduler, blocked }, now) = (&mut *self.0.lock(), Instant::now());
-        let outcome = change(scheduler, now);
-        scheduler.review(now);
-        for (_, turn) in blocked.extract_if(.., |&id, _| scheduler.turn(id, now) != Turn::Blocked) {
-            turn.notify_one();
+    fn queue(&mut self, id: FlowId) -> &mut WaitQueue {
+        self.queues.get_mut(&id).expect("the flow is open")
+    }
+}
+
+impl WaitQueue {
+    /// Says whether a writer was let go.
+    fn grant_turn(&mut self, id: FlowId, scheduler: &mut Scheduler, now: Instant) -> bool {
+        let Some((first, bytes)) = self.writers.front() else { return false };
+        match if self.is_closed { Turn::Now } else { scheduler.turn(id, now) } {
+            Turn::Now => {
+                scheduler.on_writer(id, WriterState::Ready, WriterState::Writing, now);
+                scheduler.on_sent(id, *bytes, now);
+                first.notify_one();
+                self.writers.pop_front();
+                self.alarm = None;
+                return true;
+            }
+            Turn::At(time) if self.alarm.is_none_or(|alarm| time < alarm || alarm <= now) => {
+                self.alarm = Some(time);
+                first.notify_one();
+            }
+            Turn::Blocked => _ = self.alarm.take_if(|alarm| *alarm <= now),
+            Turn::At(_) => {}
         }
-        outcome
+        false
     }
 }
 
 impl Flow {
-    /// Waits up to `patience` for room to send `bytes`. From now until [`rest`](Self::rest), younger
-    /// flows make way for this one.
-    pub fn admit(&self, bytes: usize, patience: Duration) -> Option<Permit> {
-        let deadline = Instant::now() + patience;
-        let mut state = self.link.0.lock();
-        state.scheduler.displaced(self.unannounced.swap(0, Ordering::Relaxed), Instant::now());
-        loop {
-            let now = Instant::now();
-            let until = match state.scheduler.ask(self.id, now) {
-                Turn::Now => break,
-                _ if now >= deadline => return None,
-                Turn::At(time) => time.min(deadline),
-                Turn::Blocked => {
-                    state.blocked.insert(self.id, self.turn.clone());
-                    deadline
-                }
-            };
-            self.turn.wait_until(&mut state, until);
-            state.blocked.remove(&self.id);
-        }
-        drop(state);
-        Some(self.charge(bytes))
+    pub fn writer(&self) -> Writer<'_> {
+        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
+        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
+        Writer { flow: self, state: WriterState::Idle, wake: Arc::default() }
     }
 
-    /// Takes room without waiting for it.
-    pub fn charge(&self, bytes: usize) -> Permit {
-        let (to, since) =
-            self.link.change(|scheduler, now| (scheduler.sent(self.id, bytes, now), now));
-        Permit { link: self.link.clone(), to, bytes, since, delivered: false }
+    /// Says whether it should start to send. If not, it is queued, and should ask again soon.
+    pub fn try_start(&self) -> bool {
+        self.change(|scheduler, now| scheduler.try_start(self.id, now))
+    }
+
+    /// Leaves the queue, whatever is ahead.
+    pub fn dequeue(&self) {
+        self.change(|scheduler, _| scheduler.dequeue(self.id));
+    }
+
+    /// Lets the next in the queue start shortly before this one ends.
+    pub fn set_remaining(&self, bytes: u64) {
+        self.change(|scheduler, _| scheduler.set_remaining(self.id, bytes));
+    }
+
+    /// Whether its guest is about to wait for the link, or does. Urgent flows go first, paced.
+    pub fn set_urgent(&self, urgent: bool) {
+        self.change(|scheduler, now| scheduler.set_urgent(self.id, urgent, now));
     }
 
     /// An answer to a fault has gone ahead of everything.
-    pub fn sent_urgently(&self, bytes: usize) {
-        self.unannounced.fetch_add(bytes, Ordering::Relaxed);
+    pub fn on_sent_urgently(&self, bytes: usize) {
+        self.urgent_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// It has nothing to send for now.
-    pub fn rest(&self) {
-        self.link.change(|scheduler, _| scheduler.rest(self.id));
+    pub fn on_ack(&self, bytes: usize) {
+        self.change(|scheduler, now| {
+            scheduler.on_sent_urgently(self.id, self.urgent_bytes.swap(0, Ordering::Relaxed), now);
+            scheduler.on_ack(self.id, bytes, now);
+        });
     }
 
-    /// Whether its guest is about to wait for the link, or does. Urgent flows go first.
-    pub fn set_urgent(&self, urgent: bool) {
-        self.link.change(|scheduler, _| scheduler.set_urgent(self.id, urgent));
+    pub fn on_pong(&self, rtt: Duration, has_arrivals: bool) {
+        self.change(|scheduler, now| scheduler.on_pong(self.id, rtt, has_arrivals, now));
     }
 
-    /// Once it is urgent, waits up to `patience` for the other flows' queue to go.
-    pub fn await_calm(&self, patience: Duration) {
-        let calm_at = self.link.0.lock().scheduler.calm_at();
-        std::thread::sleep(calm_at.saturating_duration_since(Instant::now()).min(patience));
+    pub fn on_socket_queues(&self, queues: SocketQueues) {
+        self.change(|scheduler, now| scheduler.on_socket_queues(self.id, queues, now));
     }
 
-    pub fn pinged(&self, ping: Ping) {
-        self.link.change(|scheduler, now| scheduler.pinged(self.id, ping, now));
+    pub fn on_session_opened(&self) {
+        self.link.0.state.lock().queue(self.id).is_closed = false;
     }
 
-    /// There will be no more pings until the next session.
-    pub fn hang_up(&self) {
-        self.link.change(|scheduler, _| scheduler.hang_up(self.id));
+    /// Lets the session's writers go, so that they find their sockets closed.
+    pub fn on_session_closed(&self) {
+        self.link.0.state.lock().queue(self.id).is_closed = true;
+        self.change(|scheduler, now| scheduler.on_disconnected(self.id, now));
     }
 
     /// How long to wait before the next ping.
     pub fn ping_interval(&self) -> Duration {
-        self.link.0.lock().scheduler.ping_interval(self.id)
+        self.link.0.state.lock().scheduler.ping_interval(self.id)
     }
 
     /// The most bytes that a frame should have.
     pub fn frame_bytes(&self) -> usize {
-        self.link.0.lock().scheduler.frame_bytes(self.id)
+        self.link.0.state.lock().scheduler.frame_bytes(self.id)
     }
 
-    /// Whether the link holds it back, so that fewer bytes would be worth some work.
+    /// Bytes a second that its path carries, once that has been measured.
+    pub fn rate(&self) -> Option<f64> {
+        self.link.0.state.lock().scheduler.capacity(self.id)
+    }
+
+    /// Whether the network is what limits it, so that fewer bytes are worth some CPU.
     pub fn is_link_bound(&self) -> bool {
-        self.link.0.lock().scheduler.is_link_bound(self.id)
+        self.link.0.state.lock().scheduler.is_link_bound(self.id)
     }
 
-    /// Whether it has had to make way since this was last asked.
+    /// Whether another migration is keeping it off the link.
+    pub fn is_held(&self) -> bool {
+        self.link.0.state.lock().scheduler.is_held(self.id, Instant::now())
+    }
+
+    /// Whether it has been held since this was last asked.
     pub fn has_yielded(&self) -> bool {
-        self.link.0.lock().scheduler.take_yielded(self.id)
+        self.link.0.state.lock().scheduler.take_yielded(self.id)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
+        let (mut state, now) = (self.link.0.state.lock(), Instant::now());
+        let outcome = change(&mut state.scheduler, now);
+        state.grant_turns(now);
+        outcome
     }
 }
 
 impl Drop for Flow {
     fn drop(&mut self) {
-        self.link.change(|scheduler, _| scheduler.close(self.id));
+        self.link.0.state.lock().queues.remove(&self.id);
+        self.change(|scheduler, now| scheduler.close(self.id, now));
     }
 }
 
-impl Permit {
-    pub fn bytes(&self) -> usize {
-        self.bytes
+impl Writer<'_> {
+    pub fn enter(&mut self, state: WriterState) {
+        let (id, from) = (self.flow.id, std::mem::replace(&mut self.state, state));
+        self.flow.change(|scheduler, now| scheduler.on_writer(id, from, state, now));
     }
 
-    /// The frame came out smaller than expected.
-    pub fn shrink_to(&mut self, bytes: usize) {
-        let unused = self.bytes.saturating_sub(bytes);
-        if unused > 0 {
-            self.bytes = bytes;
-            self.link.change(|scheduler, _| scheduler.refund(self.to, unused));
+    /// Waits until a frame of `bytes` may be written, and enters [`WriterState::Writing`].
+    pub fn await_turn(&mut self, bytes: usize) {
+        let (id, mut state, now) = (self.flow.id, self.flow.link.0.state.lock(), Instant::now());
+        let from = std::mem::replace(&mut self.state, WriterState::Writing);
+        // A frame that need not wait is no sign of a backlog, so it is never `Ready`.
+        if state.queue(id).writers.is_empty() && state.scheduler.turn(id, now) == Turn::Now {
+            state.scheduler.on_writer(id, from, WriterState::Writing, now);
+            return state.scheduler.on_sent(id, bytes, now);
+        }
+        state.scheduler.on_writer(id, from, WriterState::Ready, now);
+        state.queue(id).writers.push_back((self.wake.clone(), bytes));
+        loop {
+            state.grant_turns(Instant::now());
+            let WaitQueue { writers, alarm, .. } = state.queue(id);
+            match (writers.iter().position(|(it, _)| Arc::ptr_eq(it, &self.wake)), *alarm) {
+                (None, _) => return,
+                (Some(0), Some(time)) => _ = self.wake.wait_until(&mut state, time),
+                (Some(_), _) => self.wake.wait(&mut state),
+            }
         }
     }
+}
 
-    /// The frame was acknowledged. Gives how long that took.
-    pub fn delivered(mut self) -> Duration {
-        self.delivered = true;
-        self.since.elapsed()
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.enter(WriterState::Idle);
     }
 }
 
-impl Drop for Permit {
+impl Drop for ArrivalGuard {
     fn drop(&mut self) {
-        let since = self.delivered.then_some(self.since);
-        self.link.change(|scheduler, now| scheduler.landed(self.to, self.bytes, since, now));
-    }
-}
-
-impl Drop for Hurry {
-    fn drop(&mut self) {
-        self.0.change(|scheduler, _| scheduler.arrivals -= 1);
+        self.0.0.arrivals.fetch_sub(1, Ordering::Relaxed);
     }
 }

@@ -1,7 +1,6 @@
 //! Frames over TCP, with or without TLS.
 
 mod parcel;
-mod porters;
 mod reader;
 mod records;
 mod socket;
@@ -16,17 +15,17 @@ use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label, Malformed};
 use decant_protocol::handshake::{self, Hello, Reply};
 use decant_protocol::{Buffer, message};
 use decant_trust::{Identity, Principal};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::parcel::Parcel;
-pub use self::porters::Porters;
 use self::reader::Reader;
 use self::records::Key;
 pub use self::socket::listen;
 use self::socket::{Socket, Wait};
+use crate::link::SocketQueues;
 use crate::silence;
 
 /// Enough for any frame but the device state and the bitmap of final pages.
@@ -49,9 +48,15 @@ pub struct Sender {
     socket: Arc<Socket>,
     /// Held while a frame is sealed and written, which keeps frames whole and in order.
     key: Arc<Mutex<Option<Key>>>,
-    porters: Option<Arc<Porters>>,
     label: Label,
     wait: Wait,
+}
+
+/// A frame that is ready for its socket.
+pub struct Sealed<'a> {
+    sender: &'a Sender,
+    parcel: Parcel<'a>,
+    _key: MutexGuard<'a, Option<Key>>,
 }
 
 /// The receiving half of a connection.
@@ -120,7 +125,7 @@ impl Connection {
                 (Some(sending_key), reader, peer)
             }
         };
-        let sender = Sender { socket, key: Arc::new(key.into()), porters: None, label, wait };
+        let sender = Sender { socket, key: Arc::new(key.into()), label, wait };
         let receiver = Receiver {
             reader,
             label,
@@ -179,24 +184,35 @@ impl Sender {
         self.socket.local_address()
     }
 
-    /// From now on, its frames take their turn with the host's other bulk traffic.
-    pub fn through(self, porters: Arc<Porters>) -> Self {
-        Self { porters: Some(porters), ..self }
-    }
-
     /// Sends a frame, whole, and gives its size. It may leave `body` encrypted.
     pub fn frame(&self, header: Header, body: &mut Buffer) -> Result<usize, Error> {
+        self.seal(header, body)?.finish()
+    }
+
+    /// Checksums and encrypts a frame. No other can be sent until this one has been.
+    pub fn seal<'a>(&'a self, header: Header, body: &'a mut Buffer) -> Result<Sealed<'a>, Error> {
         let mut key = self.key.lock();
-        let sent =
-            Parcel::new(header, std::mem::take(body), key.as_mut()).and_then(|mut parcel| {
-                if let Some(porters) = &self.porters {
-                    parcel = porters.carry(&self.socket, parcel);
-                }
-                parcel.write(&self.socket, self.wait).map(|()| parcel.body)
-            });
-        // Half a frame may have gone, so nothing can follow it.
-        *body = sent.inspect_err(|_| self.close())?;
-        Ok(HEADER_BYTES + body.len())
+        let parcel = Parcel::new(header, body, key.as_mut()).inspect_err(|_| self.close())?;
+        Ok(Sealed { sender: self, parcel, _key: key })
+    }
+
+    /// Limits what the socket holds that TCP has not sent, to about two frames of `frame_bytes`.
+    pub fn limit_unsent(&self, frame_bytes: usize) {
+        self.socket.limit_unsent(frame_bytes);
+    }
+
+    /// Whether the socket would take a whole frame now.
+    pub fn has_room(&self) -> bool {
+        self.socket.await_room(Some(Duration::ZERO))
+    }
+
+    /// Waits until the socket would take a whole frame, or the connection has ended.
+    pub fn await_room(&self) {
+        self.socket.await_room(None);
+    }
+
+    pub fn queues(&self) -> SocketQueues {
+        self.socket.queues()
     }
 
     /// Sends a [`Hello`] or a [`Reply`].
@@ -221,6 +237,25 @@ impl Sender {
     /// Ends the connection, and wakes the threads that wait on it.
     pub fn close(&self) {
         self.socket.close();
+    }
+}
+
+impl Sealed<'_> {
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.parcel.body.len()
+    }
+
+    /// Writes as much as the socket takes without waiting. [`finish`](Self::finish) tells of errors.
+    pub fn start(&mut self) {
+        _ = self.parcel.write(&self.sender.socket, Wait::Never);
+    }
+
+    /// Writes the rest, and gives the frame's size.
+    pub fn finish(mut self) -> Result<usize, Error> {
+        let Sender { socket, wait, .. } = self.sender;
+        // Half a frame may have gone, so nothing can follow it.
+        self.parcel.write(socket, *wait).inspect_err(|_| socket.close())?;
+        Ok(self.bytes())
     }
 }
 

@@ -2,23 +2,22 @@
 
 use std::io::{self, IoSlice};
 
-use decant_protocol::Buffer;
 use decant_protocol::frame::{HEADER_BYTES, Header};
 
 use super::records::{CONTENT_BYTES, Key, Wrapping};
 use super::socket::{Socket, Wait};
 
-pub struct Parcel {
+pub struct Parcel<'a> {
     header: [u8; HEADER_BYTES],
-    pub body: Buffer,
+    pub body: &'a [u8],
     /// With TLS, one for the header and one for each piece of the body.
     wrappings: Vec<Wrapping>,
     written: usize,
 }
 
-impl Parcel {
-    pub fn new(header: Header, mut body: Buffer, key: Option<&mut Key>) -> io::Result<Self> {
-        let (mut header, mut wrappings) = (header.seal(&body), Vec::new());
+impl<'a> Parcel<'a> {
+    pub fn new(header: Header, body: &'a mut [u8], key: Option<&mut Key>) -> io::Result<Self> {
+        let (mut header, mut wrappings) = (header.seal(body), Vec::new());
         if let Some(key) = key {
             for piece in [&mut header[..]].into_iter().chain(body.chunks_mut(CONTENT_BYTES)) {
                 wrappings.push(key.seal(piece).map_err(io::Error::other)?);
@@ -41,7 +40,7 @@ impl Parcel {
 
     fn slices(&self) -> Vec<IoSlice<'_>> {
         if self.wrappings.is_empty() {
-            return vec![IoSlice::new(&self.header), IoSlice::new(&self.body)];
+            return vec![IoSlice::new(&self.header), IoSlice::new(self.body)];
         }
         let pieces = [&self.header[..]].into_iter().chain(self.body.chunks(CONTENT_BYTES));
         let records = pieces.zip(&self.wrappings);

@@ -6,15 +6,18 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use nix::sys::socket::setsockopt;
-use nix::{libc, setsockopt_impl, sockopt_impl};
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 
 use crate::haste;
+use crate::link::SocketQueues;
 
 sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
 
 /// How long to wait for the socket.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +37,8 @@ pub struct Socket {
     stream: TcpStream,
     /// How many bytes must have come before the reader is woken.
     low_water: AtomicUsize,
+    /// The frame size that `TCP_NOTSENT_LOWAT` is set for.
+    frame_bytes: AtomicUsize,
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -69,7 +74,7 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
-        Ok(Self { stream, low_water: 1.into() })
+        Ok(Self { stream, low_water: 1.into(), frame_bytes: 0.into() })
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -99,6 +104,28 @@ impl Socket {
             setsockopt(&self.stream, LowWater, &bytes)?;
         }
         Ok(())
+    }
+
+    /// Linux wakes a writer when half of `TCP_NOTSENT_LOWAT` is free, which is then one frame.
+    pub fn limit_unsent(&self, frame_bytes: usize) {
+        if self.frame_bytes.swap(frame_bytes, Ordering::Relaxed) != frame_bytes {
+            // Without the limit, the socket only buffers more.
+            _ = setsockopt(&self.stream, UnsentLowWater, &(2 * frame_bytes));
+        }
+    }
+
+    /// Says whether a write would not wait, after waiting up to `timeout` for that.
+    pub fn await_room(&self, timeout: Option<Duration>) -> bool {
+        !self.sleep(PollFlags::OUT, timeout).unwrap_or(false)
+    }
+
+    pub fn queues(&self) -> SocketQueues {
+        let counts = getsockopt(&self.stream, MemInfo).unwrap_or_default();
+        let count = |index: i32| counts[index as usize] as usize;
+        SocketQueues {
+            qdisc: count(libc::SK_MEMINFO_WMEM_ALLOC),
+            unacknowledged: count(libc::SK_MEMINFO_WMEM_QUEUED),
+        }
     }
 
     /// Writes at least a byte.

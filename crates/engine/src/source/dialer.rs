@@ -30,6 +30,8 @@ pub enum Input {
     Disconnected(Error),
     /// The destination told its step.
     Heard(Peer, Option<Reason>),
+    /// The move has its turn on the link, so precopy has begun.
+    Dequeued,
     /// Precopy is over, for the reason given, or has failed.
     Precopied(Result<String, Error>),
     /// The destination has a final copy of every page.
@@ -41,7 +43,7 @@ pub struct Dialer {
     pub flow: Flow,
     pub host: Arc<Host>,
     pub deltas: Encoder,
-    /// Hears acknowledgements, and other messages only while no acknowledgement is due.
+    /// Hears acknowledgements, and other messages only while none is due.
     pub progress: Ear,
     last_pong: Mutex<Option<Instant>>,
     acknowledged_bytes: AtomicU64,
@@ -101,6 +103,7 @@ impl Dialer {
 
     pub fn on_acknowledged(&self, bytes: usize) {
         self.acknowledged_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.flow.on_ack(bytes);
         self.progress.hear();
     }
 

@@ -24,6 +24,9 @@ const SILENT_PAUSE: Duration = Duration::from_secs(1);
 /// It also resumes after this long, however well the destination answers.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
+/// How often a queued move asks whether its turn has come.
+const QUEUE_POLL: Duration = Duration::from_millis(5);
+
 pub struct Driver {
     this: Move,
     step: Step,
@@ -35,6 +38,8 @@ pub struct Driver {
     transfer_rate: TransferRate,
     control: Option<Control>,
     precopy: Option<JoinHandle<()>>,
+    is_queued: bool,
+    is_copying: bool,
     precopied: bool,
     is_stalled: bool,
     /// What the destination has told.
@@ -67,6 +72,8 @@ impl Driver {
             transfer_rate: TransferRate::new(Instant::now()),
             control: None,
             precopy: None,
+            is_queued: true,
+            is_copying: false,
             precopied: false,
             is_stalled: false,
             loaded: false,
@@ -109,11 +116,10 @@ impl Driver {
             Input::Connected(control) => {
                 (self.control, self.last_trouble) = (Some(control), None);
                 self.tell();
-                if self.step == Step::Precopy {
-                    self.transfer_rate.restart(self.dialer.acknowledged_bytes(), Instant::now());
-                    self.this.set_phase(Phase::Active);
-                    self.this.mark(Milestone::Copying);
-                }
+            }
+            Input::Dequeued => {
+                self.is_queued = false;
+                self.transfer_rate.restart(self.dialer.acknowledged_bytes(), Instant::now());
             }
             Input::Accepted { control, has_deltas } => self.start_precopy(control, has_deltas),
             Input::Disconnected(error) => self.disconnected(error),
@@ -158,6 +164,11 @@ impl Driver {
         {
             self.this.figures(|figures| figures.transfer_rate = rate);
         }
+        let (flow, path_rate) = (&self.dialer.flow, self.dialer.flow.rate().unwrap_or(0.0) as u64);
+        flow.set_remaining(self.this.figures(|figures| {
+            figures.path_rate = path_rate;
+            figures.remaining_bytes
+        }));
         let limit = match self.step {
             Step::Pausing => Some(SILENT_PAUSE),
             step => silence::limit(&self.this.attempt().goals, step == Step::Committed),
@@ -186,8 +197,12 @@ impl Driver {
     fn advance(&mut self) {
         match self.step {
             Step::Precopy if self.precopied && self.control.is_some() => {
+                self.mark_copying();
                 self.apply(Event::Switchover)
             }
+            Step::Precopy if self.control.is_none() => {}
+            Step::Precopy if self.is_queued => self.this.set_phase(Phase::Queued),
+            Step::Precopy => self.mark_copying(),
             Step::Pausing if self.is_ready() && self.this.try_commit() => {
                 self.apply(Event::Ready);
                 self.this.mark(Milestone::Committed);
@@ -211,6 +226,13 @@ impl Driver {
         }
     }
 
+    fn mark_copying(&mut self) {
+        if !std::mem::replace(&mut self.is_copying, true) {
+            self.this.set_phase(Phase::Active);
+            self.this.mark(Milestone::Copying);
+        }
+    }
+
     fn is_ready(&self) -> bool {
         self.loaded && (self.is_postcopy_allowed() || self.outbox().is_settled())
     }
@@ -223,6 +245,10 @@ impl Driver {
         if self.step == Step::Precopy && self.precopy.is_none() {
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
             self.precopy = Some(crate::spawn("precopy", move || {
+                if !await_link(&dialer, &outbox) {
+                    return;
+                }
+                dialer.report(Input::Dequeued);
                 let outcome =
                     precopy::run(&dialer.this, &outbox, &dialer.flow, &control, has_deltas);
                 dialer.report(Input::Precopied(outcome));
@@ -359,4 +385,13 @@ impl Driver {
     fn outbox(&self) -> &Arc<Outbox> {
         self.outbox.as_ref().expect("an attempt that has not been committed has its outbox")
     }
+}
+
+/// Waits for the move's turn on the link, with its guest untracked. Says if it is still wanted.
+fn await_link(dialer: &Dialer, outbox: &Outbox) -> bool {
+    while !(outbox.is_closed() || dialer.this.is_postcopy_requested() || dialer.flow.try_start()) {
+        std::thread::sleep(QUEUE_POLL);
+    }
+    dialer.flow.dequeue();
+    !outbox.is_closed()
 }

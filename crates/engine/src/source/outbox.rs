@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use decant_protocol::backlog::{Backlog, Batch};
-use decant_protocol::pages::MAX_DATA_PAGES;
 use decant_protocol::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
 use decant_sabotage::Sabotage;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -75,10 +74,8 @@ enum Stage {
 pub enum Work {
     /// Give [verdicts](Outbox::verdict).
     Scan,
-    /// Send a batch of about this many bytes.
-    Send(usize),
-    /// The same, for a batch that was lost. It has had its turn on the link already.
-    Retransmit(usize),
+    /// Send a batch, which may be one that was lost.
+    Send { is_retransmission: bool },
 }
 
 pub struct Progress {
@@ -413,12 +410,10 @@ impl Outbox {
 
 /// For the streams.
 impl Outbox {
-    /// What there is to do, in frames of up to `frame_bytes`, after waiting up to `patience` for it.
-    pub fn work(&self, frame_bytes: usize, patience: Duration) -> Option<Work> {
+    /// What there is to do, in batches of up to `pages`, after waiting up to `patience` for it.
+    pub fn work(&self, pages: u32, patience: Duration) -> Option<Work> {
         let mut state = self.state.lock();
-        state
-            .backlog
-            .limit_batches((frame_bytes / PAGE_BYTES).clamp(8, MAX_DATA_PAGES as usize) as u32);
+        state.backlog.limit_batches(pages);
         state.find_work().or_else(|| {
             self.progress.notify_all();
             self.work.wait_for(&mut state, patience);
@@ -523,9 +518,7 @@ impl State {
         let backlog = &mut self.backlog;
         match &mut self.stage {
             Stage::Closed => return None,
-            _ if let Some(lost) = backlog.retransmission() => {
-                return Some(Work::Retransmit(lost.bytes()));
-            }
+            _ if backlog.retransmission().is_some() => {}
             Stage::Held | Stage::Paused { cursor: None, .. } => return None,
             Stage::Paused { unscanned, .. } if !unscanned.is_empty() => return Some(Work::Scan),
             Stage::Paused { cursor: Some(cursor), .. }
@@ -535,7 +528,7 @@ impl State {
             }
             Stage::Paused { .. } | Stage::Precopy(_) => {}
         }
-        backlog.peek().map(|batch| Work::Send(batch.bytes()))
+        backlog.peek().map(|_| Work::Send { is_retransmission: backlog.retransmission().is_some() })
     }
 
     fn check_open(&mut self) -> Result<(), Error> {

@@ -13,9 +13,8 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{BatchId, StreamId};
 
 use super::watchdog::Watchdog;
-use crate::link::Permit;
+use crate::link::SocketQueues;
 use crate::net::Sender;
-use crate::silence::TICK;
 
 pub enum Job {
     Send(BatchId, Batch),
@@ -42,8 +41,15 @@ pub struct Pool {
     control: StreamId,
     /// When the destination last said anything on the control connection.
     pub control_heard_at: Instant,
-    in_flight: BTreeMap<BatchId, (StreamId, Permit)>,
+    in_flight: BTreeMap<BatchId, InFlight>,
     watchdog: Watchdog,
+}
+
+/// A batch that was written to a socket, and has not been acknowledged.
+struct InFlight {
+    stream: StreamId,
+    bytes: usize,
+    since: Instant,
 }
 
 /// Dropping it closes the connection, which stops both its threads.
@@ -53,6 +59,10 @@ struct Member {
     jobs: crossbeam_channel::Sender<Job>,
     /// When the ping that it has yet to answer was sent.
     pinged_at: Option<Instant>,
+    /// Its writer has no batch, and its socket has room for one.
+    is_idle: bool,
+    /// The batch that its writer is putting into the socket, or waiting for room after.
+    writing: Option<BatchId>,
     in_flight: usize,
     last_batch: BatchId,
     /// It was slow, so until then it gets work only if all the others are slow too.
@@ -62,10 +72,10 @@ struct Member {
 }
 
 impl Member {
-    fn load(&self, now: Instant) -> (bool, usize) {
+    fn is_slow(&self, timeout: Duration, now: Instant) -> bool {
         // One that is stuck earns no rest, and must not pass for the only quick one.
-        let is_stuck = self.in_flight > 0 && now > self.moved_at + TICK;
-        (is_stuck || now < self.resting_until, self.in_flight)
+        let is_stuck = self.in_flight > 0 && now > self.moved_at + timeout;
+        is_stuck || now < self.resting_until
     }
 
     fn give(&self, job: Job) {
@@ -103,6 +113,8 @@ impl Pool {
             sender,
             jobs: give,
             pinged_at: None,
+            is_idle: true,
+            writing: None,
             in_flight: 0,
             last_batch: BatchId::default(),
             resting_until: now,
@@ -189,45 +201,65 @@ impl Pool {
         open().filter(move |&(id, member)| best.is_some() && rank(id, member) == best)
     }
 
-    /// The connection with the fewest batches in flight, so that a slow one gets few.
-    pub fn idlest(&self, is_retransmission: bool) -> Option<StreamId> {
-        let (now, are_streams_suspect) = (Instant::now(), self.watchdog.has_backed_off());
-        let carriers = self.carriers(is_retransmission && are_streams_suspect);
-        carriers.min_by_key(|(_, member)| (member.load(now), member.last_batch)).map(|(id, _)| id)
+    pub fn has_carrier(&self) -> bool {
+        self.carriers(false).next().is_some()
     }
 
-    pub fn send(&mut self, stream: StreamId, id: BatchId, batch: Batch, permit: Permit) {
-        self.on_launched(stream, id, permit);
-        self.open[&stream].give(Job::Send(id, batch));
+    /// The carriers that are not slow, or all of them if all are.
+    fn best_carriers(&self, avoid_streams: bool) -> impl Iterator<Item = (StreamId, &Member)> {
+        let (timeout, now) = (self.watchdog.slow_after(), Instant::now());
+        let are_all_slow = self.carriers(avoid_streams).all(|(_, it)| it.is_slow(timeout, now));
+        self.carriers(avoid_streams)
+            .filter(move |(_, it)| are_all_slow || !it.is_slow(timeout, now))
     }
 
-    /// Sets all the idlest connections to give verdicts.
-    pub fn start_scan(&self) {
-        let now = Instant::now();
-        let least = self.carriers(false).map(|(_, member)| member.load(now)).min();
-        let idlest = self.carriers(false).filter(|(_, member)| Some(member.load(now)) == least);
-        idlest.for_each(|(_, member)| member.give(Job::Scan));
+    /// The connection that should take the next batch, if one can now.
+    pub fn idle(&self, is_retransmission: bool) -> Option<StreamId> {
+        let carriers = self.best_carriers(is_retransmission && self.watchdog.has_backed_off());
+        let idle = carriers.filter(|(_, member)| member.is_idle);
+        idle.min_by_key(|(_, member)| (member.in_flight, member.last_batch)).map(|(id, _)| id)
     }
 
-    pub fn on_launched(&mut self, stream: StreamId, id: BatchId, permit: Permit) {
-        self.in_flight.insert(id, (stream, permit));
+    pub fn send(&mut self, stream: StreamId, id: BatchId, batch: Batch) {
+        let member = self.open.get_mut(&stream).expect("it was idle under this lock");
+        (member.is_idle, member.last_batch) = (false, id);
+        member.give(Job::Send(id, batch));
+    }
+
+    pub fn on_idle(&mut self, stream: StreamId) {
         if let Some(member) = self.open.get_mut(&stream) {
-            if member.in_flight == 0 {
-                member.moved_at = Instant::now();
-            }
-            (member.in_flight, member.last_batch) = (member.in_flight + 1, id);
+            member.is_idle = true;
         }
     }
 
-    pub fn permit(&mut self, id: BatchId) -> Option<&mut Permit> {
-        self.in_flight.get_mut(&id).map(|(_, permit)| permit)
+    /// Sets the connections that are not slow to give verdicts.
+    pub fn start_scan(&self) {
+        self.best_carriers(false).for_each(|(_, member)| member.give(Job::Scan));
+    }
+
+    /// A batch is about to be written to its socket.
+    pub fn on_writing(&mut self, stream: StreamId, id: BatchId, bytes: usize) {
+        let since = Instant::now();
+        self.in_flight.insert(id, InFlight { stream, bytes, since });
+        if let Some(member) = self.open.get_mut(&stream) {
+            if member.in_flight == 0 {
+                member.moved_at = since;
+            }
+            member.in_flight += 1;
+            member.writing = Some(id);
+        }
+    }
+
+    pub fn on_written(&mut self, stream: StreamId) {
+        if let Some(member) = self.open.get_mut(&stream) {
+            member.writing = None;
+        }
     }
 
     /// The destination has acknowledged a batch. Gives its size, if it was in flight.
     pub fn on_placed(&mut self, id: BatchId) -> Option<usize> {
-        let (stream, permit) = self.in_flight.remove(&id)?;
-        let bytes = permit.bytes();
-        let rest = self.watchdog.rest_after(permit.delivered());
+        let InFlight { stream, bytes, since } = self.in_flight.remove(&id)?;
+        let rest = self.watchdog.rest_after(since.elapsed());
         if let Some(member) = self.open.get_mut(&stream) {
             member.in_flight -= 1;
             member.moved_at = Instant::now();
@@ -238,18 +270,29 @@ impl Pool {
 
     /// Stops waiting for the batches of the connections that are `lost`.
     pub fn forget_batches(&mut self, lost: impl Fn(StreamId) -> bool) {
-        self.in_flight.retain(|_, (stream, _)| !lost(*stream));
+        self.in_flight.retain(|_, batch| !lost(batch.stream));
         self.open.iter_mut().filter(|(id, _)| lost(**id)).for_each(|(_, it)| it.in_flight = 0);
     }
 
     /// Closes the connection with the oldest batch, if that has timed out. Pings judge the control
     /// connection instead.
     pub fn remove_stalled(&mut self) {
-        let mut batches = self.in_flight.iter().map(|(&batch, &(stream, _))| (batch, stream));
-        let oldest = batches.find(|&(_, stream)| stream != self.control);
+        let in_flight = self.in_flight.iter().map(|(&id, batch)| (id, batch.stream));
+        // A failover forgets what is in flight, and a writer may be blocked on a dead socket still.
+        let writing = self.open.iter().filter_map(|(&id, member)| Some((member.writing?, id)));
+        let oldest = in_flight.chain(writing).filter(|&(_, stream)| stream != self.control).min();
         let is_stalled = self.watchdog.is_stalled(oldest.map(|(batch, _)| batch), Instant::now());
         if let Some((_, stream)) = oldest.filter(|_| is_stalled) {
             self.remove(stream);
         }
+    }
+
+    /// What all its sockets hold together.
+    pub fn socket_queues(&self) -> SocketQueues {
+        let queues = self.open.values().map(|member| member.sender.queues());
+        queues.fold(SocketQueues::default(), |sum, it| SocketQueues {
+            qdisc: sum.qdisc + it.qdisc,
+            unacknowledged: sum.unacknowledged + it.unacknowledged,
+        })
     }
 }

@@ -85,7 +85,6 @@ pub fn run(
     // The scanner has stopped, and its last scan may have failed.
     outbox.hold()?;
     flow.set_urgent(true);
-    flow.await_calm(TICK);
     // The guest is not paused unless pages are known to get through.
     while !outbox.await_placed() {}
     Ok(reason)

@@ -15,13 +15,12 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{FAILOVER, ToDestination};
-use decant_protocol::{PageSet, Round, StreamId};
+use decant_protocol::{PAGE_BYTES, PageSet, Round, StreamId};
 
 use super::dialer::{Dialer, Input, Opening};
 use super::outbox::Outbox;
 use super::pool::Pool;
 use super::streams::{Event, Streams};
-use crate::link::Ping;
 use crate::{net, silence};
 
 /// The wait between two tries to connect.
@@ -69,7 +68,16 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Option<Opening> {
     // The guest may be paused while this session runs, and only then is there a last scan.
     let finals = (outbox.round() == Round::FINAL).then_some(finals);
 
-    let streams = Streams { dialer, outbox, pool: pool.into(), features, events: report };
+    let streams = Streams {
+        dialer,
+        outbox,
+        pool: pool.into(),
+        idle: Default::default(),
+        wire_bytes_per_page: PAGE_BYTES.into(),
+        features,
+        events: report,
+    };
+    dialer.flow.on_session_opened();
     let session = &Session { id, streams, events };
     thread::scope(|scope| {
         crate::spawn_scoped(scope, "stream", move || {
@@ -80,10 +88,10 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Option<Opening> {
             }
         });
         session.open_connections(scope);
-        let successor = session
-            .supervise(|| crate::spawn_scoped(scope, "dispatch", move || session.dispatch(finals)));
+        crate::spawn_scoped(scope, "dispatch", move || session.dispatch(finals));
+        let successor = session.supervise();
         session.streams.pool.lock().close();
-        dialer.flow.hang_up();
+        dialer.flow.on_session_closed();
         successor
     })
 }
@@ -125,6 +133,7 @@ impl Session<'_> {
             let opened = dialer.dial(self.id, lane(id)).map(|(connection, _)| {
                 (pool.lock().add(id, lane(id), connection.sender.clone()), connection)
             });
+            self.streams.idle.notify_one();
             first_try.take();
             let Ok((jobs, connection)) = opened else {
                 self.sleep(backoff);
@@ -161,17 +170,13 @@ impl Session<'_> {
     }
 
     /// Pings the control connection, and replaces it when it fails. Gives the session's successor.
-    fn supervise(&self, start_sending: impl FnOnce()) -> Option<Opening> {
+    fn supervise(&self) -> Option<Opening> {
         let Streams { dialer, outbox, pool, .. } = &self.streams;
-        let (mut start_sending, mut may_have_lost_acks) = (Some(start_sending), false);
+        let mut may_have_lost_acks = false;
         self.report_connected();
         while !outbox.is_closed() {
             match self.ping() {
                 Ok(rtt) => {
-                    // The first ping finds the RTT of a path with none of this session's pages on it.
-                    if let Some(start) = start_sending.take() {
-                        start();
-                    }
                     // This pong shows that the destination has moved its acknowledgements over.
                     if std::mem::take(&mut may_have_lost_acks) {
                         self.streams.retransmit(|_| true);
@@ -213,9 +218,7 @@ impl Session<'_> {
         loop {
             match self.events.recv_deadline(deadline()) {
                 Ok(Event::Pong { from, rtt, has_arrivals }) if from == control => {
-                    let backlog = dialer.host.porters.backlog();
-                    dialer.flow.pinged(Ping { round_trip: rtt, backlog, has_arrivals });
-                    dialer.host.porters.follow(dialer.host.link.quota());
+                    dialer.flow.on_pong(rtt, has_arrivals);
                     return Ok(rtt);
                 }
                 Ok(Event::Closed(id, error)) if id == control => return Err(error),

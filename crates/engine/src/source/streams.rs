@@ -1,13 +1,14 @@
 //! The threads that move one session's pages.
 //!
-//! One dispatcher waits for room on the link, and gives each batch to the idlest connection. That
-//! connection's writer reads, compresses and encrypts it. Its reader takes acknowledgements, and
-//! answers fetches itself.
+//! One dispatcher gives each batch to a connection whose socket has room. That connection's writer
+//! reads, compresses and encrypts it, and writes it when the link says so. Its reader takes
+//! acknowledgements, and answers fetches itself.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver as Jobs;
 use decant_protocol::backlog::Batch;
@@ -15,20 +16,26 @@ use decant_protocol::compression::{self, Codec};
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
-use decant_protocol::pages::Builder;
-use decant_protocol::{BatchId, Page, Round, StreamId, delta};
-use parking_lot::Mutex;
+use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
+use decant_protocol::{BatchId, PAGE_BYTES, Page, Round, StreamId, delta};
+use parking_lot::{Condvar, Mutex};
 
 use super::dialer::{Dialer, Input};
 use super::outbox::{Outbox, Work};
 use super::pool::{Job, Pool};
 use crate::haste;
-use crate::link::Permit;
+use crate::link::{self, WriterState};
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::silence::TICK;
 
 /// More fetches in one answer would keep the first of them waiting.
 const FETCHES_PER_ANSWER: usize = 8;
+
+/// Shorter frames would cost more in system calls than they save a fault.
+const MIN_FRAME_BYTES: usize = 32 << 10;
+
+/// How often the link is told what the sockets hold.
+const SOCKET_POLL: Duration = Duration::from_millis(2);
 
 /// What a connection's threads tell the session.
 pub enum Event {
@@ -40,13 +47,19 @@ pub struct Streams<'a> {
     pub dialer: &'a Dialer,
     pub outbox: &'a Outbox,
     pub pool: Mutex<Pool>,
+    /// For the dispatcher: a connection of the pool may be idle.
+    pub idle: Condvar,
+    /// Of the pages read lately, after zero pages were left out and the rest compressed.
+    pub wire_bytes_per_page: AtomicUsize,
     pub features: BTreeSet<String>,
     pub events: crossbeam_channel::Sender<Event>,
 }
 
 /// What a connection's writer keeps from frame to frame.
-struct Writer {
-    sender: Sender,
+struct Writer<'a> {
+    stream: StreamId,
+    sender: &'a Sender,
+    link: link::Writer<'a>,
     builder: Builder,
     codec: Option<Codec>,
 }
@@ -58,21 +71,15 @@ impl Streams<'_> {
 
     /// Hands out work for as long as the session lasts.
     pub fn dispatch(&self) {
-        // By default a sleep may run 50 µs over, which is most of the gap between two paced frames.
-        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
-        let flow = &self.dialer.flow;
+        let (flow, mut polled_at) = (&self.dialer.flow, Instant::now());
         while !self.is_over() {
-            let work = self.outbox.work(flow.frame_bytes(), Duration::ZERO).or_else(|| {
-                flow.rest();
-                self.outbox.work(flow.frame_bytes(), TICK)
-            });
-            match work {
-                Some(Work::Send(bytes)) => {
-                    if let Some(permit) = flow.admit(bytes, TICK) {
-                        self.launch(permit, false);
-                    }
-                }
-                Some(Work::Retransmit(bytes)) => self.launch(flow.charge(bytes), true),
+            if polled_at.elapsed() >= SOCKET_POLL {
+                let queues = self.pool.lock().socket_queues();
+                flow.on_socket_queues(queues);
+                polled_at = Instant::now();
+            }
+            match self.outbox.work(self.batch_pages(), TICK) {
+                Some(Work::Send { is_retransmission }) => self.launch(is_retransmission),
                 Some(Work::Scan) => {
                     self.pool.lock().start_scan();
                     self.outbox.await_scan(TICK);
@@ -80,17 +87,34 @@ impl Streams<'_> {
                 None => {}
             }
         }
-        flow.rest();
     }
 
-    fn launch(&self, permit: Permit, is_retransmission: bool) {
+    fn frame_bytes(&self) -> usize {
+        self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_DATA_PAGES as usize * PAGE_BYTES)
+    }
+
+    /// How many pages make a frame, going by how much the last ones shrank.
+    fn batch_pages(&self) -> u32 {
+        let pages = self.frame_bytes() / self.wire_bytes_per_page.load(Ordering::Relaxed);
+        pages.clamp(1, MAX_DATA_PAGES as usize) as u32
+    }
+
+    fn on_sealed(&self, batch: &Batch, bytes: usize) {
+        if let Some(per_page) = bytes.checked_div(batch.data_pages() as usize) {
+            // A race between two writers only loses a sample.
+            let smoothed = (7 * self.wire_bytes_per_page.load(Ordering::Relaxed) + per_page) / 8;
+            self.wire_bytes_per_page.store(smoothed.clamp(1, PAGE_BYTES), Ordering::Relaxed);
+        }
+    }
+
+    fn launch(&self, is_retransmission: bool) {
         let mut pool = self.pool.lock();
-        let Some(stream) = pool.idlest(is_retransmission) else {
-            drop((pool, permit));
-            return thread::sleep(TICK);
+        let Some(stream) = pool.idle(is_retransmission) else {
+            self.idle.wait_for(&mut pool, TICK);
+            return;
         };
         if let Some((id, batch)) = self.outbox.launch(stream) {
-            pool.send(stream, id, batch, permit);
+            pool.send(stream, id, batch);
         }
     }
 
@@ -125,17 +149,21 @@ impl Streams<'_> {
 
     fn write(&self, stream: StreamId, sender: &Sender, jobs: &Jobs<Job>) -> Result<(), Error> {
         let mut writer = Writer {
-            sender: sender.clone().through(self.dialer.host.porters.clone()),
+            stream,
+            sender,
+            link: self.dialer.flow.writer(),
             builder: Builder::default(),
             codec: self.features.contains(compression::FEATURE).then(Codec::default),
         };
         while let Ok(job) = jobs.recv() {
             match job {
-                Job::Send(id, batch) => self.send(&mut writer, id, &batch)?,
+                Job::Send(id, batch) => {
+                    self.send(&mut writer, id, &batch)?;
+                    self.pool.lock().on_idle(stream);
+                    self.idle.notify_one();
+                }
                 Job::Scan => {
                     while let Some((id, verdict)) = self.outbox.verdict(stream) {
-                        let permit = self.dialer.flow.charge(verdict.bytes());
-                        self.pool.lock().on_launched(stream, id, permit);
                         self.send(&mut writer, id, &verdict)?;
                     }
                 }
@@ -146,8 +174,12 @@ impl Streams<'_> {
         Ok(())
     }
 
+    /// Returns when the socket has room for another frame, so that pages are read as late as they
+    /// can be, and a slow stream gets few.
     fn send(&self, writer: &mut Writer, id: BatchId, batch: &Batch) -> Result<(), Error> {
+        writer.link.enter(WriterState::Building);
         if !self.read_pages(batch, &mut writer.builder) {
+            writer.link.enter(WriterState::Idle);
             return Ok(());
         }
         self.dialer.this.count_pages(&writer.builder);
@@ -158,14 +190,24 @@ impl Streams<'_> {
             None => (Kind::Pages, plain),
         };
         self.outbox.encoded(batch, body.len());
-        if body.len() < batch.bytes()
-            && let Some(permit) = self.pool.lock().permit(id)
-        {
-            permit.shrink_to(body.len());
-        }
         let header = Header { kind, label: writer.sender.label(), round: batch.round, batch: id };
-        let sent = writer.sender.frame(header, body)?;
-        self.dialer.this.count_sent(sent);
+        let mut frame = writer.sender.seal(header, body)?;
+        self.on_sealed(batch, frame.bytes());
+        writer.sender.limit_unsent((self.frame_bytes() + 1).next_multiple_of(MIN_FRAME_BYTES));
+        // Verdicts are small and the guest waits for them. Pings must not wait behind a frame.
+        if batch.data_pages() > 0 && writer.stream != self.pool.lock().control_id() {
+            writer.link.await_turn(frame.bytes());
+        }
+        self.pool.lock().on_writing(writer.stream, id, frame.bytes());
+        frame.start();
+        let is_full = !writer.sender.has_room();
+        writer.link.enter(if is_full { WriterState::SocketFull } else { WriterState::Idle });
+        self.dialer.this.count_sent(frame.finish()?);
+        if is_full {
+            writer.sender.await_room();
+            writer.link.enter(WriterState::Idle);
+        }
+        self.pool.lock().on_written(writer.stream);
         Ok(())
     }
 
@@ -210,7 +252,7 @@ impl Streams<'_> {
     fn handle(&self, from: StreamId, message: ToSource) -> Result<(), Error> {
         let mut pool = self.pool.lock();
         if from == pool.control_id() {
-            pool.control_heard_at = std::time::Instant::now();
+            pool.control_heard_at = Instant::now();
         }
         match message {
             ToSource::Pong { has_arrivals } => {
@@ -219,7 +261,8 @@ impl Streams<'_> {
                 }
                 self.dialer.on_pong();
                 // With no connection that could carry pages, none is ever unacknowledged.
-                if pool.idlest(false).is_some() && !self.outbox.has_unacknowledged() {
+                let is_ack_due = self.outbox.has_unacknowledged() && !self.dialer.flow.is_held();
+                if pool.has_carrier() && !is_ack_due {
                     self.dialer.progress.hear();
                 }
             }
@@ -253,8 +296,8 @@ impl Streams<'_> {
         if self.outbox.fetch(pages).is_some_and(|batch| self.read_pages(&batch, body)) {
             let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, this.label()) };
             let sent = sender.frame(header, body.finish())?;
+            flow.on_sent_urgently(sent);
             this.count_pages(body);
-            flow.sent_urgently(sent);
             this.count_sent(sent);
         }
         Ok(())

@@ -25,12 +25,17 @@ impl Watchdog {
         Self { oldest: None, patience: LEAST_PATIENCE, usual: PROMPT / 4 }
     }
 
+    /// A batch that takes longer than this is slow.
+    pub fn slow_after(&self) -> Duration {
+        PROMPT.max(4 * self.usual)
+    }
+
     /// How long to spare a stream whose batch `took` this long. A slow stream that kept getting
     /// work would hold up the end of every round.
     pub fn rest_after(&mut self, took: Duration) -> Duration {
         // A prompt acknowledgement shows that the last stall was one stream's, not the link's.
         self.patience = self.patience.min(LEAST_PATIENCE.max(4 * took));
-        let is_slow = took > PROMPT.max(4 * self.usual);
+        let is_slow = took > self.slow_after();
         // Steps of one size up and down find the median, whatever the stragglers take.
         self.usual = self.usual.mul_f64(if took > self.usual { 1.1 } else { 1.0 / 1.1 });
         if is_slow && !Sabotage::FenceRemoved.is_on() { 20 * took } else { Duration::ZERO }

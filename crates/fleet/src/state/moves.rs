@@ -88,12 +88,19 @@ impl Move {
             return ended(None);
         }
         let unfinished = phases.into_iter().flatten().filter(|phase| !phase.is_over());
-        let going = unfinished.max_by_key(|&phase| phase as u8).unwrap_or(Phase::Setup);
+        let going = match unfinished.max_by_key(|&phase| phase as u8) {
+            // A destination cannot tell that its source is waiting for the link.
+            Some(Phase::Active) if phases[0] == Some(Phase::Queued) => Phase::Queued,
+            furthest => furthest.unwrap_or(Phase::Setup),
+        };
         let undecided =
             answers(&self.attempt.destination) && phases[1].is_some_and(|phase| !phase.is_over());
         // A source that has not committed is about to settle any doubt, and to give its own cause.
         let uncommitted = answers(&self.attempt.source)
-            && matches!(phases[0], Some(Phase::Setup | Phase::Active | Phase::Handover));
+            && matches!(
+                phases[0],
+                Some(Phase::Setup | Phase::Queued | Phase::Active | Phase::Handover)
+            );
         match self.failure() {
             _ if self.ordering => (going, None),
             Some(_) if uncommitted => (going, None),

@@ -1,0 +1,110 @@
+//! Measures one path's RTT and delivery rate. Time is an argument.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// A sample lasts at least this long, this many RTTs, and this many acknowledgements. They come in
+/// bursts, which would swamp a shorter one.
+const SAMPLE_TIME: Duration = Duration::from_millis(10);
+const SAMPLE_RTTS: u32 = 3;
+const SAMPLE_ACKS: u32 = 32;
+
+/// How many samples the capacity is taken from.
+const HISTORY: usize = 16;
+
+/// A sample that is further than this share from the median is left out.
+const OUTLIER: f64 = 0.12;
+
+/// The delivery rate over one interval.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// Bytes a second.
+    pub rate: f64,
+    /// The sender had too little to send for part of it, so the path may carry more.
+    pub is_app_limited: bool,
+}
+
+#[derive(Debug)]
+pub struct Estimator {
+    smoothed_rtt: Duration,
+    min_rtt: Option<Duration>,
+    since: Instant,
+    bytes: usize,
+    acks: u32,
+    is_app_limited: bool,
+    latest_rate: f64,
+    /// What TCP has delivered when nothing held it back, the latest first.
+    rates: VecDeque<f64>,
+    capacity: Option<f64>,
+}
+
+impl Estimator {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            smoothed_rtt: Duration::ZERO,
+            min_rtt: None,
+            since: now,
+            bytes: 0,
+            acks: 0,
+            is_app_limited: true,
+            latest_rate: 0.0,
+            rates: VecDeque::new(),
+            capacity: None,
+        }
+    }
+
+    /// Smoothed as in RFC 6298.
+    pub fn on_rtt(&mut self, rtt: Duration) {
+        self.smoothed_rtt = self.min_rtt.map_or(rtt, |_| (7 * self.smoothed_rtt + rtt) / 8);
+        self.min_rtt = Some(self.min_rtt.map_or(rtt, |min| min.min(rtt)));
+    }
+
+    pub fn min_rtt(&self) -> Duration {
+        self.min_rtt.unwrap_or_default()
+    }
+
+    pub fn mark_app_limited(&mut self) {
+        self.is_app_limited = true;
+    }
+
+    /// Counts bytes that are not acknowledged as delivered.
+    pub fn on_sent_urgently(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    /// Gives the sample that this acknowledgement completes, if it does.
+    pub fn on_ack(&mut self, bytes: usize, now: Instant) -> Option<Sample> {
+        self.bytes += bytes;
+        self.acks += 1;
+        let elapsed = now - self.since;
+        if self.acks < SAMPLE_ACKS || elapsed < SAMPLE_TIME.max(SAMPLE_RTTS * self.smoothed_rtt) {
+            return None;
+        }
+        self.latest_rate = self.bytes as f64 / elapsed.as_secs_f64();
+        (self.since, self.bytes, self.acks) = (now, 0, 0);
+        let is_app_limited = std::mem::take(&mut self.is_app_limited);
+        Some(Sample { rate: self.latest_rate, is_app_limited })
+    }
+
+    /// Adds a rate that the path itself limited.
+    pub fn record(&mut self, rate: f64) {
+        self.rates.truncate(HISTORY - 1);
+        self.rates.push_front(rate);
+        // A mean cancels out bursts of acknowledgements. The median keeps hiccups out of it.
+        let mut rates = Vec::from(self.rates.clone());
+        rates.sort_by(f64::total_cmp);
+        let median = rates[rates.len() / 2];
+        rates.retain(|rate| (rate / median - 1.0).abs() <= OUTLIER);
+        self.capacity = Some(rates.iter().sum::<f64>() / rates.len() as f64);
+    }
+
+    /// Bytes a second that TCP gets on this path.
+    pub fn capacity(&self) -> Option<f64> {
+        self.capacity
+    }
+
+    /// The capacity, or failing that the latest rate.
+    pub fn rate(&self) -> f64 {
+        self.capacity.unwrap_or(self.latest_rate)
+    }
+}
