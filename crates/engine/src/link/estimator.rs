@@ -98,6 +98,15 @@ impl Estimator {
         self.capacity = Some(rates.iter().sum::<f64>() / rates.len() as f64);
     }
 
+    /// The path has changed, so the next sample replaces all those before.
+    pub fn forget_rates(&mut self) {
+        self.rates.clear();
+    }
+
+    pub fn samples(&self) -> usize {
+        self.rates.len()
+    }
+
     /// Bytes a second that TCP gets on this path.
     pub fn capacity(&self) -> Option<f64> {
         self.capacity

@@ -1,8 +1,20 @@
 //! The host's link, which all its outgoing migrations share.
 //!
+//! ```text
+//!   writer threads ──> scheduler ──> pacer ──> TCP (CUBIC) ──> qdisc ──> path ──> destination
+//!         ^             whose turn     ^            │                                  │
+//!         │                            │ rate       │ socket full                      │ acks,
+//!         │                        controller       │                                  │ pongs
+//!         │                            ^ capacity   │                                  │
+//!         │                        estimator <──────┼──────────────────────────────────┘
+//!         └─────────────────────────────────────────┘
+//! ```
+//!
 //! TCP fills the link, and its backpressure is all that limits a writer. The [`scheduler`] puts
-//! migrations in order, with no I/O; this file makes threads wait.
+//! migrations in order. Only while a guest waits for pages does a path get a [`controller`], which
+//! paces it to just under what TCP was getting. Those have no I/O; this file makes threads wait.
 
+mod controller;
 mod estimator;
 mod pacer;
 mod path;

@@ -34,4 +34,9 @@ impl Pacer {
         self.on_sent(bytes, rate, now);
         self.next = self.next.min(latest);
     }
+
+    /// Sends nothing for `time`, so that a queue of that length drains.
+    pub fn pause(&mut self, time: Duration, now: Instant) {
+        self.next = self.next.max(now + time);
+    }
 }

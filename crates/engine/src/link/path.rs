@@ -1,8 +1,10 @@
-//! The way to one destination.
+//! The way to one destination: its estimator, and its controller and pacer while a guest waits.
 
 use std::time::{Duration, Instant};
 
+use super::controller::Controller;
 use super::estimator::Estimator;
+use super::pacer::Pacer;
 
 /// The host's own link is saturated when this much of a path's data waits in the qdisc. TCP Small
 /// Queues lets a millisecond or more wait there.
@@ -25,11 +27,13 @@ pub struct SocketQueues {
 #[derive(Debug)]
 pub struct Path {
     pub estimator: Estimator,
+    controller: Option<Controller>,
+    pacer: Pacer,
     /// Whether the bottleneck is this host's own link, which is assumed until it is seen not to be.
     pub fills_link: bool,
     /// Since when the qdisc has been watched, and how many more readings found a queue than none.
     qdisc_votes: Option<(Instant, i32)>,
-    /// Bytes in its sockets.
+    /// Bytes in its sockets, which drain before pacing starts.
     pub unacknowledged: usize,
     pub last_used: Instant,
 }
@@ -38,6 +42,8 @@ impl Path {
     pub fn new(now: Instant) -> Self {
         Self {
             estimator: Estimator::new(now),
+            controller: None,
+            pacer: Pacer::new(Duration::ZERO, now),
             fills_link: true,
             qdisc_votes: None,
             unacknowledged: 0,
@@ -45,13 +51,58 @@ impl Path {
         }
     }
 
-    pub fn on_sent_urgently(&mut self, bytes: usize) {
+    /// Bytes a second. `None` is plain TCP.
+    pub fn pacing_rate(&self) -> Option<f64> {
+        Some(self.controller.as_ref()?.gain()? * self.estimator.capacity()?)
+    }
+
+    /// When the next frame may go, if frames are paced.
+    pub fn next_frame(&self) -> Option<Instant> {
+        self.pacing_rate().map(|_| self.pacer.next())
+    }
+
+    pub fn has_waiting_guest(&self) -> bool {
+        self.controller.is_some()
+    }
+
+    pub fn set_waiting_guest(&mut self, is_waiting: bool, now: Instant) {
+        if is_waiting != self.has_waiting_guest() {
+            self.controller = is_waiting.then(|| Controller::new(&self.estimator, now));
+            self.drain(now);
+        }
+    }
+
+    pub fn on_sent(&mut self, bytes: usize, now: Instant) {
+        if let (Some(rate), Some(controller)) = (self.pacing_rate(), &self.controller) {
+            self.pacer.burst = 2 * controller.tolerance();
+            self.pacer.on_sent(bytes, rate, now);
+        }
+    }
+
+    pub fn on_sent_urgently(&mut self, bytes: usize, now: Instant) {
         self.estimator.on_sent_urgently(bytes);
+        if let Some(rate) = self.pacing_rate() {
+            self.pacer.on_sent_urgently(bytes, rate, now);
+        }
     }
 
     pub fn on_ack(&mut self, bytes: usize, now: Instant) {
-        if let Some(sample) = self.estimator.on_ack(bytes, now).filter(|it| !it.is_app_limited) {
-            self.estimator.record(sample.rate);
+        let Some(sample) = self.estimator.on_ack(bytes, now) else { return };
+        let was_paced = self.pacing_rate().is_some();
+        match &mut self.controller {
+            Some(controller) => controller.on_sample(sample, &mut self.estimator, now),
+            None if sample.is_app_limited => {}
+            None => self.estimator.record(sample.rate),
+        }
+        if was_paced != self.pacing_rate().is_some() {
+            self.drain(now);
+        }
+    }
+
+    pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
+        self.estimator.on_rtt(rtt);
+        if let Some(queue) = self.controller.as_mut().and_then(|it| it.on_rtt(rtt, now)) {
+            self.pacer.pause(queue, now);
         }
     }
 
@@ -63,5 +114,15 @@ impl Path {
         *votes += if bytes as f64 >= least { 1 } else { -1 };
         let is_due = now - *since >= JUDGING_TIME.max(JUDGING_RTTS * self.estimator.min_rtt());
         self.qdisc_votes.take_if(|_| is_due).map(|(_, votes)| votes >= 0)
+    }
+
+    /// Pacing has started or stopped. If it has started, it first lets TCP's queue drain.
+    fn drain(&mut self, now: Instant) {
+        self.estimator.mark_app_limited();
+        self.pacer = Pacer::new(Duration::ZERO, now);
+        if let Some(rate) = self.pacing_rate() {
+            let backlog = Duration::from_secs_f64(self.unacknowledged as f64 / rate);
+            self.pacer.pause(backlog.saturating_sub(self.estimator.min_rtt()), now);
+        }
     }
 }

@@ -16,6 +16,7 @@ use super::path::{Path, SocketQueues};
 
 /// How long a frame takes the path. Long frames cost less CPU, but a fault may wait behind one.
 const FRAME_TIME: Duration = Duration::from_micros(400);
+const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
 /// How much of an operator's limit may be saved up.
 const CAP_BURST: Duration = Duration::from_millis(5);
@@ -175,8 +176,9 @@ impl Scheduler {
         self.flow(id).remaining_bytes = bytes;
     }
 
-    pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, _now: Instant) {
+    pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
         self.flow(id).is_urgent = is_urgent;
+        self.update_pacing(id, now);
     }
 
     pub fn on_writer(&mut self, id: FlowId, from: Writer, to: Writer, now: Instant) {
@@ -193,6 +195,7 @@ impl Scheduler {
         if let Some(cap) = self.cap {
             self.cap_pacer.on_sent(bytes, cap, now);
         }
+        self.path(id).on_sent(bytes, now);
         let flow = self.flow(id);
         flow.last_sent = now;
         if let Some(cap) = flow.cap() {
@@ -205,7 +208,7 @@ impl Scheduler {
         if let Some(cap) = self.cap {
             self.cap_pacer.on_sent_urgently(bytes, cap, now);
         }
-        self.path(id).on_sent_urgently(bytes);
+        self.path(id).on_sent_urgently(bytes, now);
     }
 
     pub fn on_ack(&mut self, id: FlowId, bytes: usize, now: Instant) {
@@ -222,13 +225,15 @@ impl Scheduler {
         self.path(id).on_ack(bytes, now);
     }
 
-    pub fn on_pong(&mut self, id: FlowId, rtt: Duration, has_arrivals: bool, _now: Instant) {
+    pub fn on_pong(&mut self, id: FlowId, rtt: Duration, has_arrivals: bool, now: Instant) {
         self.flow(id).destination_has_arrivals = has_arrivals;
-        self.path(id).estimator.on_rtt(rtt);
+        self.update_pacing(id, now);
+        self.path(id).on_rtt(rtt, now);
     }
 
-    pub fn on_disconnected(&mut self, id: FlowId, _now: Instant) {
+    pub fn on_disconnected(&mut self, id: FlowId, now: Instant) {
         self.flow(id).destination_has_arrivals = false;
+        self.update_pacing(id, now);
     }
 
     /// Takes a reading of a migration's sockets, which tells where its path's bottleneck is.
@@ -245,6 +250,13 @@ impl Scheduler {
             // A queue that several paths have made together does not show that this one could.
             path.fills_link = has_queue && (path.fills_link || is_alone);
         }
+    }
+
+    fn update_pacing(&mut self, id: FlowId, now: Instant) {
+        let to = self.flows[&id].to;
+        let mut on_path = self.flows.values().filter(|flow| flow.to == to);
+        let is_waiting = on_path.any(|flow| flow.is_urgent || flow.destination_has_arrivals);
+        self.path(id).set_waiting_guest(is_waiting, now);
     }
 
     fn flow(&mut self, id: FlowId) -> &mut Flow {
@@ -299,11 +311,12 @@ impl Scheduler {
 
     pub fn frame_bytes(&self, id: FlowId) -> usize {
         let path = self.path_of(id);
-        (path.estimator.rate() * FRAME_TIME.as_secs_f64()) as usize
+        let time = if path.pacing_rate().is_some() { PACED_FRAME_TIME } else { FRAME_TIME };
+        (path.estimator.rate() * time.as_secs_f64()) as usize
     }
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
-        let is_watched = self.flows[&id].is_urgent || self.flows[&id].destination_has_arrivals;
+        let is_watched = self.path_of(id).has_waiting_guest() && !self.flows[&id].is_queued;
         Duration::from_micros(if is_watched { 300 } else { 4000 })
     }
 
@@ -335,7 +348,7 @@ impl Scheduler {
         let flow = &self.flows[&id];
         let host_cap = self.cap.map(|_| self.cap_pacer.next());
         let own_cap = flow.cap().map(|_| flow.cap_pacer.next());
-        [host_cap, own_cap].into_iter().flatten().fold(now, Ord::max)
+        [self.path_of(id).next_frame(), host_cap, own_cap].into_iter().flatten().fold(now, Ord::max)
     }
 
     fn path_of(&self, id: FlowId) -> &Path {
