@@ -10,7 +10,6 @@ use decant_engine::Custody;
 use decant_protocol::StreamId;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::ToDestination;
-use parking_lot::{Mutex, MutexGuard};
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -20,13 +19,12 @@ use crate::peer::{Peer, hello, label};
 /// How many callers the stream port keeps before it hangs up on one.
 const LOBBY: usize = 512;
 
-/// Keeps these tests from running side by side: a caller has only seconds for its greeting, and
-/// their thousands of threads would slow each other.
-fn allow_many_sockets() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
+/// Also waits for other tests to end: a caller has only seconds for its greeting, and thousands of
+/// threads slow everything in the process.
+fn allow_many_sockets() {
+    crate::seats::take_all();
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
-    TURN.lock()
 }
 
 /// Opens 1,000 silent connections from `addresses` addresses, and returns once the port has
@@ -58,7 +56,7 @@ fn count_open(sockets: &[TcpStream]) -> usize {
 /// The source is as far away as can be: a whole flood arrives between its connecting and its
 /// greeting.
 fn the_source_gets_in_despite(addresses: u32) {
-    let _turn = allow_many_sockets();
+    allow_many_sockets();
     let pair = Pair::new(Postcopy::Auto);
     let (_arrival, port) = (pair.receive(), pair.destination.port());
     let dial = |lanes: Vec<Lane>| {
@@ -101,7 +99,7 @@ fn strangers_from_1000_addresses_keep_no_stream_out() {
 /// The ticket of an ended attempt still opens a connection, on which the outcome is told.
 #[test]
 fn a_past_source_cannot_hold_more_connections_than_the_lobby_has_room_for() {
-    let _turn = allow_many_sockets();
+    allow_many_sockets();
     let pair = Pair::new(Postcopy::Auto);
     let ended = pair.receive();
     ended.cancel().unwrap();

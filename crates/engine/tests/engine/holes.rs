@@ -1,9 +1,9 @@
 //! While Linux migrates a page, `lseek` reports it as a hole. That window is too short to hit on
 //! demand, so these tests hold it open with a seccomp filter.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
 use decant_api::{Phase, Postcopy};
 use decant_protocol::frame::Kind;
@@ -51,6 +51,8 @@ fn with_filter<const N: usize>(
 #[test]
 fn a_new_session_pings_without_waiting_for_the_holes_to_be_found() {
     const SYS_CACHESTAT: i64 = 451;
+    // The tap runs on a thread for each connection.
+    thread_local!(static SESSION: Cell<u64> = const { Cell::new(0) });
     let pair = Pair::new(Postcopy::Force);
     let (restarted_us, pings) = (Arc::new(AtomicU64::new(u64::MAX)), Arc::new(AtomicU64::new(0)));
     let (cut, since, count) = (Flag::default(), restarted_us.clone(), pings.clone());
@@ -59,16 +61,16 @@ fn a_new_session_pings_without_waiting_for_the_holes_to_be_found() {
             cut.raise();
         }
         // Sessions are numbered by the clock, so only the second agent's get through.
-        let session = || handshake::decode::<Hello>(&frame.body).unwrap().session;
-        let is_old = frame.header.kind == Kind::Handshake && session() < since.load(SeqCst);
-        if cut.is_raised() && (is_old || since.load(SeqCst) == u64::MAX) {
+        if frame.header.kind == Kind::Handshake {
+            SESSION.set(handshake::decode::<Hello>(&frame.body).unwrap().session);
+        }
+        if cut.is_raised() && SESSION.get() < since.load(SeqCst) {
             return Fate::Reset;
         }
         count.fetch_add(u64::from(frame.message() == Some(ToDestination::Ping)), SeqCst);
         Fate::Pass
     });
     until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
-    std::thread::sleep(Duration::from_millis(200));
     pings.store(0, SeqCst);
     restarted_us.store(std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64, SeqCst);
     let seek_data = (SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::SEEK_DATA as u64);

@@ -16,4 +16,5 @@ mod peer;
 mod progress;
 mod ram_file;
 mod revocation;
+mod seats;
 mod wiretap;

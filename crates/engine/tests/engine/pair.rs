@@ -50,6 +50,7 @@ impl Pair {
         destination: impl Fn(&mut Settings),
     ) -> Self {
         abort_if_an_engine_panics();
+        crate::seats::take_one();
         let home = tempfile::tempdir_in("/dev/shm").unwrap();
         let engine = |name: &str, adjust: &dyn Fn(&mut Settings)| {
             let (listen, records) = (loopback(0), home.path().join(name));
