@@ -155,6 +155,63 @@ These changes were read, not run. None loosened a rule of the judge or the verdi
 | `apart` counts a move that a fault met only once | Yes. That count has no part in the verdict. |
 | The pacer's debt is bounded | No test was changed. One wait still has no bound of its own: the link rests for as long as the shorter of two slow pings took. That can cost only time. |
 
+## The fixes of the seventeen findings
+
+A reader who wrote none of them went through c4d8218..01fa5f9. [Each finding's test](findings.md) was run on the old code. All figures are single runs, at a load of 70 to 140 on 32 cores.
+
+| changed test | as strict? |
+| --- | --- |
+| `a_new_controller_catches_up_and_then_cancels_a_half_told_attempt` | Stricter: the retry must come at once, not after a second. |
+| `a_vm_is_not_simply_called_dead_while_…` | Stricter: the state must be `unknown`, not `failed` with a note. |
+| The inquest's judge | Stricter: no doubt excuses `failed` any more, and a final outcome may not change. `unknown` is never a falsehood, but a fleet that lists one does not count as at rest. Its operators now stop a failed VM with `--if-failed`, so only their whims try a plain `vm stop`. |
+| The lab's verdict | Yes. Each new excuse needs one of the new faults, and harm to one connection still excuses nothing. A live VM that is out of reach may no longer be `failed`. Promise 8 is not judged while a link is slowed or a tmpfs is full, and its limits catch only hangs. |
+| Chaos's draw | Wider, and so thinner for each old fault: 40% of link faults strike a whole host, where 60% did. |
+| `linux_notices_wrong_pages` | Stricter: Linux must report the very bytes. It now spoils only pages with a pattern, so that the guest lives to tell. |
+| `Host::processes` | Yes. It finds all that it did, and sandboxed QEMUs too. |
+| The three `strangers_from_…` | **Looser:** any reply passed, a refusal too. They now keep the session alive and demand acceptance, and fail on c4d8218. The greeting must still come within the handshake's 3 s. |
+| `a_lost_verdict_is_made_good_with_data`, replaced | Yes, for the new rule: a lost verdict goes again as it was, its late acknowledgement counts for nothing, and nothing is settled until then. |
+| The model's `LoseAnswers` | A new fault, so nothing was loosened. The repeated fault that was added to it is what the destination does whenever fetches change their route. But it makes the fault blind to F4's other half: with fetched pages no longer owed again, the model still passed. Only `a_fetched_page_goes_last_and_is_owed_until_it_is_acknowledged` was seen to catch that. |
+| `nonsense.rs` | **Looser:** the untagged `Fetch` of the first release was no longer sent. It is back, and the tagged one also comes on the control connection. |
+| `net/tests.rs` | Yes. But nothing tested the new limit that it lifts. `only_the_control_connection_takes_large_messages` does. |
+| `golden.rs` | **Looser:** it wrote the features' names itself, so one could be renamed unnoticed. It now checks that they are still offered. |
+| The two assertions on `fences` | Yes. One could not fail, and the other's five rounds follow from the copies that the test has seen. |
+| `vmm/tests/qemu.rs`, split up | Yes. Its assertions are all still there. |
+
+### The paging test
+
+Its first form failed, and was then made gentler without ruling out a hang. We restored that form, raised its limit from 60 to 400 s, and printed each move's progress, asking every 2 s and not every 5 ms.
+**It crawls, and does not hang.** All 16 moves completed with every page right, in 12 to 114 s, and three took over 60 s. The longest stall was 17 s, in postcopy, and the status showed it.
+The test's own requests then took up to 20 s as well; we did not trace which threads waited for what. That form is now `make paging`, with the 400 s.
+
+It needs a machine with cores to spare. At a load above 120, both tests of `make paging` failed in their first move, and so did one of the two that had passed, with the very same programs.
+Each time the engine saw no progress for 10 s, gave the move up, and left the VM on its source. So `make paging`, as committed, has not yet been seen to pass.
+
+**The gentler form is a timed test, and it failed all 9 times that we ran it on this overloaded machine:** twice with the engine as it was before this review, and seven times with the review's changes.
+Eight ran out of their 60 s, and in one the destination heard nothing for 10 s. We traced three, and in each the bytes sent kept rising. Its limit and workload are unchanged.
+Part of the time is the engine's: with postcopy forbidden it will not pause while acknowledgements are more than 20 ms apart, however loose the goal. One move was still
+in precopy with 120 KB left and a goal of 8 s. That is not fixed.
+
+### The engine's failover
+
+Reading found no way to a wrong page or a second copy. It found three faults with a peer of the first release, each now with a test in `engine/tests/engine/old_peers.rs` that failed first:
+
+1. A fetch that an old source took 500 ms to answer closed its whole session, where the first release waited. If new connections were blocked, that would have cost the VM. The limit is now 3 s.
+2. When an old source's urgent connection broke at the destination alone, the session went on. That source never resends a fetched page, and its pings passed for progress, so the guest could wait for ever.
+3. If an old destination took the control connection and no stream, the move never ended: nothing was in flight, so each pong counted as progress.
+
+Chaos then ran with every other host on the first release, so that VMs moved both ways: seeds 418201 and 418202 before those fixes, and 550731 and 550732 after them. In 500 runs, with 1,227 faults
+and 1,844 moves, no page was wrong and no second copy ran. **Five runs lost a VM against promise 4.** In each, the destination was of the first release, new connections were blocked, and the control or
+urgent connection broke. That release then closes the session, so promise 8 holds only when both hosts have `failover`.
+
+With new hosts alone, 150 runs of seed 550733 broke no promise. One failed all the same: an idle agent died of `SIGTERM`, which the lab does not send, and we did not find who did.
+One inquest, seed 731904, was `ok`: 100 faults, 367 handovers and 2.7 million reads.
+
+A peer with a ticket could also grow an agent's memory without bound: 64 MiB of one repeated message made it grow by 64 to 212 MiB, in five ways (`floods.rs`). And a VMM could
+[kill the agent by truncating its RAM file](truncated-ram.md). The controller was suspected of mishandling `paused`, and does not; a test now holds that.
+
+`a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch` failed to force its case in 6 of 156 runs. The page's batch had queued behind another that the test holds,
+and was retransmitted on the urgent connection. The test now holds a later batch, with the same assertions, and passed 300 times in 300. That change has had no second reader.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.

@@ -73,3 +73,4 @@ Only the VMM's rules are left to trust: a second mapping, `pwrite` or a punched 
   moved. Now a small program calls `move_pages` on guest RAM alone.
 - With migration, reclaim and compaction running without a break, the first move did not end within 60 s. With each resting for as long as
   it had worked, moves of 32 MiB made steady progress and took 9 to 36 s. The guest was then halved, to keep the test short.
+  The first form [was later found to crawl, not hang](independent-check.md#the-paging-test).
