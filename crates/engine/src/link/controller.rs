@@ -1,17 +1,19 @@
 //! Keeps one path's queue empty while a guest waits for pages on it. Time is an argument.
 //!
 //! ```text
-//!                  3 samples                  every 600 ms
+//!                  3 samples                  on a timer
 //!   Measuring ───────────────────> Cruising ───────────────> Probing ──┐ the path delivered
 //!   (plain TCP) <───────────────── (97%)    <─────────────── (120%+) <─┘ it: double the excess
-//!                under 85%, twice              it did not
+//!               it is not working             it did not
 //! ```
 //!
 //! Percentages are of the capacity, which is what plain TCP got. A queue longer than the tolerance
 //! pauses the pacer until it has drained, and never lowers the capacity. If the delay was jitter or
 //! someone else's queue, pausing does not help and the delivery rate falls. Each time that it is
-//! under 85% the tolerance doubles, and the second time in a row TCP measures the capacity afresh.
-//! So a mistake costs faults some latency, and never the drain its link.
+//! under 85% the tolerance doubles.
+//!
+//! Pacing is not working if, twice in a row, the rate is that low or the RTT is hardly shorter than
+//! plain TCP's. So a mistake costs faults some latency, and never the drain its link.
 
 use std::time::{Duration, Instant};
 
@@ -20,15 +22,25 @@ use super::estimator::{Estimator, Sample};
 /// Any nearer to the capacity, and frames that bunch make a queue.
 const CRUISE_GAIN: f64 = 0.97;
 
-/// The delivery rate is too low when this many samples average under this share of the capacity.
-const LOW_SAMPLES: usize = 4;
+/// Pacing is judged by the mean of this many samples.
+const JUDGED_SAMPLES: usize = 4;
+
+/// The delivery rate is too low under this share of the capacity.
 const LOW_SHARE: f64 = 0.85;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(600);
+/// Pacing must shorten the RTT to this share of plain TCP's. If not, the queue is not ours.
+const RTT_SHARE: f64 = 0.75;
+
+/// A path that has just changed may well change again, so probes start early and back off.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(75);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(600);
 const FIRST_PROBE_EXCESS: f64 = 0.2;
 
 /// How many samples of plain TCP pacing starts from.
 const MEASUREMENT: usize = 3;
+
+/// Where pacing did not shorten the RTT, plain TCP costs faults nothing, and runs for longer.
+const LONG_MEASUREMENT: usize = 12;
 
 /// A queue delays every ping and a late thread only some, so it takes this many, over this long.
 const QUEUE_PINGS: u32 = 3;
@@ -47,12 +59,16 @@ pub struct Controller {
     slow_pings: Option<(Instant, u32, Duration)>,
     /// How many times the tolerance has doubled.
     backoff: u32,
+    probe_interval: Duration,
+    /// Those of cruising that have yet to be judged.
+    samples: Vec<Sample>,
+    was_failing: bool,
 }
 
 #[derive(Debug)]
 enum State {
     Measuring { samples_left: usize },
-    Cruising { until: Instant, rates: Vec<f64>, was_low: bool },
+    Cruising { until: Instant },
     Probing { excess: f64 },
 }
 
@@ -63,9 +79,15 @@ impl Controller {
             base_rtt: None,
             slow_pings: None,
             backoff: 0,
+            probe_interval: MIN_PROBE_INTERVAL,
+            samples: Vec::new(),
+            was_failing: false,
         };
         if estimator.samples() >= MEASUREMENT {
-            this.cruise(now);
+            this.cruise(
+                if estimator.is_steady() { MAX_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL },
+                now,
+            );
         }
         this
     }
@@ -99,51 +121,63 @@ impl Controller {
     }
 
     pub fn on_sample(&mut self, sample: Sample, estimator: &mut Estimator, now: Instant) {
-        let Sample { rate, is_app_limited } = sample;
-        let capacity = estimator.rate();
+        let share = sample.rate / estimator.rate();
         match &mut self.state {
-            State::Measuring { .. } | State::Cruising { .. } if is_app_limited => {}
+            State::Measuring { .. } | State::Cruising { .. } if sample.is_app_limited => {}
             State::Measuring { samples_left } => {
-                estimator.record(rate);
+                estimator.record(sample);
                 *samples_left -= 1;
                 if *samples_left == 0 {
-                    self.base_rtt = None;
-                    self.cruise(now);
+                    (self.base_rtt, self.was_failing) = (None, false);
+                    self.cruise(MIN_PROBE_INTERVAL, now);
                 }
             }
-            State::Cruising { until, rates, was_low } => {
-                rates.push(rate);
-                if rates.len() < LOW_SAMPLES {
-                    return;
-                }
-                let is_low =
-                    rates.drain(..).sum::<f64>() < LOW_SAMPLES as f64 * LOW_SHARE * capacity;
-                self.backoff = MAX_BACKOFF.min(self.backoff + u32::from(is_low));
-                if std::mem::replace(was_low, is_low) && is_low {
-                    estimator.forget_rates();
-                    self.state = State::Measuring { samples_left: MEASUREMENT };
-                } else if !is_low && now >= *until {
-                    self.backoff = self.backoff.saturating_sub(1);
+            State::Cruising { until } => {
+                if now >= *until {
                     self.state = State::Probing { excess: FIRST_PROBE_EXCESS };
+                    estimator.restart_sample(now);
+                }
+                self.samples.push(sample);
+                if self.samples.len() == JUDGED_SAMPLES {
+                    self.judge(estimator);
                 }
             }
-            // A sample's first RTT still has the rate before, so part of the excess must do.
-            State::Probing { excess } if rate > capacity * (1.0 + 0.6 * *excess) => {
-                *excess *= 2.0;
+            State::Probing { excess } if share > 1.0 + *excess / 2.0 => *excess *= 2.0,
+            // The last sample counts, since a shaper's burst may have inflated those before.
+            State::Probing { excess }
+                if *excess > FIRST_PROBE_EXCESS && share > 1.0 + FIRST_PROBE_EXCESS =>
+            {
+                estimator.raise(sample.rate);
+                self.samples.clear();
+                self.cruise(MIN_PROBE_INTERVAL, now);
             }
-            State::Probing { excess } => {
-                // The last sample counts, since a shaper's burst may have inflated those before.
-                if *excess > FIRST_PROBE_EXCESS && rate > capacity * (1.0 + FIRST_PROBE_EXCESS) {
-                    estimator.forget_rates();
-                    estimator.record(rate);
+            State::Probing { .. } => {
+                if self.probe_interval == MAX_PROBE_INTERVAL && !self.was_failing {
+                    self.backoff = self.backoff.saturating_sub(1);
                 }
-                self.cruise(now);
+                self.cruise(MAX_PROBE_INTERVAL.min(2 * self.probe_interval), now);
             }
         }
     }
 
-    fn cruise(&mut self, now: Instant) {
-        self.state =
-            State::Cruising { until: now + PROBE_INTERVAL, rates: Vec::new(), was_low: false };
+    fn judge(&mut self, estimator: &mut Estimator) {
+        let count = self.samples.len();
+        let share =
+            self.samples.iter().map(|it| it.rate).sum::<f64>() / count as f64 / estimator.rate();
+        let rtt = self.samples.drain(..).map(|it| it.rtt).sum::<Duration>() / count as u32;
+        let is_low = share < LOW_SHARE;
+        let is_in_vain = rtt > estimator.plain_rtt().mul_f64(RTT_SHARE);
+        let is_failing = is_in_vain || is_low;
+        self.backoff = MAX_BACKOFF.min(self.backoff + u32::from(is_low));
+        if std::mem::replace(&mut self.was_failing, is_failing) && is_failing {
+            estimator.forget_samples();
+            let samples_left = if is_in_vain { LONG_MEASUREMENT } else { MEASUREMENT };
+            self.state = State::Measuring { samples_left };
+        }
+    }
+
+    fn cruise(&mut self, probe_interval: Duration, now: Instant) {
+        self.probe_interval = probe_interval;
+        self.state = State::Cruising { until: now + probe_interval };
     }
 }

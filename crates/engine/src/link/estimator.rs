@@ -9,6 +9,9 @@ const SAMPLE_TIME: Duration = Duration::from_millis(10);
 const SAMPLE_RTTS: u32 = 3;
 const SAMPLE_ACKS: u32 = 32;
 
+/// A sample waits no longer than this for its acknowledgements, since a wrong rate makes them rare.
+const ACK_TIMEOUT: Duration = Duration::from_millis(80);
+
 /// How many samples the capacity is taken from.
 const HISTORY: usize = 16;
 
@@ -20,6 +23,8 @@ const OUTLIER: f64 = 0.12;
 pub struct Sample {
     /// Bytes a second.
     pub rate: f64,
+    /// The smoothed RTT at its end.
+    pub rtt: Duration,
     /// The sender had too little to send for part of it, so the path may carry more.
     pub is_app_limited: bool,
 }
@@ -28,13 +33,15 @@ pub struct Sample {
 pub struct Estimator {
     smoothed_rtt: Duration,
     min_rtt: Option<Duration>,
+    /// The sample in hand was dropped, and the next starts then.
+    starts_at: Option<Instant>,
     since: Instant,
     bytes: usize,
     acks: u32,
     is_app_limited: bool,
     latest_rate: f64,
     /// What TCP has delivered when nothing held it back, the latest first.
-    rates: VecDeque<f64>,
+    history: VecDeque<Sample>,
     capacity: Option<f64>,
 }
 
@@ -43,12 +50,13 @@ impl Estimator {
         Self {
             smoothed_rtt: Duration::ZERO,
             min_rtt: None,
+            starts_at: None,
             since: now,
             bytes: 0,
             acks: 0,
             is_app_limited: true,
             latest_rate: 0.0,
-            rates: VecDeque::new(),
+            history: VecDeque::new(),
             capacity: None,
         }
     }
@@ -59,8 +67,18 @@ impl Estimator {
         self.min_rtt = Some(self.min_rtt.map_or(rtt, |min| min.min(rtt)));
     }
 
+    /// The RTT while plain TCP fills the path.
+    pub fn plain_rtt(&self) -> Duration {
+        self.history.iter().map(|it| it.rtt).sum::<Duration>() / self.samples().max(1) as u32
+    }
+
     pub fn min_rtt(&self) -> Duration {
         self.min_rtt.unwrap_or_default()
+    }
+
+    /// The rate of sending changes at `time`. The next sample starts once that shows, an RTT later.
+    pub fn restart_sample(&mut self, time: Instant) {
+        self.starts_at = Some(time + self.smoothed_rtt);
     }
 
     pub fn mark_app_limited(&mut self) {
@@ -74,37 +92,56 @@ impl Estimator {
 
     /// Gives the sample that this acknowledgement completes, if it does.
     pub fn on_ack(&mut self, bytes: usize, now: Instant) -> Option<Sample> {
+        if let Some(start) = self.starts_at {
+            if now >= start {
+                (self.starts_at, self.since, self.bytes, self.acks) = (None, now, 0, 0);
+            }
+            return None;
+        }
         self.bytes += bytes;
         self.acks += 1;
         let elapsed = now - self.since;
-        if self.acks < SAMPLE_ACKS || elapsed < SAMPLE_TIME.max(SAMPLE_RTTS * self.smoothed_rtt) {
+        let least = if self.acks < SAMPLE_ACKS { ACK_TIMEOUT } else { SAMPLE_TIME };
+        if elapsed < least.max(SAMPLE_RTTS * self.smoothed_rtt) {
             return None;
         }
         self.latest_rate = self.bytes as f64 / elapsed.as_secs_f64();
         (self.since, self.bytes, self.acks) = (now, 0, 0);
         let is_app_limited = std::mem::take(&mut self.is_app_limited);
-        Some(Sample { rate: self.latest_rate, is_app_limited })
+        Some(Sample { rate: self.latest_rate, rtt: self.smoothed_rtt, is_app_limited })
     }
 
-    /// Adds a rate that the path itself limited.
-    pub fn record(&mut self, rate: f64) {
-        self.rates.truncate(HISTORY - 1);
-        self.rates.push_front(rate);
+    /// Adds a sample that the path itself limited.
+    pub fn record(&mut self, sample: Sample) {
+        self.history.truncate(HISTORY - 1);
+        self.history.push_front(sample);
         // A mean cancels out bursts of acknowledgements. The median keeps hiccups out of it.
-        let mut rates = Vec::from(self.rates.clone());
+        let mut rates = Vec::from_iter(self.history.iter().map(|it| it.rate));
         rates.sort_by(f64::total_cmp);
         let median = rates[rates.len() / 2];
         rates.retain(|rate| (rate / median - 1.0).abs() <= OUTLIER);
         self.capacity = Some(rates.iter().sum::<f64>() / rates.len() as f64);
     }
 
+    /// A probe has found more room than plain TCP had.
+    pub fn raise(&mut self, rate: f64) {
+        let rtt = self.plain_rtt();
+        self.forget_samples();
+        self.record(Sample { rate, rtt, is_app_limited: false });
+    }
+
     /// The path has changed, so the next sample replaces all those before.
-    pub fn forget_rates(&mut self) {
-        self.rates.clear();
+    pub fn forget_samples(&mut self) {
+        self.history.clear();
+    }
+
+    /// Whether the latest sample bears the capacity out.
+    pub fn is_steady(&self) -> bool {
+        (self.latest_rate / self.rate() - 1.0).abs() <= OUTLIER
     }
 
     pub fn samples(&self) -> usize {
-        self.rates.len()
+        self.history.len()
     }
 
     /// Bytes a second that TCP gets on this path.

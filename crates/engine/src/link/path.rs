@@ -35,6 +35,8 @@ pub struct Path {
     qdisc_votes: Option<(Instant, i32)>,
     /// Bytes in its sockets, which drain before pacing starts.
     pub unacknowledged: usize,
+    /// Where its last frame started, in the bytes that start-time fair queueing counts.
+    pub start_tag: u64,
     pub last_used: Instant,
 }
 
@@ -47,6 +49,7 @@ impl Path {
             fills_link: true,
             qdisc_votes: None,
             unacknowledged: 0,
+            start_tag: 0,
             last_used: now,
         }
     }
@@ -92,7 +95,7 @@ impl Path {
         match &mut self.controller {
             Some(controller) => controller.on_sample(sample, &mut self.estimator, now),
             None if sample.is_app_limited => {}
-            None => self.estimator.record(sample.rate),
+            None => self.estimator.record(sample),
         }
         if was_paced != self.pacing_rate().is_some() {
             self.drain(now);
@@ -118,11 +121,11 @@ impl Path {
 
     /// Pacing has started or stopped. If it has started, it first lets TCP's queue drain.
     fn drain(&mut self, now: Instant) {
-        self.estimator.mark_app_limited();
         self.pacer = Pacer::new(Duration::ZERO, now);
         if let Some(rate) = self.pacing_rate() {
             let backlog = Duration::from_secs_f64(self.unacknowledged as f64 / rate);
             self.pacer.pause(backlog.saturating_sub(self.estimator.min_rtt()), now);
         }
+        self.estimator.restart_sample(now);
     }
 }

@@ -76,7 +76,8 @@ struct Flow {
     /// How many of its writers are in each state.
     writers: [usize; 5],
     last_backlog: Instant,
-    last_sent: Instant,
+    /// Where its last frame ended, in the bytes that start-time fair queueing counts.
+    finish_tag: u64,
     remaining_bytes: u64,
     /// It has been held back since that was last asked.
     has_yielded: bool,
@@ -139,7 +140,7 @@ impl Scheduler {
             cap_pacer: Pacer::new(CAP_BURST, now),
             writers: [0; _],
             last_backlog: now,
-            last_sent: now,
+            finish_tag: 0,
             remaining_bytes: u64::MAX,
             has_yielded: false,
         };
@@ -196,8 +197,10 @@ impl Scheduler {
             self.cap_pacer.on_sent(bytes, cap, now);
         }
         self.path(id).on_sent(bytes, now);
+        let start_tag = self.flows[&id].finish_tag.max(self.path(id).start_tag);
+        self.path(id).start_tag = start_tag;
         let flow = self.flow(id);
-        flow.last_sent = now;
+        flow.finish_tag = start_tag + bytes as u64;
         if let Some(cap) = flow.cap() {
             flow.cap_pacer.on_sent(bytes, cap, now);
         }
@@ -320,10 +323,10 @@ impl Scheduler {
         Duration::from_micros(if is_watched { 300 } else { 4000 })
     }
 
-    /// Guests in postcopy take turns, since one that got no page would be given up for lost.
+    /// Guests in postcopy get equal bytes, since one that got no page would be given up for lost.
     fn rank(&self, id: FlowId) -> impl Ord {
         let flow = &self.flows[&id];
-        (!flow.is_urgent, flow.is_urgent.then_some(flow.last_sent), id)
+        (!flow.is_urgent, flow.is_urgent.then_some(flow.finish_tag), id)
     }
 
     /// The migrations that go before `id` at a bottleneck that they share.
