@@ -19,8 +19,12 @@ mod estimator;
 mod pacer;
 mod path;
 mod scheduler;
+#[cfg(test)]
+mod simulation;
+#[cfg(test)]
+mod tests;
+mod turns;
 
-use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,30 +35,15 @@ use parking_lot::{Condvar, Mutex};
 pub use self::path::SocketQueues;
 pub use self::scheduler::Writer as WriterState;
 use self::scheduler::{FlowId, Scheduler, Turn};
+use self::turns::Turns;
 
 #[derive(Clone)]
 pub struct Link(Arc<Shared>);
 
 struct Shared {
-    state: Mutex<State>,
+    turns: Mutex<Turns<Arc<Condvar>>>,
     /// Guests in postcopy on this host.
     arrivals: AtomicUsize,
-}
-
-struct State {
-    scheduler: Scheduler,
-    queues: BTreeMap<FlowId, WaitQueue>,
-}
-
-/// One flow's writers that wait for their turn. The first keeps the timer.
-#[derive(Default)]
-struct WaitQueue {
-    /// How to wake each, and the size of its frame.
-    writers: VecDeque<(Arc<Condvar>, usize)>,
-    /// When the first is to ask again.
-    alarm: Option<Instant>,
-    /// The session is closing, so its writers need not wait.
-    is_closed: bool,
 }
 
 /// One outgoing migration's bulk traffic.
@@ -78,16 +67,12 @@ pub struct ArrivalGuard(Link);
 impl Link {
     /// `cap` is the operator's limit, in bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
-        let state =
-            State { scheduler: Scheduler::new(cap, Instant::now()), queues: BTreeMap::new() };
-        Self(Arc::new(Shared { state: state.into(), arrivals: 0.into() }))
+        Self(Arc::new(Shared { turns: Turns::new(cap, Instant::now()).into(), arrivals: 0.into() }))
     }
 
     /// `cap` is a limit for this flow alone, which holds until it is urgent.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
-        let mut state = self.0.state.lock();
-        let id = state.scheduler.open(to, cap, Instant::now());
-        state.queues.insert(id, WaitQueue::default());
+        let id = self.0.turns.lock().open(to, cap, Instant::now());
         Flow { link: self.clone(), id, urgent_bytes: 0.into() }
     }
 
@@ -99,45 +84,6 @@ impl Link {
     /// Whether a guest that is arriving here depends on short queues.
     pub fn has_arrivals(&self) -> bool {
         self.0.arrivals.load(Ordering::Relaxed) > 0
-    }
-}
-
-impl State {
-    /// Lets every writer go whose turn has come, and sets the timers of the rest.
-    fn grant_turns(&mut self, now: Instant) {
-        while self
-            .queues
-            .iter_mut()
-            .any(|(&id, queue)| queue.grant_turn(id, &mut self.scheduler, now))
-        {}
-    }
-
-    fn queue(&mut self, id: FlowId) -> &mut WaitQueue {
-        self.queues.get_mut(&id).expect("the flow is open")
-    }
-}
-
-impl WaitQueue {
-    /// Says whether a writer was let go.
-    fn grant_turn(&mut self, id: FlowId, scheduler: &mut Scheduler, now: Instant) -> bool {
-        let Some((first, bytes)) = self.writers.front() else { return false };
-        match if self.is_closed { Turn::Now } else { scheduler.turn(id, now) } {
-            Turn::Now => {
-                scheduler.on_writer(id, WriterState::Ready, WriterState::Writing, now);
-                scheduler.on_sent(id, *bytes, now);
-                first.notify_one();
-                self.writers.pop_front();
-                self.alarm = None;
-                return true;
-            }
-            Turn::At(time) if self.alarm.is_none_or(|alarm| time < alarm || alarm <= now) => {
-                self.alarm = Some(time);
-                first.notify_one();
-            }
-            Turn::Blocked => _ = self.alarm.take_if(|alarm| *alarm <= now),
-            Turn::At(_) => {}
-        }
-        false
     }
 }
 
@@ -189,57 +135,58 @@ impl Flow {
     }
 
     pub fn on_session_opened(&self) {
-        self.link.0.state.lock().queue(self.id).is_closed = false;
+        self.link.0.turns.lock().set_session_closed(self.id, false);
     }
 
     /// Lets the session's writers go, so that they find their sockets closed.
     pub fn on_session_closed(&self) {
-        self.link.0.state.lock().queue(self.id).is_closed = true;
+        self.link.0.turns.lock().set_session_closed(self.id, true);
         self.change(|scheduler, now| scheduler.on_disconnected(self.id, now));
     }
 
     /// How long to wait before the next ping.
     pub fn ping_interval(&self) -> Duration {
-        self.link.0.state.lock().scheduler.ping_interval(self.id)
+        self.link.0.turns.lock().scheduler.ping_interval(self.id)
     }
 
     /// The most bytes that a frame should have.
     pub fn frame_bytes(&self) -> usize {
-        self.link.0.state.lock().scheduler.frame_bytes(self.id)
+        self.link.0.turns.lock().scheduler.frame_bytes(self.id)
     }
 
     /// Bytes a second that its path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
-        self.link.0.state.lock().scheduler.capacity(self.id)
+        self.link.0.turns.lock().scheduler.capacity(self.id)
     }
 
     /// Whether the network is what limits it, so that fewer bytes are worth some CPU.
     pub fn is_link_bound(&self) -> bool {
-        self.link.0.state.lock().scheduler.is_link_bound(self.id)
+        self.link.0.turns.lock().scheduler.is_link_bound(self.id)
     }
 
     /// Whether another migration is keeping it off the link.
     pub fn is_held(&self) -> bool {
-        self.link.0.state.lock().scheduler.is_held(self.id, Instant::now())
+        self.link.0.turns.lock().scheduler.is_held(self.id, Instant::now())
     }
 
     /// Whether it has been held since this was last asked.
     pub fn has_yielded(&self) -> bool {
-        self.link.0.state.lock().scheduler.take_yielded(self.id)
+        self.link.0.turns.lock().scheduler.take_yielded(self.id)
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
-        let (mut state, now) = (self.link.0.state.lock(), Instant::now());
-        let outcome = change(&mut state.scheduler, now);
-        state.grant_turns(now);
+        let (mut turns, now) = (self.link.0.turns.lock(), Instant::now());
+        let outcome = change(&mut turns.scheduler, now);
+        turns.grant(now, wake);
         outcome
     }
 }
 
 impl Drop for Flow {
     fn drop(&mut self) {
-        self.link.0.state.lock().queues.remove(&self.id);
-        self.change(|scheduler, now| scheduler.close(self.id, now));
+        let (mut turns, now) = (self.link.0.turns.lock(), Instant::now());
+        turns.close(self.id, now);
+        turns.grant(now, wake);
     }
 }
 
@@ -251,25 +198,24 @@ impl Writer<'_> {
 
     /// Waits until a frame of `bytes` may be written, and enters [`WriterState::Writing`].
     pub fn await_turn(&mut self, bytes: usize) {
-        let (id, mut state, now) = (self.flow.id, self.flow.link.0.state.lock(), Instant::now());
+        let (id, mut turns) = (self.flow.id, self.flow.link.0.turns.lock());
         let from = std::mem::replace(&mut self.state, WriterState::Writing);
-        // A frame that need not wait is no sign of a backlog, so it is never `Ready`.
-        if state.queue(id).writers.is_empty() && state.scheduler.turn(id, now) == Turn::Now {
-            state.scheduler.on_writer(id, from, WriterState::Writing, now);
-            return state.scheduler.on_sent(id, bytes, now);
+        if turns.request(id, from, || self.wake.clone(), bytes, Instant::now()) {
+            return;
         }
-        state.scheduler.on_writer(id, from, WriterState::Ready, now);
-        state.queue(id).writers.push_back((self.wake.clone(), bytes));
         loop {
-            state.grant_turns(Instant::now());
-            let WaitQueue { writers, alarm, .. } = state.queue(id);
-            match (writers.iter().position(|(it, _)| Arc::ptr_eq(it, &self.wake)), *alarm) {
-                (None, _) => return,
-                (Some(0), Some(time)) => _ = self.wake.wait_until(&mut state, time),
-                (Some(_), _) => self.wake.wait(&mut state),
+            turns.grant(Instant::now(), wake);
+            match turns.poll(id, |it| Arc::ptr_eq(it, &self.wake)) {
+                Turn::Now => return,
+                Turn::At(time) => _ = self.wake.wait_until(&mut turns, time),
+                Turn::Blocked => self.wake.wait(&mut turns),
             }
         }
     }
+}
+
+fn wake(writer: &Arc<Condvar>) {
+    writer.notify_one();
 }
 
 impl Drop for Writer<'_> {
