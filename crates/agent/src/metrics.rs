@@ -196,6 +196,9 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
     each_leaving("decant_agent_dirty_bytes_per_second", "How fast it rewrites its RAM.", |it| {
         Some(it.dirty_rate as f64)
     });
+    each_leaving("decant_agent_throttle_ratio", "The share of time that it is stopped.", |it| {
+        Some(f64::from(it.throttle_percent) / 100.0)
+    });
     each_leaving(
         "decant_agent_brownout_forecast_seconds",
         "Its brownout, if it switched over now.",

@@ -47,7 +47,8 @@ pub struct Report {
     pub stream_port: u16,
     /// The stream features that it speaks.
     pub features: Vec<String>,
-    /// Which goals it knows. It refuses any other. The first release is 0; 1 adds `max_brownout_ms`.
+    /// Which goals it knows. It refuses any other. The first release is 0; 1 adds `max_brownout_ms`
+    /// and `max_throttle_percent`.
     #[serde(default)]
     pub goals_version: u8,
     /// The VMMs that it can launch.

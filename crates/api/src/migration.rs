@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
 /// Names one attempt, on both hosts and in the controller. Written as 16 hexadecimal digits.
@@ -42,7 +42,7 @@ pub enum Postcopy {
     Auto,
     /// After one round, whatever is left.
     Force,
-    /// Never. A guest that writes too fast for that stays where it is.
+    /// Never. A guest that writes too fast for that is throttled, and stays if that is not enough.
     Never,
 }
 
@@ -54,6 +54,12 @@ pub struct Goals {
     pub postcopy: Postcopy,
     /// With postcopy forbidden, the pause starts only once what is left fits in this.
     pub max_pause_ms: u64,
+    /// With postcopy forbidden, the most of its time for which a guest that outruns the link may be
+    /// stopped, in slices of a few milliseconds. From 0, which is never, to the default of 99.
+    /// The default is left out, since the first release refuses goals that it does not know.
+    #[serde(skip_serializing_if = "is_default_throttle", deserialize_with = "throttle_percent")]
+    #[schema(maximum = 99)]
+    pub max_throttle_percent: u8,
     /// With postcopy `auto`, the longest brownout to aim for: the time for which the guest waits on
     /// pages after the pause. With 0 there is no limit, which gives the shortest move.
     /// It is left out when it is the default, since the first release refuses goals that it does not know.
@@ -73,6 +79,7 @@ impl Default for Goals {
         Self {
             postcopy: Postcopy::Auto,
             max_pause_ms: 50,
+            max_throttle_percent: Self::MAX_THROTTLE_PERCENT,
             max_brownout_ms: 100,
             grace_ms: Some(30_000),
             streams: 16,
@@ -85,13 +92,28 @@ impl Goals {
     /// Rises with each release that adds a goal. See [`crate::agent::Report::goals_version`].
     pub const VERSION: u8 = 1;
 
+    /// A guest always gets some time to run.
+    pub const MAX_THROTTLE_PERCENT: u8 = 99;
+
     /// These goals, with the default for each that an agent of that version would refuse.
     pub fn known_to(self, version: u8) -> Self {
+        let Self { max_brownout_ms, max_throttle_percent, .. } = Self::default();
         match version {
-            0 => Self { max_brownout_ms: Self::default().max_brownout_ms, ..self },
+            0 => Self { max_brownout_ms, max_throttle_percent, ..self },
             _ => self,
         }
     }
+}
+
+fn throttle_percent<'de, D: Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+    match u8::deserialize(from)? {
+        percent @ ..=Goals::MAX_THROTTLE_PERCENT => Ok(percent),
+        _ => Err(de::Error::custom("`max_throttle_percent` is from 0 to 99")),
+    }
+}
+
+fn is_default_throttle(max_throttle_percent: &u8) -> bool {
+    *max_throttle_percent == Goals::default().max_throttle_percent
 }
 
 fn is_default_brownout(max_brownout_ms: &u64) -> bool {
@@ -283,6 +305,12 @@ pub struct Figures {
     pub path_rate: u64,
     /// Bytes a second that the guest makes stale.
     pub dirty_rate: u64,
+    /// For how much of the time the guest is now being stopped, so that precopy converges.
+    #[serde(default)]
+    pub throttle_percent: u8,
+    /// The highest that this has been.
+    #[serde(default)]
+    pub peak_throttle_percent: u8,
     /// Each round of precopy.
     pub rounds: Vec<Round>,
     /// Always 0. It is sent only because the first release cannot read figures without it.

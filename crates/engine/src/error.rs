@@ -75,14 +75,16 @@ pub enum Error {
     Restarted,
     /// Precopy cannot end.
     #[error(
-        "the guest writes too fast: after {rounds} rounds the pause would still be {pause:.0?}; \
-         allow postcopy or a longer pause"
+        "precopy does not converge: after {rounds} rounds the pause would still be {pause:.0?}, of \
+         which the guest's size and the path take {fixed:.0?}; allow postcopy, a longer pause or more throttling"
     )]
     NotConverging {
         /// Rounds tried.
         rounds: u8,
         /// The shortest pause that any of them offered.
         pause: Duration,
+        /// The part of it that does not depend on the guest's writes.
+        fixed: Duration,
     },
 }
 

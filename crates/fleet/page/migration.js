@@ -49,6 +49,7 @@ export function showMigration(migration, samples) {
     hindrance ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${hindrance}.`) : "",
     stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.`) : "",
     failure ? make("p", {}, word("failed", FATES[failure.fate]), ` Cause: ${failure.message}.`) : "",
+    throttle(figures),
     faint(`decant migration show ${id}`),
   );
 }
@@ -64,6 +65,10 @@ function brownout({ phase, goals: { postcopy, max_brownout_ms = 100 }, figures }
   const cause = phase === "completed" && MISSES[figures.brownout_miss];
   const miss = cause ? [" ", word("blocked", "Goal missed:"), ` ${cause}.`] : [];
   return make("p", {}, `Brownout: ${facts.filter(Boolean).join(", ")}.`, ...miss);
+}
+
+function throttle({ throttle_percent: now, peak_throttle_percent: peak }) {
+  return peak ? make("p", {}, `Throttled by ${now ? `${now}% now, and ` : ""}${peak}% at most.`) : "";
 }
 
 function plot(samples, figures) {

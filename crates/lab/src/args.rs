@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use decant_lab::inquest::apart;
-use decant_lab::qemu;
 use decant_lab::testbed::Options;
+use decant_lab::{chaos, qemu};
 
 /// Runs real agents, a controller and page-checking guests on one machine. Needs root.
 #[derive(Parser)]
@@ -40,9 +40,8 @@ pub enum Command {
     },
     /// Drain many small random fleets while random faults strike
     Chaos {
-        /// The seed of every draw
-        #[arg(long)]
-        seed: u64,
+        #[command(flatten)]
+        recipe: chaos::Recipe,
         /// How many runs
         #[arg(long)]
         runs: NonZeroU64,
@@ -168,8 +167,9 @@ pub enum Command {
     /// One run of `chaos`
     #[command(hide = true)]
     ChaosRun {
-        seed: u64,
         run: u64,
+        #[command(flatten)]
+        recipe: chaos::Recipe,
         #[command(flatten)]
         testbed: Testbed,
     },

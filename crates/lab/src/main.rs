@@ -61,10 +61,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             print(&report, report.is_ok(), false)
         }
         Command::Up { file, testbed } => match up::up(Fleet::read(&file)?, testbed.options()?)? {},
-        Command::Chaos { seed, runs, first, jobs, json, subject } => {
+        Command::Chaos { recipe, runs, first, jobs, json, subject } => {
             let jobs = jobs.map_or(thread::available_parallelism()?.get().div_ceil(2), usize::from);
             let runs = first.into()..runs.get().saturating_add(first.into());
-            let summary = chaos::chaos(seed, runs, jobs, &subject.options()?)?;
+            let summary = chaos::chaos(recipe, runs, jobs, &subject.options()?)?;
             print(&summary, summary.ok, json)
         }
         Command::Qemu { moves, guest, memory_mib, json, testbed } => {
@@ -89,8 +89,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             println!("{}", serde_json::to_string(&sample)?);
             Ok(ExitCode::SUCCESS)
         }
-        Command::ChaosRun { seed, run, testbed } => {
-            let report = chaos::run_one(seed, run, testbed.options()?)?;
+        Command::ChaosRun { recipe, run, testbed } => {
+            let report = chaos::run_one(recipe, run, testbed.options()?)?;
             progress(&report);
             print(&report, report.ok, true)
         }

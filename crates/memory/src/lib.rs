@@ -3,14 +3,18 @@
 //! RAM is a file on a huge-page tmpfs. The VMM maps it and creates a userfaultfd. The agent reads
 //! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them
 //! from outside, through the [`GuestView`].
+//!
+//! The two system calls that throttling a guest needs are here too, because they are `unsafe`.
 #![allow(unsafe_code)]
 
 mod cachestat;
 mod check;
+mod failsafe;
 mod final_bits;
 mod mapping;
 mod procfs;
 mod ram;
+mod realtime;
 mod sigbus;
 mod tracker;
 mod userfault;
@@ -20,9 +24,11 @@ use std::io;
 use std::path::PathBuf;
 
 pub use check::{check_host, check_kernel, check_memory_dir};
+pub use failsafe::Failsafe;
 pub use final_bits::FinalBits;
 pub use mapping::Mapping;
 pub use ram::Ram;
+pub use realtime::make_thread_realtime;
 pub use tracker::Tracker;
 pub use userfault::create_userfaultfd;
 pub use view::GuestView;

@@ -8,12 +8,14 @@ mod process;
 mod qemu;
 mod sandbox;
 mod socket;
+mod throttle;
 
 use std::os::fd::BorrowedFd;
 
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor};
+pub use throttle::Throttle;
 
 /// Why a VMM did not do as asked.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +77,11 @@ pub trait Vmm: Send + Sync {
 
     /// Waits for the device writes to RAM that are now in flight, which write tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
+
+    /// Keeps the guest stopped for `percent` of the time, until the result is dropped.
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        Throttle::start(self.attachment(), percent)
+    }
 
     /// Finds out whether the VMM has stopped the guest by itself, and retries failed disk I/O.
     /// Call it every second or so. It never resumes a guest that `pause` or `load` left paused.

@@ -106,6 +106,9 @@ pub struct GoalArgs {
     /// With `--postcopy never`, the longest pause to aim for [a new VM's: 50ms]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     max_pause: Option<u64>,
+    /// With `--postcopy never`, the most that a guest that outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
+    #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
+    max_throttle: Option<u8>,
     /// The longest that the guest should wait on pages after the pause, or `none` for the shortest move [a new VM's: 100ms]
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
     max_brownout: Option<u64>,
@@ -128,6 +131,7 @@ impl GoalArgs {
         Goals {
             postcopy: self.postcopy.unwrap_or(goals.postcopy),
             max_pause_ms: self.max_pause.unwrap_or(goals.max_pause_ms),
+            max_throttle_percent: self.max_throttle.unwrap_or(goals.max_throttle_percent),
             max_brownout_ms: self.max_brownout.unwrap_or(goals.max_brownout_ms),
             grace_ms: self.grace.map_or(goals.grace_ms, |grace| grace.0),
             streams: self.streams.unwrap_or(goals.streams),
@@ -215,6 +219,12 @@ fn list(vms: &[Vm]) -> String {
 fn postcopy_parser() -> impl TypedValueParser<Value = Postcopy> {
     PossibleValuesParser::new(["auto", "force", "never"])
         .try_map(|word| serde_json::from_value(word.into()))
+}
+
+fn parse_throttle(text: &str) -> Result<u8, String> {
+    let percent = text.strip_suffix('%').unwrap_or(text).parse().ok();
+    (percent.filter(|&percent| percent <= Goals::MAX_THROTTLE_PERCENT))
+        .ok_or(format!("give a whole percentage from 0% to {}%", Goals::MAX_THROTTLE_PERCENT))
 }
 
 fn parse_grace(text: &str) -> Result<Grace, String> {

@@ -72,6 +72,7 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         ("dirty rate", rate(figures.dirty_rate)),
         ("streams", format!("{}, {} replaced", migration.goals.streams, figures.streams_replaced)),
     ];
+    facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
     facts.extend(figures.switchover.clone().map(|why| ("switchover", why)));
     facts.extend(figures.pause_us.map(|time| ("pause", micros(time))));
     facts.extend(figures.postcopy_us.map(|time| {
@@ -104,6 +105,14 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         table(["MILESTONE", "AT"], marks),
         table(["ROUND", "MEMORY", "TOOK"], rounds)
     )
+}
+
+/// For how much of the time the guest is stopped, was at most, and may be.
+fn throttle(Migration { goals, figures, phase, .. }: &Migration) -> Option<String> {
+    let now = format!("{}% now, ", figures.throttle_percent);
+    let now = if phase.is_over() { "" } else { &now };
+    let (peak, limit) = (figures.peak_throttle_percent, goals.max_throttle_percent);
+    (goals.postcopy == Postcopy::Never).then(|| format!("{now}{peak}% at most, limit {limit}%"))
 }
 
 /// What came about, what was forecast and what was asked for, as far as each is known.
@@ -159,7 +168,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
         }
         (_, FailureKind::Cancelled) => format!("nothing, or {again} to try again"),
         (_, FailureKind::NotConverging) => {
-            format!("{again}, with --postcopy auto or a longer --max-pause")
+            format!("{again}, with --postcopy auto, or a higher --max-pause or --max-throttle")
         }
         (_, FailureKind::Incompatible) => {
             format!("{again}, --to a host that is set up like {source}")

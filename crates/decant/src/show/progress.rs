@@ -96,6 +96,9 @@ fn standing(phase: Phase, figures: &Figures, goals: &Goals) -> String {
         };
         text += &format!(" at {}, {time}", units::rate(rate));
     }
+    if figures.throttle_percent > 0 {
+        text += &format!(", throttled by {}%", figures.throttle_percent);
+    }
     text
 }
 

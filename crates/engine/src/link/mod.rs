@@ -149,6 +149,11 @@ impl Flow {
         self.link.0.turns.lock().scheduler.ping_interval(self.id)
     }
 
+    /// Its path's round-trip time with no queue, or zero until that is known.
+    pub fn min_rtt(&self) -> Duration {
+        self.link.0.state.lock().scheduler.min_rtt(self.id)
+    }
+
     /// The most bytes that a frame should have.
     pub fn frame_bytes(&self) -> usize {
         self.link.0.turns.lock().scheduler.frame_bytes(self.id)

@@ -312,6 +312,10 @@ impl Scheduler {
         self.path_of(id).estimator.capacity()
     }
 
+    pub fn min_rtt(&self, id: FlowId) -> Duration {
+        self.path_of(id).estimator.min_rtt()
+    }
+
     pub fn frame_bytes(&self, id: FlowId) -> usize {
         let path = self.path_of(id);
         let time = if path.pacing_rate().is_some() { PACED_FRAME_TIME } else { FRAME_TIME };

@@ -13,6 +13,7 @@ use decant_protocol::message::{MAX_STATE_BYTES, ToDestination};
 use super::dialer::{Dialer, Input};
 use super::outbox::Outbox;
 use super::pool::Control;
+use super::throttle::Throttle;
 use super::transfer_rate::TransferRate;
 use super::{held, precopy, session};
 use crate::silence::{self, Silence, TICK};
@@ -32,6 +33,7 @@ pub struct Driver {
     step: Step,
     guest: Option<Guest>,
     outbox: Option<Arc<Outbox>>,
+    throttle: Arc<Throttle>,
     dialer: Arc<Dialer>,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
@@ -61,7 +63,9 @@ impl Driver {
         outbox: Option<Outbox>,
     ) -> Self {
         let (inbox, inputs) = crossbeam_channel::unbounded();
+        let vmm = guest.as_ref().map(|guest| guest.vmm.clone());
         Self {
+            throttle: Arc::new(Throttle::new(this.clone(), vmm)),
             dialer: Arc::new(Dialer::new(host.clone(), this.clone(), inbox)),
             this,
             step,
@@ -243,14 +247,21 @@ impl Driver {
 
     fn start_precopy(&mut self, control: Control, has_deltas: bool) {
         if self.step == Step::Precopy && self.precopy.is_none() {
+            let throttle = self.throttle.clone();
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
             self.precopy = Some(crate::spawn("precopy", move || {
                 if !await_link(&dialer, &outbox) {
                     return;
                 }
                 dialer.report(Input::Dequeued);
-                let outcome =
-                    precopy::run(&dialer.this, &outbox, &dialer.flow, &control, has_deltas);
+                let outcome = precopy::run(
+                    &dialer.this,
+                    &outbox,
+                    &dialer.flow,
+                    &control,
+                    &throttle,
+                    has_deltas,
+                );
                 dialer.report(Input::Precopied(outcome));
             }));
         }
@@ -295,6 +306,8 @@ impl Driver {
         self.this.set_phase(Phase::Handover);
         self.this.mark(Milestone::Paused);
         self.paused_at = Some(Instant::now());
+        // No sooner, since whatever the guest writes from here on lengthens the pause.
+        self.throttle.end();
         guest.vmm.pause()?;
         let state = guest.vmm.save()?;
         if state.len() > MAX_STATE_BYTES {
@@ -315,6 +328,7 @@ impl Driver {
     }
 
     fn finish(mut self) {
+        self.throttle.end();
         self.conclude();
         // After this nothing of ours protects a page, which would hide a write from the next attempt.
         if let Some(outbox) = &self.outbox {

@@ -25,6 +25,7 @@ mod sampler;
 mod scanner;
 mod session;
 mod streams;
+mod throttle;
 mod transfer_rate;
 mod watchdog;
 

@@ -15,6 +15,7 @@ use super::policy::{Decision, Outlook, Policy};
 use super::pool::Control;
 use super::sampler::Sampler;
 use super::scanner;
+use super::throttle::Throttle;
 use crate::link::Flow;
 use crate::silence::TICK;
 use crate::{Error, Move};
@@ -32,6 +33,7 @@ pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
     flow: &'a Flow,
+    throttle: &'a Throttle,
     policy: Policy,
     sampler: Sampler,
     /// How long the quickest survey took.
@@ -50,6 +52,7 @@ pub fn run(
     outbox: &Outbox,
     flow: &Flow,
     control: &Control,
+    throttle: &Throttle,
     has_deltas: bool,
 ) -> Result<String, Error> {
     let data = outbox.arm()?;
@@ -65,6 +68,7 @@ pub fn run(
             this,
             outbox,
             flow,
+            throttle,
             policy: Policy::new(this.attempt().goals, data_pages),
             sampler: Sampler::new(
                 &data,
@@ -148,6 +152,7 @@ impl Precopy<'_> {
             round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
+            rtt: self.flow.min_rtt(),
             round_over,
             cold_left,
             yielded: self.flow.has_yielded(),
@@ -162,13 +167,17 @@ impl Precopy<'_> {
         });
         match decision {
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
-            Decision::GiveUp { pause } => {
-                return Err(Error::NotConverging { rounds: round.0, pause });
+            Decision::GiveUp { pause, fixed } => {
+                return Err(Error::NotConverging { rounds: round.0, pause, fixed });
             }
             Decision::Continue if round_over => {
                 self.outbox.plan(round.next(), coldest_first(&stale, heat));
                 self.end_round();
                 self.round = round.next();
+                if let Err(error) = self.throttle.set(self.policy.throttle_percent()) {
+                    tracing::warn!(%error, "the guest runs on at full speed, and may not converge");
+                    self.policy.forbid_throttling();
+                }
             }
             // A busy guest would gain on a link that stood idle during the survey between two rounds.
             Decision::Continue

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use decant_engine::Guest;
 use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
 use decant_protocol::Page;
-use decant_vmm::{Attachment, Error, Vmm};
+use decant_vmm::{Attachment, Error, Throttle, Vmm};
 use parking_lot::Mutex;
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
@@ -138,6 +138,10 @@ impl Vmm for Puppet {
 
     fn await_device_writes(&self) -> Result<(), Error> {
         self.on_protect.lock().as_ref().map_or(Ok(()), |hook| hook(self))
+    }
+
+    fn throttle(&self, _: u8) -> Result<Throttle, Error> {
+        Err(Error::Failed { action: "be throttled", reason: "it is the test's own process".into() })
     }
 
     fn kill(&self) {

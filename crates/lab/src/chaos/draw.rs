@@ -53,6 +53,24 @@ pub fn fleet(seed: u64, run: u64) -> Fleet {
     }
 }
 
+/// That run's fleet, changed so that its first VM outruns every link with postcopy forbidden.
+/// Further faults strike while that VM is throttled.
+pub fn throttled_fleet(seed: u64, run: u64) -> Fleet {
+    let (mut fleet, mut dice) = (fleet(seed, run), Dice(draw::generator([seed, run, 1])));
+    fleet.hosts.iter_mut().for_each(|host| host.link_gbit = host.link_gbit.min(1.0));
+    let vm = &mut fleet.vms[0];
+    vm.postcopy = Postcopy::Never;
+    (vm.guest.memory_mib, vm.guest.zero_share, vm.guest.entropy) = (32, 0.0, 1.0);
+    vm.guest.groups = vec![Group { write: 1.0, write_bytes: 4096, ..Group::at_rate(60_000.0) }];
+    let (when, vm) = (Trigger::Throttle, Some(vm.name.clone()));
+    for _ in 0..dice.pick([1, 1, 2]) {
+        let (kind, target, after_s) = (dice.kind(when), dice.end(), dice.milliseconds(300));
+        let for_s = dice.duration(kind, &target);
+        fleet.faults.push(Fault { kind, target, when, vm: vm.clone(), after_s, for_s });
+    }
+    fleet
+}
+
 struct Dice(Generator);
 
 impl Dice {

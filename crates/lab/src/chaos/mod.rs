@@ -24,6 +24,24 @@ use crate::workload::Outcome;
 /// Far beyond a run's own deadlines. Only a run in which the lab itself hangs takes so long.
 const HANG: Seconds = 400.0;
 
+/// What decides the fleets and faults of a set of runs.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Recipe {
+    /// The seed of every draw
+    #[arg(long)]
+    pub seed: u64,
+    /// Give each run a VM that has to be throttled, and faults that strike meanwhile
+    #[arg(long)]
+    pub throttled: bool,
+}
+
+impl Recipe {
+    fn arguments(self) -> Vec<String> {
+        let throttled = self.throttled.then(|| "--throttled".into());
+        ["--seed".into(), self.seed.to_string()].into_iter().chain(throttled).collect()
+    }
+}
+
 /// What a set of runs found.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -39,6 +57,8 @@ pub struct Summary {
     pub delta_pages: u64,
     /// Those of them that were refused.
     pub refused_deltas: u64,
+    /// The VMs that were throttled.
+    pub vms_throttled: usize,
     /// The VMs that did not survive, with or without an excuse.
     pub vms_lost: usize,
     /// Every run's broken promises.
@@ -59,16 +79,16 @@ pub struct Failure {
 }
 
 /// Carries out the runs of those numbers, `jobs` at a time.
-pub fn chaos(seed: u64, runs: Range<u64>, jobs: usize, options: &Options) -> Result<Summary> {
-    progress(format_args!("runs {runs:?} of seed {seed}, {jobs} at a time"));
+pub fn chaos(recipe: Recipe, runs: Range<u64>, jobs: usize, options: &Options) -> Result<Summary> {
+    progress(format_args!("runs {runs:?} of seed {}, {jobs} at a time", recipe.seed));
     let (next, summary) = (AtomicU64::new(runs.start), parking_lot::Mutex::new(Summary::default()));
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for run in numbers.take_while(|run| runs.contains(run)) {
             let logs = Path::new(DIRECTORY).join(format!("run-{run}"));
             fs::create_dir(&logs)?;
-            let report = run_in_sandbox(seed, run, options, &logs);
-            summary.lock().add(seed, run, report, &logs)?;
+            let report = run_in_sandbox(recipe, run, options, &logs);
+            summary.lock().add(recipe, run, report, &logs)?;
             fs::remove_dir_all(logs)?;
         }
         anyhow::Ok(())
@@ -82,8 +102,9 @@ pub fn chaos(seed: u64, runs: Range<u64>, jobs: usize, options: &Options) -> Res
 }
 
 /// Carries out one run, in the caller's sandbox.
-pub fn run_one(seed: u64, run: u64, options: Options) -> Result<Report> {
-    let fleet = draw::fleet(seed, run);
+pub fn run_one(recipe: Recipe, run: u64, options: Options) -> Result<Report> {
+    let draw = if recipe.throttled { draw::throttled_fleet } else { draw::fleet };
+    let fleet = draw(recipe.seed, run);
     fs::write(options.logs.join("_fleet.txt"), format!("{fleet:#?}"))?;
     // Nothing is timed here, and many guests share the cores.
     let heartbeat_us = NonZeroU64::new(5000);
@@ -91,12 +112,12 @@ pub fn run_one(seed: u64, run: u64, options: Options) -> Result<Report> {
     run::run(fleet, Options { heartbeat_us, ..options }, manner)
 }
 
-fn run_in_sandbox(seed: u64, run: u64, options: &Options, logs: &Path) -> Result<Report> {
+fn run_in_sandbox(recipe: Recipe, run: u64, options: &Options, logs: &Path) -> Result<Report> {
     let mut command = Sandbox::command(&options.lab);
-    command.arg(&options.lab).args(["chaos-run", &seed.to_string(), &run.to_string(), "--decant"]);
+    command.arg(&options.lab).args(["chaos-run", &run.to_string()]).args(recipe.arguments());
     // The run mounts a directory of its own over ours, so it is given ours as its working
     // directory.
-    command.arg(&options.decant).args(["--logs", "."]).current_dir(logs);
+    command.arg("--decant").arg(&options.decant).args(["--logs", "."]).current_dir(logs);
     command.args(options.plaintext.then_some("--plaintext"));
     command.stdout(Stdio::piped()).stderr(fs::File::create(logs.join("_lab.log"))?);
     let (sandbox, deadline) = (Sandbox::start(command)?, clock::now() + HANG);
@@ -114,7 +135,7 @@ fn run_in_sandbox(seed: u64, run: u64, options: &Options, logs: &Path) -> Result
 }
 
 impl Summary {
-    fn add(&mut self, seed: u64, run: u64, report: Result<Report>, logs: &Path) -> Result<()> {
+    fn add(&mut self, recipe: Recipe, run: u64, report: Result<Report>, logs: &Path) -> Result<()> {
         self.runs += 1;
         let reasons = match report {
             Ok(report) => {
@@ -122,6 +143,8 @@ impl Summary {
                 self.moves += report.vms.iter().map(|vm| vm.moves).sum::<usize>();
                 self.delta_pages += report.vms.iter().map(|vm| vm.delta_pages).sum::<u64>();
                 self.refused_deltas += report.vms.iter().map(|vm| vm.refused_deltas).sum::<u64>();
+                self.vms_throttled +=
+                    report.vms.iter().filter(|vm| vm.peak_throttle_percent > 0).count();
                 self.vms_lost +=
                     report.vms.iter().filter(|vm| vm.outcome == Outcome::Failed).count();
                 self.violations.extend_from_slice(&report.violations);
@@ -133,12 +156,13 @@ impl Summary {
             Err(error) => vec![format!("{error:#}")],
         };
         if !reasons.is_empty() {
-            let kept = env::temp_dir().join(format!("decant-chaos-{seed}-{run}"));
+            let kept = env::temp_dir().join(format!("decant-chaos-{}-{run}", recipe.seed));
             fs::create_dir_all(&kept)?;
             for file in fs::read_dir(logs)?.flatten() {
                 fs::copy(file.path(), kept.join(file.file_name()))?;
             }
-            let replay = format!("decant-lab chaos --seed {seed} --first {run} --runs 1");
+            let recipe = recipe.arguments().join(" ");
+            let replay = format!("decant-lab chaos {recipe} --first {run} --runs 1");
             let failure = Failure { reasons, replay, logs: kept };
             progress(format_args!("run {run} failed\n{failure}"));
             self.failures.push(failure);

@@ -80,6 +80,8 @@ pub struct Attempt {
     pub marks: Vec<(Milestone, Seconds)>,
     /// When either agent first ended it as completed.
     pub completed: Option<Seconds>,
+    /// When the lab first heard that its guest was throttled.
+    pub throttled: Option<Seconds>,
 }
 
 /// A span in which the lab harmed a host.
@@ -313,6 +315,9 @@ impl Attempt {
         let known = view.replace(migration.clone()).map(|old| old.timeline).unwrap_or_default();
         for mark in migration.timeline.iter().filter(|mark| !known.contains(mark)) {
             self.marks.push((mark.milestone, clock::from_unix_us(mark.at_us)));
+        }
+        if migration.figures.peak_throttle_percent > 0 {
+            self.throttled.get_or_insert_with(clock::now);
         }
         if migration.phase == Phase::Completed {
             let ended = migration.timeline.iter().find(|mark| mark.milestone == Milestone::Ended);

@@ -121,6 +121,7 @@ impl<'a> Striker<'a> {
                 Trigger::Drain => history.drain_started,
                 Trigger::Setup => first(Milestone::Started),
                 Trigger::Copy => first(Milestone::Copying),
+                Trigger::Throttle => attempts.clone().find_map(|attempt| attempt.throttled),
                 Trigger::Postcopy => first(Milestone::Postcopy),
                 Trigger::Completed => attempts.clone().find_map(|attempt| attempt.completed),
                 Trigger::Step(step) => vm

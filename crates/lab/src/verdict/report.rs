@@ -97,6 +97,7 @@ pub struct VmReport {
     pub remote_faults: Option<u64>,
     pub delta_pages: u64,
     pub refused_deltas: u64,
+    pub peak_throttle_percent: u8,
     pub rounds: Option<usize>,
     pub streams_replaced: Option<u64>,
     pub error: Option<String>,
@@ -201,6 +202,8 @@ impl VmReport {
                 .flat_map(|it| &it.source)
                 .map(|it| it.figures.delta_pages)
                 .sum(),
+            peak_throttle_percent: (vm.attempts.iter().flat_map(|it| &it.source))
+                .fold(0, |peak, it| it.figures.peak_throttle_percent.max(peak)),
             refused_deltas: vm
                 .attempts
                 .iter()

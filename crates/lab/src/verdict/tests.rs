@@ -52,6 +52,7 @@ impl Story {
             })),
             marks: marks.into_iter().filter(|mark| mark.1 <= end).collect(),
             completed: (end >= 30.0).then_some(30.0),
+            throttled: None,
         };
         let copies = vec![copy("a", 0.0, source), copy("b", 9.0, destination)];
         let vms =

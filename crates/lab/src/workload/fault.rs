@@ -94,6 +94,8 @@ pub enum Trigger {
     Setup,
     /// Its first page is sent.
     Copy,
+    /// Its source says that it is throttled.
+    Throttle,
     /// Its guest reaches a step of the handover. With no delay, it waits there for the fault.
     Step(Step),
     /// It resumes with pages missing.
@@ -198,6 +200,7 @@ enum When {
     #[default]
     Drain,
     Copy,
+    Throttle,
     Pause,
     Postcopy,
 }
@@ -228,6 +231,7 @@ impl Entry {
         let when = match self.when {
             When::Drain => Trigger::Drain,
             When::Copy => Trigger::Copy,
+            When::Throttle => Trigger::Throttle,
             When::Pause => Trigger::Step(Step::Pause),
             When::Postcopy => Trigger::Postcopy,
         };

@@ -17,4 +17,5 @@ mod rollout;
 mod sabotage;
 mod stores;
 mod support;
+mod throttle;
 mod workloads;

@@ -64,7 +64,7 @@ fn assert_unharmed(rig: &Rig, linux: Linux<'_>) -> Result<()> {
 }
 
 /// Where there is no KVM, `make test` says so, and only the refusal is tested.
-fn has_kvm(rig: &Rig) -> bool {
+pub fn has_kvm(rig: &Rig) -> bool {
     let has_kvm = Path::new("/dev/kvm").exists();
     assert_eq!(metal::image(rig).is_ok(), has_kvm);
     has_kvm

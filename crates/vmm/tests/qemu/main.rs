@@ -5,4 +5,5 @@ mod handover;
 mod sandbox;
 mod stopped;
 mod support;
+mod throttle;
 mod tracking;

@@ -38,6 +38,8 @@ pub struct Outlook {
     pub writes: Writes,
     /// How long a scan of all memory takes.
     pub scan: Duration,
+    /// The path's round-trip time, with no queue.
+    pub rtt: Duration,
     /// The number of the round, from 1.
     pub round: u8,
     /// The round has sent all that it will, and no other has been planned.
@@ -69,7 +71,11 @@ pub struct Writes {
 pub enum Decision {
     Continue,
     SwitchOver(String),
-    GiveUp { pause: Duration },
+    /// The shortest pause on offer, and the part of it that no round can shorten.
+    GiveUp {
+        pause: Duration,
+        fixed: Duration,
+    },
 }
 
 pub struct Policy {
@@ -89,7 +95,7 @@ impl Policy {
             brownout: Brownout::new(
                 Some(Duration::from_millis(goals.max_brownout_ms)).filter(|goal| !goal.is_zero()),
             ),
-            never: Never::new(Duration::from_millis(goals.max_pause_ms)),
+            never: Never::new(goals, missing),
             forecast: Forecast::default(),
             reason: None,
         }
@@ -103,14 +109,21 @@ impl Policy {
         self.reason = match self.postcopy {
             Postcopy::Auto => self.brownout.decide(&self.forecast, &self.meter, &outlook),
             Postcopy::Force => self.forecast.forced(&outlook),
-            Postcopy::Never => {
-                let seconds = outlook.missing as f64 / self.meter.rates.transfer.max(1.0);
-                return self.never.decide(&outlook, Duration::from_secs_f64(seconds));
-            }
+            Postcopy::Never => return self.never.decide(&outlook),
         };
         self.reason.map_or(Decision::Continue, |reason| {
             Decision::SwitchOver(format!("{}, with {rest:.1?} of sending left", reason.describe()))
         })
+    }
+
+    /// For how much of the time the guest should now be stopped.
+    pub fn throttle_percent(&self) -> u8 {
+        self.never.throttle_percent()
+    }
+
+    /// The guest cannot be throttled after all.
+    pub fn forbid_throttling(&mut self) {
+        self.never.forbid_throttling();
     }
 
     /// Pages a second that go stale after they were sent.

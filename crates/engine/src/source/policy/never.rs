@@ -1,67 +1,287 @@
-//! With postcopy forbidden: rounds go on until the rest fits in the pause, or stop gaining.
+//! With postcopy forbidden: rounds go on until the forecast pause meets its goal.
+//!
+//! A round's *waste* is how many pages went stale for each that it sent. Near 1, rounds have stopped
+//! shrinking, and the guest is throttled: after each round its speed is scaled so that the next
+//! round's waste would be [`TARGET_WASTE`], if its writes follow its speed. They follow it less
+//! than that (an idle guest catches up between slices), so this errs towards too little throttling.
 
 use std::time::Duration;
 
-use decant_protocol::Round;
+use decant_api::Goals;
+use decant_protocol::{PAGE_BYTES, Round};
 
 use super::{Decision, Outlook};
 
-/// A pause is more than its sending: the guest stops and starts, and the link has to fill.
-const PAUSE_MARGIN: f64 = 1.25;
+/// Stopping, saving, loading and starting a VMM.
+const HANDOVER: Duration = Duration::from_millis(4);
 
-/// Rounds without a gain after which a guest is taken not to converge.
+/// The last scan takes about this many surveys' time, since its verdicts have to be sent and applied.
+const LAST_SCAN_SURVEYS: u32 = 2;
+
+/// In the pause the link starts from idle, and the pages are scattered.
+const SENDING_MARGIN: f64 = 1.5;
+
+/// For about this long before it pauses, the guest runs unthrottled.
+const RUN_UP: Duration = Duration::from_micros(500);
+
+/// A round that lasts this many pause goals shows what the link can do.
+const LONG_ROUND_PAUSES: u32 = 4;
+
+/// Throttling starts above this waste. Below it, a guest converges by itself.
+const MAX_WASTE: f64 = 0.9;
+
+/// The waste that throttling aims at, at which each round is about half as long as the one before.
+const TARGET_WASTE: f64 = 0.7;
+
+/// The most that one round lowers and raises the guest's speed by, as factors.
+const STEP: (f64, f64) = (0.6, 1.25);
+
+/// Rounds without a gain, and with no more throttling to try, after which it gives up.
 const FRUITLESS_ROUNDS: u32 = 8;
 
 pub struct Never {
     max_pause: Duration,
+    /// The share of the time for which the guest runs, and the least that it may.
+    speed: f64,
+    min_speed: f64,
+    /// Whole pages a second that the link carried in the latest long round.
+    link_rate: f64,
+    /// How things stood when this round began.
+    base: Outlook,
     rounds: u8,
     shortest: Duration,
     fruitless: u32,
 }
 
-impl Never {
-    pub fn new(max_pause: Duration) -> Self {
-        Self { max_pause, rounds: 0, shortest: Duration::MAX, fruitless: 0 }
+/// What a round measured.
+struct RoundRates {
+    time: Duration,
+    /// Pages a second that were sent, and that went stale.
+    sent: f64,
+    dirty: f64,
+    /// Wire bytes a second, in whole pages.
+    wire: f64,
+}
+
+impl RoundRates {
+    fn between(base: &Outlook, now: &Outlook) -> Self {
+        let (time, sent) = (now.elapsed - base.elapsed, now.sent - base.sent);
+        let bytes = (now.first + now.resent).bytes - (base.first + base.resent).bytes;
+        let rate = |count: u64| count as f64 / time.as_secs_f64().max(1e-6);
+        Self {
+            time,
+            sent: rate(sent),
+            dirty: rate((sent + now.missing).saturating_sub(base.missing)),
+            wire: rate(bytes) / PAGE_BYTES as f64,
+        }
     }
 
-    /// `rest` is how long the missing pages would take to send.
-    pub fn decide(&mut self, outlook: &Outlook, rest: Duration) -> Decision {
-        if !outlook.round_over {
+    fn waste(&self) -> f64 {
+        self.dirty / self.sent.max(1.0)
+    }
+}
+
+impl Never {
+    pub fn new(goals: Goals, missing: u64) -> Self {
+        Self {
+            max_pause: Duration::from_millis(goals.max_pause_ms),
+            speed: 1.0,
+            min_speed: 1.0 - f64::from(goals.max_throttle_percent) / 100.0,
+            link_rate: 0.0,
+            base: Outlook { missing, ..Outlook::default() },
+            rounds: 0,
+            shortest: Duration::MAX,
+            fruitless: 0,
+        }
+    }
+
+    pub fn throttle_percent(&self) -> u8 {
+        (100.0 * (1.0 - self.speed)).round() as u8
+    }
+
+    pub fn forbid_throttling(&mut self) {
+        (self.speed, self.min_speed) = (1.0, 1.0);
+    }
+
+    pub fn decide(&mut self, now: &Outlook) -> Decision {
+        if !now.round_over {
             return Decision::Continue;
         }
+        let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
         self.rounds += 1;
-        let pause = rest.mul_f64(PAUSE_MARGIN);
-        if pause <= self.max_pause && !outlook.straggling {
-            let why = format!("the rest fitted in the pause, with {rest:.1?} of sending left");
-            return Decision::SwitchOver(why);
+        if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_pause {
+            self.link_rate = round.wire;
         }
-        let gained = pause.mul_f64(1.05) < self.shortest;
-        let excused = outlook.yielded || outlook.straggling;
-        self.fruitless = if gained { 0 } else { self.fruitless + u32::from(!excused) };
+        // The state goes, the last pages are acknowledged, and the commit goes.
+        let fixed = HANDOVER + LAST_SCAN_SURVEYS * now.scan + now.rtt * 3 / 2;
+        let pause = fixed + self.sending_time(&round, now);
+        tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?pause, self.speed);
+        // No pause meets a goal of zero, so that asks for the shortest that there can be.
+        let fits = pause <= self.max_pause || (self.max_pause.is_zero() && now.missing == 0);
+        if fits && !now.straggling {
+            return Decision::SwitchOver(format!("the forecast pause of {pause:.1?} met the goal"));
+        }
+
+        let has_gained = pause.mul_f64(1.05) < self.shortest;
         self.shortest = self.shortest.min(pause);
+        let speed = self.speed;
+        // Otherwise the round says little about the guest.
+        let is_fair = !(now.yielded || now.straggling);
+        if is_fair && fixed < self.max_pause {
+            self.steer(round.waste());
+        }
+        let is_fruitless = is_fair && self.speed >= speed;
+        self.fruitless = if has_gained { 0 } else { self.fruitless + u32::from(is_fruitless) };
         if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
-            return Decision::GiveUp { pause: self.shortest };
+            return Decision::GiveUp { pause: self.shortest, fixed };
         }
         Decision::Continue
+    }
+
+    /// How long the pages that are missing at the pause would take to send.
+    fn sending_time(&self, round: &RoundRates, now: &Outlook) -> Duration {
+        let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
+        // A short round is mostly scans and round trips, so its rate is too low. The first round's
+        // may be too high, since cold pages are often zero.
+        let rate = if self.rounds == 1 { self.link_rate } else { self.link_rate.max(round.sent) };
+        Duration::from_secs_f64(SENDING_MARGIN * (now.missing as f64 + unseen) / rate.max(1.0))
+    }
+
+    fn steer(&mut self, waste: f64) {
+        if self.speed < 1.0 || waste > MAX_WASTE {
+            let step = (TARGET_WASTE / waste).clamp(STEP.0, STEP.1);
+            self.speed = (self.speed * step).clamp(self.min_speed, 1.0);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::Traffic;
     use super::*;
 
-    /// The decision after each round, given the milliseconds of sending that it left.
-    fn decisions(rests: &[u64]) -> Vec<Decision> {
-        let mut policy = Never::new(Duration::from_millis(50));
-        let outlook = Outlook { round_over: true, ..Outlook::default() };
-        rests.iter().map(|&rest| policy.decide(&outlook, Duration::from_millis(rest))).collect()
+    /// A guest that writes at random to its hot pages, and a link. Rates are in pages a second.
+    #[derive(Clone, Copy)]
+    struct Model {
+        hot: f64,
+        /// The rate that the guest wants, and the most that it manages while it runs.
+        writes: f64,
+        flat_out: f64,
+        /// The link's rate in a given round, and whether another move holds it back.
+        link: fn(u32) -> (f64, bool),
+        scan: Duration,
+        rtt: Duration,
+    }
+
+    const OVERRUN: Model = Model {
+        hot: 500e3,
+        writes: 480e3,
+        flat_out: 2e6,
+        link: |_| (300e3, false),
+        scan: Duration::from_millis(2),
+        rtt: Duration::ZERO,
+    };
+    const HOT: Model = Model { hot: 2e6, link: |_| (750e3, false), ..OVERRUN };
+
+    #[derive(Debug)]
+    struct Outcome {
+        decision: Decision,
+        /// In milliseconds.
+        pause: f64,
+        /// The least share of its writes that the guest made in any round.
+        worst: f64,
+        peak_percent: u8,
+    }
+
+    impl Outcome {
+        fn keeps_to(&self, goal_ms: f64) -> bool {
+            matches!(self.decision, Decision::SwitchOver(_)) && self.pause <= goal_ms
+        }
+    }
+
+    fn run(model: Model, goals: Goals) -> Outcome {
+        let Model { hot, scan, rtt, .. } = model;
+        let (mut missing, mut worst, mut peak_percent) = (4.0 * hot, 1.0_f64, 0);
+        let mut policy = Never::new(goals, missing as u64);
+        let mut now = Outlook { scan, rtt, round_over: true, ..Outlook::default() };
+        for round in 1.. {
+            let (link, yielded) = (model.link)(round);
+            let speed = 1.0 - f64::from(policy.throttle_percent()) / 100.0;
+            let writes = model.writes.min(model.flat_out * speed);
+            let time = Duration::from_secs_f64(missing / link) + scan + rtt;
+            let sent = missing as u64;
+            missing = hot * (1.0 - (-writes * time.as_secs_f64() / hot).exp());
+            now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
+            (now.elapsed, now.sent) = (now.elapsed + time, now.sent + sent);
+            (now.missing, now.yielded) = (missing as u64, yielded);
+            worst = worst.min(writes / model.writes);
+            let decision = policy.decide(&now);
+            peak_percent = peak_percent.max(policy.throttle_percent());
+            if decision != Decision::Continue {
+                let pause = 1e3 * (missing / link + (2 * scan + rtt * 3 / 2).as_secs_f64());
+                return Outcome { decision, pause, worst, peak_percent };
+            }
+        }
+        unreachable!()
+    }
+
+    fn run_with_defaults(model: Model) -> Outcome {
+        run(model, Goals::default())
     }
 
     #[test]
-    fn it_waits_for_the_pause_to_fit_or_gives_up() {
-        let stop = decisions(&[900, 400, 41, 40]).iter().position(|it| *it != Decision::Continue);
-        assert_eq!(stop, Some(3));
-        let last = decisions(&[2000; 9]).pop();
-        assert_eq!(last, Some(Decision::GiveUp { pause: Duration::from_millis(2500) }));
+    fn a_guest_that_converges_by_itself_is_not_throttled() {
+        let outcome = run_with_defaults(HOT);
+        assert!(outcome.keeps_to(50.0) && outcome.peak_percent == 0, "{outcome:?}");
+    }
+
+    #[test]
+    fn a_guest_that_outruns_the_link_keeps_most_of_what_the_link_allows() {
+        // Whether or not it has idle time in which to catch up.
+        for flat_out in [OVERRUN.writes, OVERRUN.flat_out] {
+            let outcome = run_with_defaults(Model { flat_out, ..OVERRUN });
+            assert!(outcome.keeps_to(50.0) && outcome.worst > 0.3, "{outcome:?}");
+        }
+    }
+
+    #[test]
+    fn the_limit_on_throttling_holds_and_the_move_still_ends() {
+        for max_throttle_percent in [0, 50] {
+            let outcome = run(OVERRUN, Goals { max_throttle_percent, ..Goals::default() });
+            assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
+            assert_eq!(outcome.peak_percent, max_throttle_percent);
+        }
+    }
+
+    #[test]
+    fn the_last_scan_and_the_round_trips_count_towards_the_pause() {
+        let (scan, rtt) = (Duration::from_millis(12), Duration::from_millis(16));
+        for model in [Model { scan, ..HOT }, Model { rtt, ..HOT }] {
+            let outcome = run_with_defaults(model);
+            assert!(outcome.keeps_to(50.0), "{outcome:?}");
+        }
+    }
+
+    #[test]
+    fn a_guest_is_not_throttled_for_a_goal_that_its_size_alone_rules_out() {
+        let huge = Model { scan: Duration::from_millis(60), ..HOT };
+        let outcome = run_with_defaults(huge);
+        assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
+        assert_eq!(outcome.peak_percent, 0);
+        assert!(run(huge, Goals { max_pause_ms: 300, ..Goals::default() }).keeps_to(300.0));
+    }
+
+    #[test]
+    fn a_guest_is_neither_throttled_nor_given_up_for_waiting_on_another_move() {
+        let link = |round| if round < 30 { (50e3, true) } else { (750e3, false) };
+        let outcome = run_with_defaults(Model { link, ..HOT });
+        assert!(outcome.keeps_to(50.0) && outcome.peak_percent == 0, "{outcome:?}");
+    }
+
+    #[test]
+    fn a_link_that_slows_down_is_not_taken_at_its_earlier_rate() {
+        let link = |round| (if round < 4 { 750e3 } else { 100e3 }, false);
+        let outcome = run_with_defaults(Model { link, ..HOT });
+        assert!(outcome.keeps_to(50.0), "{outcome:?}");
     }
 }

@@ -1,5 +1,7 @@
 //! Both ends of the attach protocol, in two real processes: this binary is also the VMM.
 
+mod throttle;
+
 use std::fs::{self, File};
 use std::os::fd::AsFd;
 use std::path::PathBuf;

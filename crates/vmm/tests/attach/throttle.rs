@@ -1,0 +1,139 @@
+//! A throttle never outlives its agent, which is a third process here.
+
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use decant_vmm::{Kind, Vmm};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use crate::Home;
+
+const HOME: &str = "THROTTLED_HOME";
+
+#[test]
+#[ignore = "the agent that the other tests launch"]
+fn agent() {
+    let home = PathBuf::from(env::var_os(HOME).unwrap());
+    let vmm = Kind::Process.reattach(&home, &home.join("ram")).unwrap();
+    let _throttle = vmm.throttle(99).unwrap();
+    eprintln!("throttling");
+    // Until it is killed, or the test has gone.
+    std::io::stdin().lines().next();
+}
+
+struct Agent(Child);
+
+impl Agent {
+    fn start(home: &Home) -> Self {
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--ignored", "--nocapture", "--exact", "throttle::agent"]);
+        command.env(HOME, home.0.path()).stdin(Stdio::piped()).stdout(Stdio::null());
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(child.stderr.take().unwrap()).lines().next();
+        assert_eq!(said.unwrap().unwrap(), "throttling");
+        Self(child)
+    }
+
+    /// Returns once all its threads have stopped.
+    fn freeze(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::STOP).unwrap();
+        waitid(WaitId::Pid(Pid::from_child(&self.0)), WaitIdOptions::STOPPED).unwrap();
+    }
+}
+
+impl Drop for Agent {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+fn is_stopped(vmm: &dyn Vmm) -> bool {
+    fs::read_to_string(format!("/proc/{}/stat", vmm.attachment().pid)).unwrap().contains(") T ")
+}
+
+/// Looks 50 times, a millisecond apart.
+fn is_ever_stopped(vmm: &dyn Vmm) -> bool {
+    (0..50).any(|_| {
+        thread::sleep(Duration::from_millis(1));
+        is_stopped(vmm)
+    })
+}
+
+fn await_state(vmm: &dyn Vmm, stopped: bool, limit: Duration) {
+    let deadline = Instant::now() + limit;
+    // The time is read first, so that a test that was itself held up does not fail.
+    while let (now, false) = (Instant::now(), is_stopped(vmm) == stopped) {
+        assert!(now < deadline, "the VMM is still {}", if stopped { "running" } else { "stopped" });
+        thread::sleep(Duration::from_micros(200));
+    }
+}
+
+fn await_slice(vmm: &dyn Vmm) {
+    await_state(vmm, true, Duration::from_secs(60));
+}
+
+fn assert_at_full_speed_within_a_second(vmm: &dyn Vmm) {
+    await_state(vmm, false, Duration::from_secs(1));
+    assert!(!is_ever_stopped(vmm));
+}
+
+#[test]
+fn a_throttled_vmm_still_answers_and_runs_freely_once_the_throttle_is_dropped() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    let throttle = vmm.throttle(99).unwrap();
+    await_slice(&*vmm);
+    vmm.resume().unwrap();
+    await_slice(&*vmm);
+    drop(throttle);
+    assert!(!is_ever_stopped(&*vmm));
+}
+
+/// A slice and the run after it take 20 ms, so the kills fall all over them.
+#[test]
+fn a_guest_runs_on_whenever_its_agent_is_killed() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    for step in 0..30 {
+        let agent = Agent::start(&home);
+        thread::sleep(step * Duration::from_micros(700));
+        drop(agent);
+        assert_at_full_speed_within_a_second(&*vmm);
+    }
+}
+
+#[test]
+fn a_guest_runs_on_while_its_agent_is_frozen_and_is_throttled_again_after_the_thaw() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    let agent = Agent::start(&home);
+    for _ in 0..5 {
+        await_slice(&*vmm);
+        agent.freeze();
+        assert_at_full_speed_within_a_second(&*vmm);
+        kill_process(Pid::from_child(&agent.0), Signal::CONT).unwrap();
+    }
+    await_slice(&*vmm);
+}
+
+#[test]
+fn no_end_of_a_throttle_resumes_a_paused_guest() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    vmm.resume().unwrap();
+    let throttle = vmm.throttle(90).unwrap();
+    vmm.pause().unwrap();
+    drop(throttle);
+
+    let agent = Agent::start(&home);
+    await_slice(&*vmm);
+    agent.freeze();
+    assert_at_full_speed_within_a_second(&*vmm);
+    drop(agent);
+    // Saving is refused while the guest runs, and the state counts its resumes.
+    assert_eq!(vmm.save().unwrap(), [1]);
+}

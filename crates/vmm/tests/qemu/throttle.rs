@@ -1,0 +1,24 @@
+//! QEMU's process is stopped and continued, which must mean nothing to its guest's run state.
+
+use std::time::Duration;
+
+use crate::support::{Guest, Home};
+
+#[test]
+fn a_throttled_qemu_keeps_its_disk_working_and_its_paused_guest_paused() {
+    let (guest, home) = (Guest::reader(), Home::new());
+    let vmm = guest.boot(&home, &[]);
+    let throttle = vmm.throttle(50).unwrap();
+    home.await_progress();
+    vmm.await_device_writes().unwrap();
+
+    vmm.pause().unwrap();
+    let ram = std::fs::read(home.ram()).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    drop(throttle);
+    std::thread::sleep(Duration::from_millis(300));
+    assert!(std::fs::read(home.ram()).unwrap() == ram, "the paused guest has run");
+
+    vmm.resume().unwrap();
+    home.await_progress();
+}
