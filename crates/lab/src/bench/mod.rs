@@ -31,6 +31,8 @@ pub enum Mover {
     DecantPlaintext,
     /// QEMU's precopy over 16 channels, with that limit on its pause in milliseconds.
     Multifd(u64),
+    /// The same with auto-converge, which slows the guest's vCPUs.
+    AutoConverge(u64),
     /// QEMU's precopy with XBZRLE, which allows one channel only, and with that limit on its pause.
     Xbzrle(u64),
     /// One pass of QEMU's precopy, then its postcopy with the urgent socket.
@@ -48,6 +50,8 @@ pub struct Trial {
     pub gbit: Option<f64>,
     /// Who moves it.
     pub mover: Mover,
+    /// Whether decant may use postcopy. It may not against auto-converge, which does without.
+    pub postcopy: decant_api::Postcopy,
 }
 
 /// What one run measured.
@@ -57,6 +61,8 @@ pub struct Sample {
     pub total_s: f64,
     /// From the source QEMU's `STOP` event to the destination's `RESUME`.
     pub pause_ms: f64,
+    /// The longest that a vCPU stood still before that.
+    pub stall_ms: f64,
     /// The guest's shortfall until 1 s after the end, in seconds of its pace.
     pub lost_work_s: f64,
     /// How fast the guest wrote until its pause.
@@ -113,21 +119,26 @@ pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Re
 
 /// The cases are like `workloads/`, and QEMU's modes are those that suit each best.
 fn trials(memory_mib: u64) -> impl Iterator<Item = Trial> {
-    use Mover::{Decant, DecantPlaintext, Multifd, Postcopy, Xbzrle};
+    use Mover::{AutoConverge, Decant, DecantPlaintext, Multifd, Postcopy, Xbzrle};
     let hot = Work::new(memory_mib, memory_mib / 4, 2.0);
     let quiet = Work { gb_s: 0.006, ..hot };
     let small = Work { write_bytes: 128, ..hot };
-    let cases: [(_, _, _, &[Mover]); 6] = [
+    let cases: [(_, _, _, &[Mover]); 7] = [
         ("quiet, 25 Gbit", quiet, Some(25.0), &[Multifd(10)]),
         ("hot, 25 Gbit", hot, Some(25.0), &[Multifd(30), Postcopy]),
         ("overrun, 10 Gbit", hot, Some(10.0), &[Postcopy]),
+        ("overrun, no postcopy", hot, Some(10.0), &[AutoConverge(50)]),
         ("small writes, 10 Gbit", small, Some(10.0), &[Xbzrle(300), Postcopy]),
         ("quiet, unthrottled", quiet, None, &[Multifd(10)]),
         ("hot, unthrottled", hot, None, &[Multifd(30), Postcopy]),
     ];
     cases.into_iter().flat_map(|(case, work, gbit, peers)| {
         let movers = [Decant, DecantPlaintext].into_iter().chain(peers.iter().copied());
-        movers.map(move |mover| Trial { case: case.into(), work, gbit, mover })
+        let postcopy = match peers {
+            [AutoConverge(_)] => decant_api::Postcopy::Never,
+            _ => decant_api::Postcopy::Auto,
+        };
+        movers.map(move |mover| Trial { case: case.into(), work, gbit, mover, postcopy })
     })
 }
 
@@ -155,6 +166,7 @@ impl std::fmt::Display for Mover {
             Self::Decant => write!(f, "decant, TLS"),
             Self::DecantPlaintext => write!(f, "decant, plain TCP"),
             Self::Multifd(limit) => write!(f, "QEMU multifd, {limit} ms"),
+            Self::AutoConverge(_) => write!(f, "QEMU auto-converge"),
             Self::Xbzrle(limit) => write!(f, "QEMU XBZRLE, {limit} ms"),
             Self::Postcopy => write!(f, "QEMU postcopy"),
         }

@@ -131,6 +131,7 @@ fn tune_tcp() -> std::io::Result<()> {
 fn configure(monitor: &mut Monitor, trial: &Trial) -> Result<()> {
     let (capabilities, limit_ms): (&[&str], _) = match trial.mover {
         Mover::Multifd(limit_ms) => (&["events", "multifd"], limit_ms),
+        Mover::AutoConverge(limit_ms) => (&["events", "multifd", "auto-converge"], limit_ms),
         Mover::Xbzrle(limit_ms) => (&["events", "xbzrle"], limit_ms),
         // The low limit keeps the first pass whole.
         _ => (&["events", "postcopy-ram", "postcopy-preempt"], 1),

@@ -56,7 +56,9 @@ fn bar(results: &Results, row: &Row, panel: usize, y: f64) -> String {
     let colour = match row.trial.mover {
         Mover::Decant => "#8c1d40",
         Mover::DecantPlaintext => "#c9708c",
-        Mover::Multifd(_) | Mover::Xbzrle(_) | Mover::Postcopy => "#9aa3ab",
+        Mover::Multifd(_) | Mover::AutoConverge(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
+            "#9aa3ab"
+        }
     };
     format!(
         "<rect x='{x}' y='{top}' width='{width:.1}' height='14' fill='{colour}'/>\n\

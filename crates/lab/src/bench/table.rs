@@ -6,12 +6,13 @@ use comfy_table::{Table, presets::ASCII_MARKDOWN};
 
 use super::{Results, Row, Sample};
 
-const HEAD: [&str; 10] = [
+const HEAD: [&str; 11] = [
     "case",
     "mover",
     "time s",
     "over wire limit",
     "pause ms",
+    "stall ms",
     "lost work s",
     "writes GB/s",
     "wire GB",
@@ -27,7 +28,7 @@ impl fmt::Display for Results {
     }
 }
 
-fn cells(row: &Row) -> [String; 10] {
+fn cells(row: &Row) -> [String; 11] {
     let show = |figure: &dyn Fn(&Sample) -> f64, digits: usize, with_worst: bool| match row
         .summary(figure)
     {
@@ -47,6 +48,7 @@ fn cells(row: &Row) -> [String; 10] {
         show(&|it| it.total_s, 2, true) + &unfinished,
         row.trial.gbit.map(over_limit).unwrap_or_default(),
         show(&|it| it.pause_ms, 1, true),
+        show(&|it| it.stall_ms, 1, true),
         show(&|it| it.lost_work_s, 2, true),
         show(&|it| it.dirty_gb_s, 2, false),
         show(&|it| it.wire_gb, 2, false),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use decant_api::{Milestone, Phase, Postcopy};
+use decant_api::{Goals, Milestone, Phase, Postcopy};
 use decant_vmm::Monitor;
 use serde_json::Value;
 
@@ -20,6 +20,9 @@ use crate::testbed::{Host, Options};
 
 /// A precopy that has not paused the guest by then is taken not to converge.
 pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
+
+/// One that slows the guest is given longer, since that takes many rounds.
+const THROTTLED_PRECOPY_TIME: Duration = Duration::from_secs(120);
 
 /// A way to move the guest from host `a` to `b`, ready to go.
 pub(super) trait Contender {
@@ -44,9 +47,10 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
         Mover::Decant | Mover::DecantPlaintext => {
             let mailbox = metal::boot(&rig, trial.work)?;
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
-            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, reserve, id: None })
+            let goals = Goals { postcopy: trial.postcopy, ..Goals::default() };
+            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, goals, reserve, id: None })
         }
-        Mover::Multifd(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
+        Mover::Multifd(_) | Mover::AutoConverge(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
             let (mut native, mailbox) = Native::boot(&rig, trial)?;
             measure(&rig, trial, mailbox, &mut native)
         }
@@ -62,15 +66,18 @@ fn measure(
     let sent_bytes = || rig.testbed.host("a").with_link(|link| link.sent_bytes());
     let mut source_events = connect_to_events(rig.testbed.host("a"))?;
     let (cpu_before, sent_before) = (contender.cpu(), sent_bytes()?);
+    source.take_longest_stall()?;
     let (started, written_before) = (clock::now(), source.written_gb()?);
     let mut destination_events = contender.start()?;
 
-    source_events.allow(PRECOPY_TIME);
+    let may_throttle = trial.postcopy == Postcopy::Never;
+    source_events.allow(if may_throttle { THROTTLED_PRECOPY_TIME } else { PRECOPY_TIME });
     let paused = match source_events.await_event(|event| event["event"] == "STOP") {
         Err(error) if error.kind() == std::io::ErrorKind::TimedOut => return Ok(None),
         event => time_of(&event?)?,
     };
     let dirty_gb_s = (source.written_gb()? - written_before) / (paused - started);
+    let stall_ms = source.take_longest_stall()? * 1e3;
     drop(source);
     let resumed = time_of(&destination_events.await_event(|event| event["event"] == "RESUME")?)?;
     let (ended, destination) = contender.finish()?;
@@ -81,6 +88,7 @@ fn measure(
     Ok(Some(Sample {
         total_s: ended - started,
         pause_ms: (resumed - paused) * 1e3,
+        stall_ms,
         lost_work_s: (clock::now() - started - worked).max(0.0),
         dirty_gb_s,
         wire_gb: wire_bytes as f64 / 1e9,
@@ -91,6 +99,7 @@ fn measure(
 
 struct Decant<'a> {
     rig: &'a Rig,
+    goals: Goals,
     reserve: Option<Reserve>,
     id: Option<decant_api::MigrationId>,
 }
@@ -100,7 +109,7 @@ impl Contender for Decant<'_> {
         if let Some(reserve) = self.reserve.take() {
             reserve.release(Arc::clone(&self.rig.testbed));
         }
-        self.id = Some(self.rig.send("b", Postcopy::Auto)?);
+        self.id = Some(self.rig.send_with("b", self.goals)?);
         connect_to_events(self.rig.testbed.host("b"))
     }
 

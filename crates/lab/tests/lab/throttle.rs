@@ -126,7 +126,7 @@ fn a_kvm_guest_that_outruns_the_link_is_slowed_until_it_moves() {
     in_sandbox(|options| {
         let rig = Rig::start(TWO_HOSTS, 2.0, options)?;
         if has_kvm(&rig) {
-            metal::boot(&rig, Work { memory_mib: 512, hot_mib: 128, gb_s: 0.5 })?;
+            metal::boot(&rig, Work::new(512, 128, 0.5))?;
             let id = rig.send_with("b", never())?;
             let migration = rig.until(id, |it| it.phase == Phase::Completed)?;
             assert!(migration.figures.peak_throttle_percent > 0, "{migration:?}");
