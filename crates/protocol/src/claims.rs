@@ -63,13 +63,20 @@ impl Claims {
         if run.fill == Fill::Keep && rounds.iter().any(unstaged) {
             return Err(Malformed::Invalid("it calls a page clean that was never staged"));
         }
-        let mut claims = Vec::new();
+        let mut claims: Vec<Claim> = Vec::new();
         let mut next: Page = run.span.start;
         for alike in rounds.chunk_by_mut(|a, b| a == b) {
             let span = Span::new(next, next + alike.len() as u32);
             next = span.end;
             if alike[0] < round || Sabotage::FenceRemoved.is_on() && alike[0].is_precopy() {
-                claims.push(Claim { span, blank: alike[0] == BLANK });
+                let blank = alike[0] == BLANK;
+                // A hot chunk's pages come from many rounds, and its verdict would be as many claims.
+                match claims.last_mut() {
+                    Some(last) if (last.span.end, last.blank) == (span.start, blank) => {
+                        last.span.end = span.end
+                    }
+                    _ => claims.push(Claim { span, blank }),
+                }
                 alike.fill(round);
             }
         }
@@ -106,6 +113,17 @@ mod tests {
         claim(&mut claims, Span::page(513), Fill::Zero, Round(6));
         let late = claim(&mut claims, Span::new(512, 515), Fill::Data, Round(5));
         assert_eq!(late, Some(vec![512, 514]));
+    }
+
+    #[test]
+    fn neighbours_from_different_rounds_make_one_claim_unless_one_is_blank() {
+        let mut claims = Claims::fresh();
+        for page in 0..3 {
+            claim(&mut claims, Span::page(page), Fill::Data, Round(1 + page as u8));
+        }
+        let claimed = claims.claim(Run { span: Span::new(0, 5), fill: Fill::Zero }, Round::FINAL);
+        let expected = [(Span::new(0, 3), false), (Span::new(3, 5), true)];
+        assert_eq!(claimed.unwrap(), expected.map(|(span, blank)| Claim { span, blank }));
     }
 
     #[test]
