@@ -384,3 +384,19 @@ pub struct Round {
     /// How long it took.
     pub duration_us: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_on_throttling_is_below_100_and_never_reaches_the_first_release() {
+        let read =
+            |percent| serde_json::from_str(&format!(r#"{{"max_throttle_percent": {percent}}}"#));
+        let goals: Goals = read(50).unwrap();
+        assert!(read(100).is_err_and(|error| error.to_string().contains("0 to 99")));
+        let is_sent = |goals| serde_json::to_string(&goals).unwrap().contains("throttle");
+        assert!(is_sent(goals.known_to(Goals::VERSION)));
+        assert!(!is_sent(goals.known_to(0)) && !is_sent(Goals::default()));
+    }
+}

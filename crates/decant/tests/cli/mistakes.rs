@@ -33,6 +33,7 @@ fn in_typing() {
         ("host add a IP", 2, "invalid value", "with its port"),
         ("vm start web --memory 4 --vmm mine", 2, "'4' for '--memory", "such as 512MiB"),
         ("vm migrate web --max-pause 50", 2, "'50' for '--max-pause", "such as 50ms"),
+        ("vm migrate web --max-throttle 100%", 2, "'100%' for '--max-throttle", "from 0% to 99%"),
         ("vm migrate web --bandwidth 10GB", 2, "`10GB` is no rate", "like `10gbit`"),
         ("host drain a --timeout 30", 2, "'30' for '--timeout", "with its unit"),
         ("vm start web --memory 4GiB --vmm mine --settings @absent.toml", 2, "No such file", "a file on this machine"),
