@@ -22,7 +22,7 @@ const LAST_SCAN_SURVEYS: u32 = 2;
 const SENDING_MARGIN: f64 = 1.5;
 
 /// For about this long before it pauses, the guest runs unthrottled.
-const RUN_UP: Duration = Duration::from_micros(500);
+const RUN_UP: Duration = Duration::from_millis(1);
 
 /// A round that lasts this many pause goals shows what the link can do.
 const LONG_ROUND_PAUSES: u32 = 4;
