@@ -151,7 +151,7 @@ impl Flow {
 
     /// Its path's round-trip time with no queue, or zero until that is known.
     pub fn min_rtt(&self) -> Duration {
-        self.link.0.state.lock().scheduler.min_rtt(self.id)
+        self.link.0.turns.lock().scheduler.min_rtt(self.id)
     }
 
     /// The most bytes that a frame should have.
