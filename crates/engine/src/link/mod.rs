@@ -161,7 +161,7 @@ impl Flow {
 
     /// Bytes a second that its path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
-        self.link.0.turns.lock().scheduler.capacity(self.id)
+        self.link.0.turns.lock().scheduler.capacity(self.id, Instant::now())
     }
 
     /// Whether the network is what limits it, so that fewer bytes are worth some CPU.

@@ -30,6 +30,12 @@ const IDLE_LINK: Duration = Duration::from_millis(50);
 /// It also starts when they have this little left, since it needs a moment to arm its dirty log.
 const NEARLY_DONE: Duration = Duration::from_millis(150);
 
+/// A path's measured rate still shows this long afterwards that it had to share the link.
+const SHARE_MEMORY: Duration = Duration::from_millis(150);
+
+/// A path's first sample may be a burst that a shaper let through. The median of this many is not.
+const MIN_SAMPLES: usize = 3;
+
 /// What was learnt of a path is forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
 
@@ -307,9 +313,17 @@ impl Scheduler {
         self.flows[&id].is_backlogged()
     }
 
-    /// Bytes a second that its path carries, once that has been measured.
-    pub fn capacity(&self, id: FlowId) -> Option<f64> {
-        self.path_of(id).estimator.capacity()
+    /// Bytes a second that its path carries, once that has been measured. `None` also while the
+    /// measure may be only that path's share of this host's link.
+    pub fn capacity(&self, id: FlowId, now: Instant) -> Option<f64> {
+        let (to, path) = (self.flows[&id].to, self.path_of(id));
+        let runs_beside = |flow: &Flow| {
+            flow.to != to
+                && !self.paths[&flow.to].fills_link
+                && now < flow.backlogged_until(SHARE_MEMORY, now)
+        };
+        let is_share = path.fills_link && self.flows.values().any(runs_beside);
+        path.estimator.capacity().filter(|_| path.estimator.samples() >= MIN_SAMPLES && !is_share)
     }
 
     pub fn min_rtt(&self, id: FlowId) -> Duration {
