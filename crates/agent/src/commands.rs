@@ -1,9 +1,10 @@
 //! The API's commands. They block, but hold the host's lock only between their slow steps.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, Outgoing, Release, Report};
+use decant_api::agent::{Attempt, MemoryStats, Outgoing, Release, Report};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest, Move};
 use decant_http::Gate;
@@ -17,6 +18,7 @@ use crate::files::{Home, is_full};
 use crate::host::Host;
 use crate::inventory::{Denial, Entry, Inventory, Settlement, Stage};
 use crate::metrics::Totals;
+use crate::sampler::{self, Sampler};
 use crate::turns::Turns;
 
 /// How long a request waits for space on the tmpfs that is being freed.
@@ -27,6 +29,7 @@ pub struct Agent {
     host: Mutex<Host>,
     engine: Arc<Engine>,
     turns: Turns,
+    memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
     pub gate: Arc<Gate>,
     pub changes: watch::Sender<()>,
@@ -36,7 +39,8 @@ impl Agent {
     pub fn new(config: Config, host: Host, changes: watch::Sender<()>) -> Self {
         let (engine, gate) = (host.engine.clone(), Gate::new(host.files.boot.clone()));
         let (turns, totals) = (Turns::default(), Totals::new(&config.name, engine.moves()).into());
-        Self { config, host: Mutex::new(host), engine, turns, totals, gate, changes }
+        let (host, memory_stats) = (Mutex::new(host), Mutex::default());
+        Self { config, host, engine, turns, memory_stats, totals, gate, changes }
     }
 
     /// Keeps the host up to date even while nobody asks.
@@ -51,6 +55,18 @@ impl Agent {
                     self.totals.lock().catch_up();
                 }
             }
+        }
+    }
+
+    /// Samples the guests' memory for as long as the agent exists.
+    pub fn keep_sampling(this: &Weak<Self>) {
+        let mut sampler = Sampler::default();
+        while let Some(agent) = this.upgrade() {
+            let guests = agent.host.lock().running_guests();
+            let stats = sampler.sample(guests);
+            *agent.memory_stats.lock() = stats;
+            drop(agent);
+            std::thread::sleep(sampler::INTERVAL);
         }
     }
 
@@ -71,6 +87,7 @@ impl Agent {
             vmms: self.config.vmm.keys().cloned().collect(),
             vms: host.vms(&self.config.name),
             migrations,
+            memory_stats: self.memory_stats.lock().clone(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -200,6 +201,13 @@ impl Host {
     pub fn guest(&self, name: &str) -> Option<Guest> {
         let tenant = self.tenants.get(name)?;
         Some(Guest { vmm: tenant.vmm.clone()?, ram: tenant.home.ram.clone() })
+    }
+
+    /// The name and RAM file of each guest that has all its pages here.
+    pub fn running_guests(&self) -> Vec<(String, PathBuf)> {
+        let running = (self.inventory.entries.iter())
+            .filter(|(_, entry)| matches!(entry.stage, Stage::Running | Stage::Leaving));
+        running.map(|(name, _)| (name.clone(), self.tenants[name].home.ram.clone())).collect()
     }
 
     /// The VM that the engine has for the attempt `id`.

@@ -13,6 +13,7 @@ mod inventory;
 mod metrics;
 mod recovery;
 mod routes;
+mod sampler;
 mod turns;
 
 use std::io;
@@ -113,6 +114,8 @@ pub async fn run(config: &Path) -> Result<(), Error> {
 
     let agent = Arc::new(Agent::new(config, host, changes));
     tokio::spawn(agent.clone().keep_up());
+    let sampling = Arc::downgrade(&agent);
+    std::thread::spawn(move || Agent::keep_sampling(&sampling));
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
 }
 

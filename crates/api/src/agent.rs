@@ -3,6 +3,7 @@
 //!
 //! Its routes are listed in [`crate::openapi`].
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,18 @@ pub struct Report {
     pub vms: Vec<Vm>,
     /// Its migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
+    /// What sampling has shown of its running guests, by name.
+    #[serde(default)]
+    pub memory_stats: BTreeMap<String, MemoryStats>,
+}
+
+/// Estimates from a sample of a guest's pages, by which a drain is planned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemoryStats {
+    /// Bytes of its pages that are not zero.
+    pub nonzero_bytes: u64,
+    /// Bytes of pages that change in half a second, as a rate a second.
+    pub dirty_rate: u64,
 }
 
 /// Places a report among the host's other reports and its commands.

@@ -30,6 +30,7 @@ impl Delta {
             vmms: new.vmms.clone(),
             vms,
             migrations,
+            memory_stats: new.memory_stats.clone(),
             ..*new
         };
         Self { report, vms_gone, migrations_gone }

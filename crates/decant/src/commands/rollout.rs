@@ -44,7 +44,7 @@ pub struct Start {
     /// Hosts of one rack out of service at once
     #[arg(long, value_name = "N")]
     max_out_per_rack: Option<usize>,
-    /// Moves that leave one host at once [default: 4]
+    /// Moves that leave one host at once [default: 4, or up to 12 on slow paths]
     #[arg(long, value_name = "N")]
     moves_per_host: Option<usize>,
     /// Pause at more failed hosts and lost VMs than this; by default one for every 20 hosts

@@ -82,13 +82,34 @@ impl<'a> Rooms<'a> {
 
     fn take_out(&mut self, host: usize, price: Price) -> bool {
         self.set_open(host, false);
-        let placed = self.all_or_none(&self.waiting(host), |rooms, traveller| match price {
-            Price::OneMove => rooms.settle(traveller, |patch| patch != Patch::Due),
+        let waiting = self.waiting(host);
+        let partner = waiting.first().and_then(|&biggest| self.partner_for(biggest));
+        let placed = self.all_or_none(&waiting, |rooms, traveller| match price {
+            Price::OneMove => {
+                partner.is_some_and(|partner| rooms.send_if_it_fits(traveller, partner))
+                    || rooms.settle(traveller, |patch| patch != Patch::Due)
+            }
             Price::TwoMoves => rooms.settle(traveller, |_| true),
             Price::Evictions => rooms.squeeze(traveller),
         });
         self.set_open(host, !placed);
         placed
+    }
+
+    /// The roomiest patched host. It takes all of one host's VMs that it can, since two drains that
+    /// share a destination wait for its link in turn.
+    fn partner_for(&self, biggest: Traveller<'a>) -> Option<usize> {
+        let mut hosts = self.candidates(biggest, biggest.vm.mib(), Fit::Roomiest, Standard::Proven);
+        hosts.next().filter(|&host| self.snapshot.hosts[host].patch == Patch::Done)
+    }
+
+    fn send_if_it_fits(&mut self, traveller: Traveller<'a>, host: usize) -> bool {
+        let fits = self.room(host).free_mib >= traveller.vm.mib()
+            && self.suits(traveller, host, Standard::Proven).is_ok();
+        if fits {
+            self.send(traveller, host);
+        }
+        fits
     }
 
     fn settle(&mut self, traveller: Traveller<'a>, accept: impl Fn(Patch) -> bool) -> bool {

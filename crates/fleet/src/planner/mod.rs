@@ -8,22 +8,29 @@
 mod admit;
 mod obstacles;
 mod pack;
+mod probes;
+mod rates;
 mod rooms;
 mod snapshot;
+mod starts;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 use std::collections::{BTreeMap, HashSet};
 
 use decant_api::VmSpec;
 use decant_api::controller::{DrainPlan, Obstacle, ProposedMove};
 
+pub use rates::{PathRates, Reading, rates_differ};
 use rooms::{Booked, Fit, Misfit, Rooms, Standard, Traveller};
-pub use snapshot::{Host, Limits, Motion, Patch, Service, Setback, Snapshot, Verdict, Vm};
+pub use snapshot::{
+    Host, Limits, Motion, Patch, Service, Setback, Snapshot, Transfer, Verdict, Vm,
+};
 
-/// Moves that leave one host at once. Its agent gives the link to the oldest, and the others fill
-/// that one's gaps.
-pub const MOVES_OUT: usize = 4;
+/// Moves that leave one host at once at full speed. Its agent gives the link to the oldest, and the
+/// others fill that one's gaps.
+const MOVES_OUT: usize = 4;
 
 /// Room set aside for a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,8 +49,10 @@ pub struct Booking {
 /// What to do now.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
-    /// Moves to start, biggest first.
+    /// Moves to start, in this order.
     pub starts: Vec<Booking>,
+    /// VMs whose moves should be cancelled, so that a later plan can send them down a faster path.
+    pub redirects: Vec<String>,
     /// Moves that must wait their turn. Hand these to the next plan.
     pub bookings: Vec<Booking>,
     /// Draining hosts where nothing moves and nothing can.
@@ -58,12 +67,13 @@ pub struct Plan {
 pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
     let mut rooms = Rooms::new(snapshot);
     let draining = rooms.book_drains(earlier);
+    let (redirects, on_hold) = rooms.redirects(&draining);
     let blocked = rooms.blocked(&draining);
     let admitted = rooms.admit(snapshot.limits);
     let held_back = rooms.held_back(&admitted);
-    let (starts, bookings) = rooms.schedule();
+    let (starts, bookings) = rooms.schedule(&on_hold);
     let admitted = admitted.into_iter().map(|host| snapshot.hosts[host].name.into()).collect();
-    Plan { starts, bookings, blocked, admitted, held_back }
+    Plan { starts, redirects, bookings, blocked, admitted, held_back }
 }
 
 /// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs'
@@ -100,7 +110,7 @@ pub fn choose<'a>(
     wanted: Option<&str>,
 ) -> Result<&'a str, String> {
     let rooms = Rooms::new(snapshot);
-    let vm = Vm { spec, motion: Motion::Still, setbacks: &[] };
+    let vm = Vm::new(spec, Motion::Still, None);
     let traveller = Traveller { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
     let roomiest = |standard| rooms.candidates(traveller, vm.mib(), Fit::Roomiest, standard).next();
     let host = match wanted {
@@ -163,8 +173,11 @@ impl<'a> Rooms<'a> {
 
     /// Books as many VMs of these hosts as can be, by the gentlest means that place them all.
     fn empty(&mut self, hosts: &[usize]) {
+        if hosts.is_empty() || self.retime(hosts) {
+            return;
+        }
         let waiting = self.waiting_on(hosts);
-        if self.spread(&waiting) || self.search(&waiting) || self.repack(hosts) {
+        if self.search(&waiting) || self.repack(hosts) {
             return;
         }
         for traveller in waiting {
@@ -172,7 +185,42 @@ impl<'a> Rooms<'a> {
         }
     }
 
-    /// The same for a rollout's hosts, when a move has failed or this controller is new.
+    /// Places all their VMs afresh, by the latest rates. The earlier bookings stand if that fails.
+    fn retime(&mut self, hosts: &[usize]) -> bool {
+        let earlier = self.bookings().to_vec();
+        self.unbook(|booked| hosts.contains(&booked.purpose));
+        let others = self.bookings().len();
+        for &host in hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable) {
+            self.book_probes(host);
+        }
+        let probes = self.bookings()[others..].to_vec();
+        if self.place_by_time(&self.waiting_on(hosts)) {
+            self.probes = probes;
+            return true;
+        }
+        self.roll_back(others);
+        let placed = !probes.is_empty() && self.place_by_time(&self.waiting_on(hosts));
+        if !placed {
+            self.restore(earlier);
+        }
+        placed
+    }
+
+    /// The moves to cancel now, and the hosts that must start nothing until that has been done.
+    fn redirects(&mut self, draining: &[usize]) -> (Vec<String>, Vec<usize>) {
+        let (hosts, mut vms, mut on_hold) = (&self.snapshot.hosts, Vec::new(), Vec::new());
+        for &host in draining.iter().filter(|&&it| hosts[it].patch != Patch::Out) {
+            if self.is_redirecting(host) {
+                on_hold.push(host);
+            } else if let Some(vm) = self.best_redirect(host) {
+                vms.push(vm.into());
+                on_hold.push(host);
+            }
+        }
+        (vms, on_hold)
+    }
+
+    /// Books the VMs of a rollout's hosts, when a move has failed or this controller is new.
     ///
     /// Spreading would break the spare room into useless pieces. Nor is room made after a failed
     /// move: what that move had is likely to come free again.
@@ -239,30 +287,11 @@ impl<'a> Rooms<'a> {
     }
 
     /// Splits the bookings into those that can start now and the rest.
-    fn schedule(&self) -> (Vec<Booking>, Vec<Booking>) {
-        let Snapshot { hosts, limits: Limits { moves_out, .. }, .. } = self.snapshot;
-        let count = |motion| -> Vec<usize> {
-            hosts.iter().map(|h| h.vms.iter().filter(|vm| vm.motion == motion).count()).collect()
-        };
-        let (mut leaving, mut arriving) = (count(Motion::Leaving), count(Motion::Arriving));
-        let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
-
-        let mut biggest_first = self.bookings().to_vec();
-        biggest_first.retain(|booked| self.is_connected(booked));
-        biggest_first.sort_by_key(|booked| -booked.vm.mib());
-        biggest_first.retain(|&Booked { vm, source, destination, .. }| {
-            // More may arrive than leave, since a VM still counts as arriving while it tidies up.
-            let can_start = leaving[source] < *moves_out
-                && arriving[destination] < moves_out.saturating_mul(2)
-                && free_mib[destination] >= vm.mib();
-            if can_start {
-                leaving[source] += 1;
-                arriving[destination] += 1;
-                free_mib[destination] -= vm.mib();
-            }
-            can_start
-        });
-        let started: HashSet<_> = biggest_first.iter().map(|it| &it.vm.spec.name).collect();
+    fn schedule(&self, on_hold: &[usize]) -> (Vec<Booking>, Vec<Booking>) {
+        let hosts = &self.snapshot.hosts;
+        let awaits_probes = self.awaits_probes();
+        let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
+        let started: HashSet<_> = starts.iter().map(|it| &it.vm.spec.name).collect();
         let later = self.bookings().iter().filter(|it| !started.contains(&it.vm.spec.name));
         let named = |booked: &Booked| Booking {
             vm: booked.vm.spec.name.clone(),
@@ -270,6 +299,6 @@ impl<'a> Rooms<'a> {
             destination: hosts[booked.destination].name.into(),
             purpose: hosts[booked.purpose].name.into(),
         };
-        (biggest_first.iter().map(named).collect(), later.map(named).collect())
+        (starts.iter().map(named).collect(), later.map(named).collect())
     }
 }

@@ -9,23 +9,16 @@ const SHORTLIST: usize = 8;
 const SEARCH_BUDGET: usize = 500;
 
 impl<'a> Rooms<'a> {
-    /// Sends each VM where the fewest bytes are bound, so that no destination's link holds the
-    /// drain up.
-    pub(super) fn spread(&mut self, travellers: &[Traveller<'a>]) -> bool {
-        self.all_or_none(travellers, |rooms, traveller| {
-            let hosts =
-                rooms.candidates(traveller, traveller.vm.mib(), Fit::Roomiest, Standard::Proven);
-            let idlest = hosts.take(SHORTLIST).min_by_key(|&host| rooms.room(host).inbound_mib);
-            idlest.inspect(|&host| rooms.send(traveller, host)).is_some()
-        })
-    }
-
     /// Packs tightly, and backtracks at a dead end.
     pub(super) fn search(&mut self, travellers: &[Traveller<'a>]) -> bool {
         self.search_within(travellers, &mut SEARCH_BUDGET.clone())
     }
 
-    fn search_within(&mut self, travellers: &[Traveller<'a>], budget: &mut usize) -> bool {
+    pub(super) fn search_within(
+        &mut self,
+        travellers: &[Traveller<'a>],
+        budget: &mut usize,
+    ) -> bool {
         let Some((&first, rest)) = travellers.split_first() else { return true };
         let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Standard::Proven);
         for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
@@ -78,7 +71,7 @@ impl<'a> Rooms<'a> {
     /// Evicts VMs from a host until the traveller fits. They go only where there is room already,
     /// so no two moves can wait for each other. On failure the caller rolls back.
     fn clear(&mut self, host: usize, traveller: Traveller<'a>) -> bool {
-        let purpose = traveller.source.expect("room is made only for a VM that runs somewhere");
+        let purpose = traveller.source();
         let mut residents = self.waiting(host);
         while self.room(host).free_soon_mib() < traveller.vm.mib() {
             let lacking = traveller.vm.mib() - self.room(host).free_soon_mib();
@@ -97,7 +90,7 @@ impl<'a> Rooms<'a> {
     }
 
     pub(super) fn send(&mut self, traveller: Traveller<'a>, destination: usize) {
-        let source = traveller.source.expect("only a VM that runs somewhere is moved");
+        let source = traveller.source();
         self.book(Booked { vm: traveller.vm, source, destination, purpose: source });
     }
 

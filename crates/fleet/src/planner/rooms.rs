@@ -14,6 +14,12 @@ pub(super) struct Traveller<'a> {
     pub source: Option<usize>,
 }
 
+impl Traveller<'_> {
+    pub fn source(&self) -> usize {
+        self.source.expect("only a VM that runs somewhere is moved")
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Booked<'a> {
     pub vm: &'a Vm<'a>,
@@ -86,13 +92,15 @@ pub(super) struct Rooms<'a> {
     classes: Vec<Class<'a>>,
     bookings: Vec<Booked<'a>>,
     booked_vms: HashSet<&'a str>,
+    /// Those of the bookings that are to measure a path.
+    pub probes: Vec<Booked<'a>>,
 }
 
 impl<'a> Rooms<'a> {
     pub fn new(snapshot: &'a Snapshot<'a>) -> Self {
         let rooms = snapshot.hosts.iter().map(Room::of).collect();
-        let (classes, bookings, booked_vms) = Default::default();
-        let mut this = Self { snapshot, rooms, classes, bookings, booked_vms };
+        let (classes, bookings, booked_vms, probes) = Default::default();
+        let mut this = Self { snapshot, rooms, classes, bookings, booked_vms, probes };
         (0..snapshot.hosts.len()).for_each(|host| this.set_open(host, true));
         this
     }
@@ -146,15 +154,33 @@ impl<'a> Rooms<'a> {
         }
     }
 
+    /// Cancels the bookings that are `unwanted`, and gives their VMs.
+    pub fn unbook(&mut self, unwanted: impl Fn(&Booked) -> bool) -> Vec<Traveller<'a>> {
+        let (cancelled, kept): (Vec<_>, _) = self.bookings.iter().partition(|it| unwanted(it));
+        self.restore(kept);
+        cancelled.iter().map(|it| Traveller { vm: it.vm, source: Some(it.source) }).collect()
+    }
+
+    /// Replaces all bookings.
+    pub fn restore(&mut self, bookings: Vec<Booked<'a>>) {
+        self.roll_back(0);
+        bookings.into_iter().for_each(|booked| self.book(booked));
+    }
+
     fn shift(&mut self, booked: &Booked, mib: i64) {
-        let before = self.rooms[booked.destination].free_mib;
-        let class = self.class_of(booked.destination);
-        if class.remove(&(before, booked.destination)) {
-            class.insert((before - mib, booked.destination));
-        }
-        self.rooms[booked.destination].free_mib -= mib;
+        self.take_room(booked.destination, mib);
         self.rooms[booked.destination].inbound_mib += mib;
         self.rooms[booked.source].vacating_mib += mib;
+    }
+
+    /// Takes from a host's free room, or gives back to it.
+    pub fn take_room(&mut self, host: usize, mib: i64) {
+        let before = self.rooms[host].free_mib;
+        let class = self.class_of(host);
+        if class.remove(&(before, host)) {
+            class.insert((before - mib, host));
+        }
+        self.rooms[host].free_mib -= mib;
     }
 
     fn class_of(&mut self, host: usize) -> &mut BTreeSet<(i64, usize)> {

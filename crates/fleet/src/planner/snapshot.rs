@@ -1,6 +1,9 @@
 //! What the planner is told.
 
 use decant_api::VmSpec;
+use decant_api::agent::MemoryStats;
+
+use super::PathRates;
 
 /// The fleet at one moment.
 #[derive(Clone, Debug)]
@@ -9,6 +12,10 @@ pub struct Snapshot<'a> {
     pub now_ms: u64,
     /// Every host, sorted by name.
     pub hosts: Vec<Host<'a>>,
+    /// The moves under way.
+    pub transfers: Vec<Transfer<'a>>,
+    /// What moves have shown of the paths between hosts.
+    pub rates: &'a PathRates,
     /// What handshakes between unlike hosts have shown.
     pub verdicts: &'a [Verdict],
     /// What a rollout may do.
@@ -16,20 +23,14 @@ pub struct Snapshot<'a> {
 }
 
 /// What a rollout may do. The default is for when there is none.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Limits {
     /// Hosts that may be [`Patch::Out`] at once.
     pub max_out: usize,
     /// The same, for one rack.
     pub max_out_per_rack: usize,
-    /// Moves that may leave one host at once.
-    pub moves_out: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { max_out: 0, max_out_per_rack: 0, moves_out: super::MOVES_OUT }
-    }
+    /// Moves that may leave one host at once. `None` leaves that to the planner.
+    pub moves_out: Option<usize>,
 }
 
 impl Snapshot<'_> {
@@ -101,13 +102,59 @@ pub struct Vm<'a> {
     pub spec: &'a VmSpec,
     /// Whether it may be moved.
     pub motion: Motion,
+    /// How much it has to send, and how fast it dirties that.
+    pub stats: MemoryStats,
+    /// Whether its goals forbid a long postcopy.
+    pub must_converge: bool,
     /// Its failed moves since the last that worked.
     pub setbacks: &'a [Setback],
+    /// The destination of its last move, if the planner cancelled that.
+    pub redirected_from: Option<&'a str>,
 }
 
-impl Vm<'_> {
+impl<'a> Vm<'a> {
+    /// With no failures. Until it is sampled, it counts as full and idle.
+    pub fn new(spec: &'a VmSpec, motion: Motion, stats: Option<&MemoryStats>) -> Self {
+        let bytes = spec.memory_mib << 20;
+        let stats = MemoryStats {
+            // Even a sample of nothing but zeros has missed something.
+            nonzero_bytes: stats.map_or(bytes, |it| it.nonzero_bytes.clamp(bytes / 64, bytes)),
+            dirty_rate: stats.map_or(0, |it| it.dirty_rate),
+        };
+        Self { spec, motion, stats, must_converge: true, setbacks: &[], redirected_from: None }
+    }
+
     pub(super) fn mib(&self) -> i64 {
         self.spec.memory_mib as i64
+    }
+}
+
+/// A move under way, as its source tells of it. Rates are in bytes a second.
+#[derive(Clone, Debug)]
+pub struct Transfer<'a> {
+    /// The VM.
+    pub vm: &'a str,
+    /// The host that it leaves.
+    pub source: &'a str,
+    /// The host that it goes to.
+    pub destination: &'a str,
+    /// `None` until it has sent something.
+    pub remaining_bytes: Option<u64>,
+    /// What it gets.
+    pub transfer_rate: u64,
+    /// What its path can carry, or 0.
+    pub path_rate: u64,
+    /// It is expected to measure its path soon.
+    pub is_probing: bool,
+    /// The planner may cancel it, and send the VM elsewhere.
+    pub may_redirect: bool,
+    /// The planner has, and the source has yet to act on that.
+    pub is_redirected: bool,
+}
+
+impl Transfer<'_> {
+    pub(super) fn remaining(&self, vm: &Vm) -> u64 {
+        self.remaining_bytes.unwrap_or(u64::MAX).min(vm.stats.nonzero_bytes)
     }
 }
 

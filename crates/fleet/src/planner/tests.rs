@@ -18,11 +18,12 @@ struct Room {
     vmms: Vec<String>,
     verdicts: Vec<Verdict>,
     setbacks: Vec<Setback>,
+    rates: PathRates,
 }
 
 impl Room {
     /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is
-    /// draining.
+    /// draining. Their paths are known to be equal.
     fn new(hosts: &[(u64, &[u64])]) -> Self {
         let machine = |(name, &(capacity_mib, sizes)): (char, &(u64, &[u64]))| Machine {
             name: name.into(),
@@ -34,7 +35,16 @@ impl Room {
                 .collect(),
         };
         let machines = ('a'..).zip(hosts).map(machine).collect();
-        Self { machines, vmms: vec!["vmm".into()], ..Self::default() }
+        let mut rates = PathRates::default();
+        for (source, destination) in ["a", "b"].into_iter().flat_map(|it| [(it, "c"), (it, "d")]) {
+            rates.observe(
+                source,
+                destination,
+                Reading { path_rate: 1 << 30, ..Reading::default() },
+                0,
+            );
+        }
+        Self { machines, rates, vmms: vec!["vmm".into()], ..Self::default() }
     }
 
     fn plan(&self, earlier: &[Booking]) -> Plan {
@@ -48,11 +58,15 @@ impl Room {
             features: &machine.features,
             vmms: &self.vmms,
             vms: (machine.vms.iter())
-                .map(|(spec, motion)| Vm { spec, motion: *motion, setbacks: &self.setbacks })
+                .map(|(spec, motion)| Vm {
+                    setbacks: &self.setbacks,
+                    ..Vm::new(spec, *motion, None)
+                })
                 .collect(),
         });
         let (hosts, limits) = (hosts.collect(), Limits::default());
-        plan(&Snapshot { now_ms: 1000, hosts, verdicts: &self.verdicts, limits }, earlier)
+        let (transfers, rates, verdicts) = (Vec::new(), &self.rates, &self.verdicts);
+        plan(&Snapshot { now_ms: 1000, hosts, transfers, rates, verdicts, limits }, earlier)
     }
 
     fn machine(&mut self, name: &str) -> &mut Machine {

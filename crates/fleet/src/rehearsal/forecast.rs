@@ -26,7 +26,7 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
     let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1);
     rollout.policy.patch_timeout_ms = u64::MAX;
 
-    let once = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut rehearsal = Rehearsal::new(intent, reports, link_rate, once);
     rehearsal.fleet.start_rollout(rollout, 0)?;
     play(rehearsal, tick_ms, patch_ms)

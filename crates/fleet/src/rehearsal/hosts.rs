@@ -1,12 +1,17 @@
-//! Agents and their links, as a fluid: a migration is a number of bytes, and the oldest gets the
-//! link first.
+//! Agents and their links, as a fluid: a migration is a number of bytes. Those bound for a slower
+//! link than their source's get the link first, and then the oldest.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use decant_api::agent::{Attempt, Report};
-use decant_api::{Failure, FailureKind, Fate, Migration, Phase, Vm, VmState};
+use decant_api::{Failure, FailureKind, Fate, Migration, MigrationId, Phase, Vm, VmState};
 
 use crate::state::ordered;
+
+/// A source tells of its moves' progress this often.
+const REPORT_INTERVAL_MS: u64 = 100;
+/// It has measured a path once it has kept it full for this long.
+const MEASURING_MS: u64 = 100;
 
 /// What one move takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +27,10 @@ pub struct Work {
 struct Transfer {
     migration: Migration,
     left: Work,
+    /// For how long only its path has held it back.
+    measured_ms: u64,
+    /// The time since its first byte.
+    sending_ms: u64,
 }
 
 pub(super) struct Hosts {
@@ -31,14 +40,30 @@ pub(super) struct Hosts {
     changed: BTreeSet<String>,
     /// Oldest first.
     transfers: Vec<Transfer>,
+    /// In bytes a second: that of most hosts, and those that differ.
     link_rate: u64,
+    link_rates: HashMap<String, u64>,
+    unreported_ms: u64,
 }
 
 impl Hosts {
     pub fn new(reports: Vec<Report>, link_rate: u64) -> Self {
         let reports: BTreeMap<_, _> = reports.into_iter().map(|it| (it.host.clone(), it)).collect();
         let changed = reports.keys().cloned().collect();
-        Self { reports, unreachable: BTreeSet::new(), changed, transfers: Vec::new(), link_rate }
+        let (unreachable, transfers, link_rates) = Default::default();
+        Self { reports, unreachable, changed, transfers, link_rate, link_rates, unreported_ms: 0 }
+    }
+
+    pub fn set_link_rate(&mut self, host: &str, rate: u64) {
+        self.link_rates.insert(host.into(), rate);
+    }
+
+    fn link_rate(&self, host: &str) -> u64 {
+        self.link_rates.get(host).copied().unwrap_or(self.link_rate)
+    }
+
+    pub fn path_rate(&self, source: &str, destination: &str) -> u64 {
+        self.link_rate(source).min(self.link_rate(destination))
     }
 
     pub fn copies(&self) -> impl Iterator<Item = &Vm> {
@@ -51,7 +76,9 @@ impl Hosts {
 
     pub fn start(&mut self, attempt: &Attempt, work: Work) {
         let Attempt { vm, epoch, destination, .. } = attempt.clone();
+        let stats = self.reports[&attempt.source].memory_stats.get(&vm.name).copied();
         let host = self.edit(&destination);
+        host.memory_stats.extend(stats.map(|stats| (vm.name.clone(), stats)));
         host.vms.push(Vm {
             spec: vm,
             host: destination,
@@ -64,25 +91,49 @@ impl Hosts {
 
         let migration = Migration { phase: Phase::Active, ..ordered(attempt) };
         self.publish(&migration, Some(VmState::Leaving), Some(VmState::Incoming));
-        self.transfers.push(Transfer { migration, left: work });
+        self.transfers.push(Transfer { migration, left: work, measured_ms: 0, sending_ms: 0 });
     }
 
     pub fn pass(&mut self, ms: u64) {
         let mut transfers = std::mem::take(&mut self.transfers);
-        let per_tick = self.link_rate.saturating_mul(ms) / 1000;
-        let (mut sent, mut received) = (HashMap::new(), HashMap::new());
-        for Transfer { migration, left } in &mut transfers {
-            let Migration { source, destination, .. } = &*migration;
-            if self.unreachable.contains(source) || self.unreachable.contains(destination) {
+        let mut queue: Vec<_> = transfers.iter_mut().collect();
+        queue.sort_by_cached_key(|Transfer { migration: it, .. }| {
+            self.link_rate(&it.destination) >= self.link_rate(&it.source)
+        });
+        self.unreported_ms += ms;
+        let is_report_due = self.unreported_ms >= REPORT_INTERVAL_MS;
+        self.unreported_ms %= REPORT_INTERVAL_MS;
+
+        let (mut sent, mut received, mut busy) = (HashMap::new(), HashMap::new(), HashSet::new());
+        for Transfer { migration, left, measured_ms, sending_ms } in queue {
+            let (source, destination) = (migration.source.clone(), migration.destination.clone());
+            if self.unreachable.contains(&source) || self.unreachable.contains(&destination) {
                 continue;
             }
+            let per_tick = |host| self.link_rate(host).saturating_mul(ms) / 1000;
+            let (most_sent, most_received) = (per_tick(&source), per_tick(&destination));
             let sent = sent.entry(source.clone()).or_insert(0);
             let received = received.entry(destination.clone()).or_insert(0);
-            let sending_ms = ms - take(&mut left.setup_ms, ms);
-            let allowed = (per_tick - (*sent).max(*received)).min(per_tick / ms * sending_ms);
+            let ready_ms = ms - take(&mut left.setup_ms, ms);
+            let path_allows =
+                (most_received - *received).min(most_sent.min(most_received) / ms * ready_ms);
+            let allowed = path_allows.min(most_sent - *sent);
             let precopy = take(&mut left.precopy_bytes, allowed);
             let bytes = precopy + take(&mut left.postcopy_bytes, allowed - precopy);
             (*sent, *received) = (*sent + bytes, *received + bytes);
+
+            let figures = &mut migration.figures;
+            figures.sent_bytes += bytes;
+            figures.remaining_bytes = left.precopy_bytes + left.postcopy_bytes;
+            *sending_ms += if figures.sent_bytes > 0 { ms } else { 0 };
+            figures.transfer_rate = figures.sent_bytes / ms.max(*sending_ms) * 1000;
+            let is_first_on_path = bytes > 0 && busy.insert((source, destination));
+            if is_first_on_path && ready_ms == ms && bytes == path_allows {
+                *measured_ms += ms;
+                if *measured_ms >= MEASURING_MS {
+                    figures.path_rate = bytes.saturating_mul(1000) / ms;
+                }
+            }
 
             if *left == Work::default() {
                 migration.phase = Phase::Completed;
@@ -90,6 +141,8 @@ impl Hosts {
             } else if left.precopy_bytes == 0 && migration.phase == Phase::Active {
                 migration.phase = Phase::PostcopyActive;
                 self.publish(migration, Some(VmState::Leaving), Some(VmState::Arriving));
+            } else if is_report_due {
+                self.list(&migration.source, migration);
             }
         }
         transfers.retain(|transfer| !transfer.migration.phase.is_over());
@@ -97,16 +150,26 @@ impl Hosts {
     }
 
     pub fn break_precopies(&mut self, host: &str) {
-        let doomed = |Transfer { migration: it, .. }: &mut Transfer| {
-            it.phase == Phase::Active && (it.source == host || it.destination == host)
-        };
+        let cause = (Phase::Failed, FailureKind::PeerLost, format!("host `{host}` fell silent"));
+        self.end_precopies(|it| it.source == host || it.destination == host, cause);
+    }
+
+    pub fn cancel(&mut self, id: MigrationId) {
+        let cause = (Phase::Cancelled, FailureKind::Cancelled, "it was cancelled".into());
+        self.end_precopies(|it| it.id == id, cause);
+    }
+
+    fn end_precopies(
+        &mut self,
+        is_meant: impl Fn(&Migration) -> bool,
+        (phase, kind, message): (Phase, FailureKind, String),
+    ) {
+        let doomed =
+            |it: &mut Transfer| it.migration.phase == Phase::Active && is_meant(&it.migration);
         for Transfer { migration, .. } in self.transfers.extract_if(.., doomed).collect::<Vec<_>>()
         {
-            let message = format!("host `{host}` fell silent");
-            let failure =
-                Some(Failure { kind: FailureKind::PeerLost, fate: Fate::Stayed, message });
-            let failed = Migration { phase: Phase::Failed, failure, ..migration };
-            self.publish(&failed, Some(VmState::Running), None);
+            let failure = Some(Failure { kind, fate: Fate::Stayed, message: message.clone() });
+            self.publish(&Migration { phase, failure, ..migration }, Some(VmState::Running), None);
         }
     }
 
@@ -124,6 +187,7 @@ impl Hosts {
         report.boot.push('+');
         report.migrations.clear();
         report.vms.clear();
+        report.memory_stats.clear();
     }
 
     /// What has changed on the hosts that can be heard. Each tells of a migration's end once.
@@ -146,10 +210,8 @@ impl Hosts {
         destination: Option<VmState>,
     ) {
         for (host, state) in [(&migration.source, source), (&migration.destination, destination)] {
-            let report = self.edit(host);
-            report.migrations.retain(|other| other.id != migration.id);
-            report.migrations.push(migration.clone());
-            report.vms.retain_mut(|vm| {
+            self.list(host, migration);
+            self.edit(host).vms.retain_mut(|vm| {
                 if vm.spec.name == migration.vm {
                     let Some(state) = state else { return false };
                     (vm.state, vm.epoch) = (state, migration.epoch);
@@ -157,6 +219,12 @@ impl Hosts {
                 true
             });
         }
+    }
+
+    fn list(&mut self, host: &str, migration: &Migration) {
+        let listed = &mut self.edit(host).migrations;
+        listed.retain(|other| other.id != migration.id);
+        listed.push(migration.clone());
     }
 
     fn edit(&mut self, host: &str) -> &mut Report {

@@ -3,6 +3,8 @@
 //! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad
 //! luck to it.
 
+#[cfg(test)]
+mod drain_tests;
 mod forecast;
 mod hosts;
 #[cfg(test)]
@@ -14,20 +16,24 @@ use decant_api::agent::Report;
 use decant_api::{Vm, VmSpec};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::state::{Fleet, Intent, Order};
+use crate::state::{Fleet, Intent, Order, Repair};
 pub use forecast::forecast;
 use hosts::Hosts;
 pub use hosts::Work;
 
-/// Without news, the fleet is given a step this often.
+/// Without news, the fleet is given a step this often, or after this many short ticks.
 const IDLE_STEP_MS: u64 = 5_000;
+const IDLE_STEP_TICKS: u64 = 25;
+
+/// What a VM's move takes, on a path of so many bytes a second.
+type Model<'a> = dyn Fn(&VmSpec, u64) -> Work + 'a;
 
 /// The controller and its hosts.
 pub struct Rehearsal<'a> {
     /// The controller. Its store never fails, and takes no time.
     pub fleet: Fleet,
     hosts: Hosts,
-    work: Box<dyn Fn(&VmSpec) -> Work + 'a>,
+    work: Box<Model<'a>>,
     now_ms: u64,
     stepped_ms: u64,
     slowest_step: Duration,
@@ -35,12 +41,12 @@ pub struct Rehearsal<'a> {
 
 impl<'a> Rehearsal<'a> {
     /// Each report is a host that is up. `link_rate` is in bytes a second, and `work` says what a
-    /// VM's move takes.
+    /// VM's move takes at a rate.
     pub fn new(
         intent: Intent,
         reports: Vec<Report>,
         link_rate: u64,
-        work: impl Fn(&VmSpec) -> Work + 'a,
+        work: impl Fn(&VmSpec, u64) -> Work + 'a,
     ) -> Self {
         let names: Vec<_> = intent.hosts.keys().cloned().collect();
         let mut fleet = Fleet::new(intent, StdRng::seed_from_u64(0));
@@ -67,7 +73,8 @@ impl<'a> Rehearsal<'a> {
     /// patching is the caller's.
     pub fn tick(&mut self, ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
-        while self.fleet.needs_step() || self.now_ms >= self.stepped_ms + IDLE_STEP_MS {
+        let idle_step_ms = IDLE_STEP_MS.min(ms * IDLE_STEP_TICKS);
+        while self.fleet.needs_step() || self.now_ms >= self.stepped_ms + idle_step_ms {
             self.stepped_ms = self.now_ms;
             let started = Instant::now();
             orders.extend(self.fleet.step(self.now_ms));
@@ -76,8 +83,14 @@ impl<'a> Rehearsal<'a> {
             self.fleet.handle_saved(count);
         }
         for order in &orders {
-            if let Order::Move(outgoing) = order {
-                self.hosts.start(&outgoing.attempt, (self.work)(&outgoing.attempt.vm));
+            match order {
+                Order::Move(outgoing) => {
+                    let attempt = &outgoing.attempt;
+                    let rate = self.hosts.path_rate(&attempt.source, &attempt.destination);
+                    self.hosts.start(attempt, (self.work)(&attempt.vm, rate));
+                }
+                Order::Repair { repair: Repair::Cancel(id), .. } => self.hosts.cancel(*id),
+                Order::Repair { .. } | Order::Patch { .. } => {}
             }
         }
         self.hosts.pass(ms);
@@ -95,6 +108,11 @@ impl<'a> Rehearsal<'a> {
             self.fleet.handle_silence(host, "it is off, or cut off");
         }
         self.deliver_reports();
+    }
+
+    /// Gives a host's link another rate. The controller is not told.
+    pub fn set_link_rate(&mut self, host: &str, rate: u64) {
+        self.hosts.set_link_rate(host, rate);
     }
 
     /// Fails a host's migrations that are still in precopy.

@@ -36,7 +36,7 @@ fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
 }
 
 fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> Rehearsal<'static> {
-    let once = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut rehearsal = Rehearsal::new(intent, reports, LINK_RATE, once);
     rehearsal.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
     rehearsal
@@ -192,6 +192,17 @@ fn a_forecast_moves_each_vm_once_if_a_host_is_spare() {
     assert_eq!((forecast.turns.len(), forecast.moves.len(), forecast.blocked.len()), (3, 4, 0));
     // Three patches and two drains, one after another.
     assert!((316_000..322_000).contains(&forecast.duration_ms), "{}", forecast.duration_ms);
+}
+
+#[test]
+fn two_drains_do_not_share_a_destination_if_each_can_have_its_own() {
+    let hosts = fleet(&[(9, &[3, 2]), (9, &[3, 1]), (9, &[]), (9, &[])]);
+    let rollout = StartRollout { hosts: vec!["a".into(), "b".into()], ..StartRollout::default() };
+    let request = DryRun { rollout, link_rate: LINK_RATE, patch_ms: 1000 };
+    let moves = forecast(hosts.0, hosts.1, request).unwrap().moves;
+    let paths: BTreeSet<_> = moves.iter().map(|it| (&it.source, &it.destination)).collect();
+    let destinations: BTreeSet<_> = paths.iter().map(|path| path.1).collect();
+    assert_eq!((paths.len(), destinations.len()), (2, 2), "{moves:?}");
 }
 
 proptest! {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use decant_api::agent::Report;
-use decant_api::{MigrationId, Vm, VmSpec, VmState};
+use decant_api::{Goals, MigrationId, Postcopy, Vm, VmSpec, VmState};
 
 use super::intent::{HostIntent, Turn};
 use super::setbacks::Setbacks;
@@ -144,8 +144,20 @@ impl Host {
         name: &'a str,
         patch: Patch,
         setbacks: &'a Setbacks,
+        goals_for: impl Fn(Goals) -> Goals,
     ) -> planner::Host<'a> {
-        let vm = |(spec, motion)| planner::Vm { spec, motion, setbacks: setbacks.of(spec) };
+        let vm = |(spec, motion): (&'a VmSpec, _)| {
+            let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
+            let redirected_from = setbacks.redirects(&spec.name).last().map(String::as_str);
+            let Goals { postcopy, max_brownout_ms, .. } = goals_for(spec.goals);
+            planner::Vm {
+                must_converge: postcopy == Postcopy::Never
+                    || postcopy == Postcopy::Auto && max_brownout_ms > 0,
+                setbacks: setbacks.of(spec),
+                redirected_from,
+                ..planner::Vm::new(spec, motion, stats)
+            }
+        };
         planner::Host {
             name,
             reachable: self.reachable,

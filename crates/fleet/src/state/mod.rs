@@ -25,16 +25,17 @@ mod setbacks;
 mod status_tests;
 #[cfg(test)]
 mod tests;
+mod transfers;
 mod vetting;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Fate, Migration, MigrationId, Vm};
+use decant_api::{Fate, Migration, MigrationId, Phase, Vm};
 use rand::rngs::StdRng;
 
-use crate::planner::{self, Plan, Snapshot};
+use crate::planner::{self, PathRates, Plan, Snapshot};
 pub use chronicle::Chronicle;
 use host::Host;
 use intent::Changes;
@@ -57,6 +58,7 @@ pub struct Fleet {
     rollout: Option<RolloutIntent>,
     moves: Moves,
     setbacks: Setbacks,
+    rates: PathRates,
     /// The repairs that were ordered, and are not finished.
     repairing: Vec<Order>,
     /// The last one, whose bookings the next keeps.
@@ -79,6 +81,7 @@ impl Fleet {
             rollout: intent.rollout,
             moves: Moves::new(intent.outcomes),
             setbacks: Setbacks::default(),
+            rates: PathRates::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
             changes: Changes::default(),
@@ -205,6 +208,7 @@ impl Fleet {
             self.needs_step = false;
             return Vec::new();
         }
+        self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_rollout(now_ms);
         // What has changed so far is in the plan below. What that changes needs another step.
@@ -212,8 +216,10 @@ impl Fleet {
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.bookings);
         orders.extend(self.follow_plan(now_ms));
+        self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
             let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);
+            self.moves.get_mut(outgoing.attempt.id).expect("it was just ordered").planned = true;
             orders.push(Order::Move(outgoing.into()));
         }
         orders
@@ -269,8 +275,9 @@ impl Fleet {
         for migration in ended {
             let record = self.moves.get_mut(migration.id).expect("it is open");
             record.outcome_pending = false;
-            // One host could invent failures, to bar a VM from moving or to pause a rollout.
-            if !record.is_confirmed() {
+            // One host could invent failures, to bar a VM from moving or to pause a rollout. And a
+            // redirect is no failure.
+            if !record.is_confirmed() || record.redirected && migration.phase == Phase::Cancelled {
                 continue;
             }
             let features = |name| self.hosts.get(name).map_or(&[][..], Host::features);
@@ -285,11 +292,14 @@ impl Fleet {
 
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
         let hosts = self.hosts.iter().map(|(name, host)| {
-            host.for_planner(name, self.patch_status(name, host), &self.setbacks)
+            let goals_for = |own| self.goals_for(own, host);
+            host.for_planner(name, self.patch_status(name, host), &self.setbacks, goals_for)
         });
         Snapshot {
             now_ms,
             hosts: hosts.collect(),
+            transfers: self.transfers(),
+            rates: &self.rates,
             verdicts: &self.setbacks.verdicts,
             limits: self.limits(),
         }

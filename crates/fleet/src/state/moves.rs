@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use decant_api::{Failure, FailureKind, Fate, Figures, Migration, MigrationId, Milestone, Phase};
 
 use super::intent::{Change, Changes, Outcome};
+use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
@@ -18,6 +19,14 @@ pub(super) struct Move {
     pub destination: Option<Migration>,
     /// This controller ordered it.
     pub ordered: bool,
+    /// The planner chose it, not an operator.
+    pub planned: bool,
+    /// The planner wants it cancelled, to send the VM down a faster path.
+    pub redirected: bool,
+    /// It has not measured its path, and is expected to soon.
+    pub is_probing: bool,
+    /// Since when it could have.
+    pub unmeasured_since_ms: Option<u64>,
     /// The order that starts it is still being carried out.
     pub ordering: bool,
     /// Why that order failed.
@@ -114,6 +123,12 @@ impl Move {
         Some(self.settled.as_ref()?.failure.as_ref()?.fate)
     }
 
+    /// Whether its source says that the guest has yet to be paused.
+    pub fn is_in_precopy(&self) -> bool {
+        let phase = self.source.as_ref().map(|view| view.phase);
+        matches!(phase, Some(Phase::Setup | Phase::Queued | Phase::Active))
+    }
+
     pub fn involves(&self, host: &str) -> bool {
         host == self.attempt.source || host == self.attempt.destination
     }
@@ -154,6 +169,10 @@ impl Move {
         let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)
             && destination.as_ref().is_some_and(knows_more);
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
+        if self.redirected && cause.kind == FailureKind::Cancelled {
+            let message = "the controller cancelled it, to send the VM down a faster path".into();
+            return Some(Failure { fate, message, ..cause });
+        }
         Some(Failure { fate, ..cause })
     }
 
@@ -222,6 +241,10 @@ impl Moves {
         self.open.iter().map(|id| &self.all[id])
     }
 
+    pub fn for_each_open(&mut self, mut visit: impl FnMut(&mut Move)) {
+        self.open.iter().for_each(|id| visit(self.all.get_mut(id).expect("it has a record")));
+    }
+
     /// The `number` of the latest.
     pub fn count(&self) -> u64 {
         self.count
@@ -256,6 +279,10 @@ impl Moves {
                 source: None,
                 destination: None,
                 ordered: false,
+                planned: false,
+                redirected: false,
+                is_probing: false,
+                unmeasured_since_ms: None,
                 ordering: false,
                 refusal: None,
                 source_lost: false,
@@ -304,10 +331,11 @@ impl Moves {
         arrivals.for_each(|record| record.destination_removed = true);
     }
 
-    /// Takes in one host's view. Returns whether its phase is news.
+    /// Takes in one host's view. Returns whether its phase or its path's rate is news.
     pub fn observe(&mut self, host: &str, view: Migration) -> bool {
-        let phase = view.phase;
-        self.entry(&view).side(host).replace(view).is_none_or(|earlier| earlier.phase != phase)
+        let (phase, rate) = (view.phase, view.figures.path_rate);
+        let earlier = self.entry(&view).side(host).replace(view);
+        earlier.is_none_or(|it| it.phase != phase || rates_differ(it.figures.path_rate, rate))
     }
 
     /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its

@@ -6,7 +6,7 @@ use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
 use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 
-use super::{Fleet, Repair};
+use super::{Fleet, Host, Repair};
 
 /// Work for the driver.
 ///
@@ -81,10 +81,10 @@ impl Fleet {
     }
 
     /// A VM's `own` goals, with what the drain of `source` or a rollout at work puts in their place.
-    fn goals_for(&self, own: Goals, source: &str) -> Goals {
+    pub(super) fn goals_for(&self, own: Goals, source: &Host) -> Goals {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
-        let max_brownout_ms = self.hosts[source].intent.max_brownout_ms.or(of_rollout);
+        let max_brownout_ms = source.intent.max_brownout_ms.or(of_rollout);
         Goals { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
     }
 
@@ -106,7 +106,7 @@ impl Fleet {
         let version =
             |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.goals_version);
         let version = version(source).min(version(destination));
-        let goals = goals.unwrap_or_else(|| self.goals_for(copy.spec.goals, source));
+        let goals = goals.unwrap_or_else(|| self.goals_for(copy.spec.goals, &self.hosts[source]));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),

@@ -9,7 +9,7 @@ use super::{Fleet, Order};
 /// A command that clears up after a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Repair {
-    /// Cancel an attempt that only its destination knows of, which frees the room.
+    /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
     Cancel(MigrationId),
     /// Settle this VM's held copy, or clear away a dead one.
     Release(String, Release),
@@ -21,6 +21,9 @@ impl Fleet {
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.answers(&it.attempt.source))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
+        let redirected = (self.moves.open())
+            .filter(|it| it.redirected && it.is_in_precopy())
+            .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,
@@ -31,7 +34,7 @@ impl Fleet {
             let release = Release { epoch: copy.epoch, resume };
             Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
         });
-        let orders: Vec<_> = (orphans.chain(held))
+        let orders: Vec<_> = (orphans.chain(redirected).chain(held))
             .filter(|(host, _)| self.answers(host))
             .map(|(host, repair)| Order::Repair { host: host.clone(), repair })
             .filter(|order| !self.repairing.contains(order))

@@ -12,7 +12,7 @@ use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 
 use super::intent::{RolloutIntent, Turn};
 use super::{Change, Error, Fleet, Host, Order};
-use crate::planner::{Limits, MOVES_OUT, Patch};
+use crate::planner::{Limits, Patch};
 
 /// By default, a rollout bears one failure for this many hosts.
 const HOSTS_PER_FAILURE: usize = 20;
@@ -232,7 +232,7 @@ impl Fleet {
                 0
             },
             max_out_per_rack: max_out_per_rack.unwrap_or(usize::MAX),
-            moves_out: moves_per_host.unwrap_or(MOVES_OUT),
+            moves_out: moves_per_host,
         }
     }
 

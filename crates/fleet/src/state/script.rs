@@ -91,6 +91,7 @@ impl Script {
             vmms: vec!["vmm".into()],
             vms: copy.map(vm).into_iter().collect(),
             migrations: view.into_iter().collect(),
+            memory_stats: BTreeMap::new(),
         }
     }
 

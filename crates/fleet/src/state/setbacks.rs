@@ -15,6 +15,8 @@ const MAX_DOUBLINGS: u32 = 5;
 #[derive(Debug, Default)]
 pub(super) struct Setbacks {
     by_vm: HashMap<String, Vec<Setback>>,
+    /// The destinations that each VM was redirected from, since a move of it last completed.
+    redirects: HashMap<String, Vec<String>>,
     pub verdicts: Vec<Verdict>,
 }
 
@@ -54,6 +56,15 @@ impl Setbacks {
 
     pub fn forgive(&mut self, vm: &str) {
         self.by_vm.remove(vm);
+        self.redirects.remove(vm);
+    }
+
+    pub fn redirects(&self, vm: &str) -> &[String] {
+        self.redirects.get(vm).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn note_redirect(&mut self, cancelled: &Migration) {
+        self.redirects.entry(cancelled.vm.clone()).or_default().push(cancelled.destination.clone());
     }
 
     pub fn forget_refusals(&mut self) {

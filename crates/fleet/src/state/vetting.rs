@@ -41,8 +41,18 @@ pub(super) enum Flaw {
 /// Checks and trims what `host` has sent. `whole` says that it replaces the host's earlier reports.
 pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
     check_counts(delta, host, whole)?;
-    let Report { host: reporter, boot, features, vmms, vms, migrations, capacity_mib, .. } =
-        &mut delta.report;
+    let Report {
+        host: reporter,
+        boot,
+        features,
+        vmms,
+        vms,
+        migrations,
+        capacity_mib,
+        memory_stats,
+        ..
+    } = &mut delta.report;
+    check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot]))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
     for vm in vms {
@@ -78,7 +88,7 @@ fn check_counts(delta: &Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
     let check =
         |count, most, what| if count > most { Err(Flaw::TooMany(most, what)) } else { Ok(()) };
     check(report.features.len().max(report.vmms.len()), MAX_ITEMS, "features or VMMs")?;
-    check(report.vms.len().max(vms_gone.len()), MAX_VMS, "VMs")?;
+    check(report.vms.len().max(vms_gone.len()).max(report.memory_stats.len()), MAX_VMS, "VMs")?;
     check(report.migrations.len().max(migrations_gone.len()), MAX_MIGRATIONS, "migrations")?;
     if whole {
         return Ok(());

@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 
-use decant_api::agent::Report;
+use decant_api::agent::{MemoryStats, Report};
 use decant_api::controller::Drain;
 use decant_api::{Vm, VmSpec, VmState};
 use decant_fleet::rehearsal::{Rehearsal, Work};
 use decant_fleet::state::{HostIntent, Intent};
 use decant_memory::PAGE_BYTES;
 
+use super::LINK_RATE;
 use crate::clock::Seconds;
 use crate::workload::{Fleet, Group, Guest, Invalid, Pattern};
 
@@ -19,6 +20,8 @@ const SETUP_MS: u64 = 50;
 const OVERHEAD: f64 = 1.03;
 /// Precopy ends when what is left takes no longer than this, or a round has not halved it.
 const BRIEF: Seconds = 0.005;
+/// The time between an agent's samples of a guest.
+const SAMPLING: Seconds = 0.5;
 
 /// A guest, as far as it matters to the link.
 #[derive(Clone, Debug)]
@@ -51,6 +54,12 @@ impl Load {
             }
             round = missing;
         }
+    }
+
+    /// What an agent's sampling would show.
+    fn stats(&self) -> MemoryStats {
+        let dirty_rate = (self.dirtied_in(SAMPLING) / SAMPLING) as u64;
+        MemoryStats { nonzero_bytes: self.bytes as u64, dirty_rate }
     }
 
     fn dirtied_in(&self, time: Seconds) -> f64 {
@@ -103,12 +112,14 @@ pub fn stage(machines: &[Machine], link_rate: f64) -> Rehearsal<'static> {
     let nowhere = HostIntent::new(([0, 0, 0, 0], 0).into(), None);
     let hosts = machines.iter().map(|machine| (machine.name.clone(), nowhere.clone())).collect();
     let vms = machines.iter().flat_map(|machine| &machine.vms);
-    let work: HashMap<_, _> =
-        vms.map(|(name, _, load)| (name.clone(), load.work(link_rate))).collect();
+    let loads: HashMap<_, _> = vms.map(|(name, _, load)| (name.clone(), load.clone())).collect();
     let reports = machines.iter().map(Machine::report).collect();
-    Rehearsal::new(Intent { hosts, ..Intent::default() }, reports, link_rate as u64, move |vm| {
-        work[&vm.name]
-    })
+    Rehearsal::new(
+        Intent { hosts, ..Intent::default() },
+        reports,
+        link_rate as u64,
+        move |vm, rate| loads[&vm.name].work(rate as f64),
+    )
 }
 
 impl Machine {
@@ -122,6 +133,7 @@ impl Machine {
             capacity_mib: self.capacity_mib,
             vmms: vec![String::new()],
             vms: self.vms.iter().map(vm).collect(),
+            memory_stats: self.vms.iter().map(|vm| (vm.0.clone(), vm.2.stats())).collect(),
             ..Report::default()
         }
     }
@@ -129,10 +141,9 @@ impl Machine {
 
 /// The `drain_s` that the model expects of a fleet file.
 pub fn predict(fleet: &Fleet) -> Result<Seconds, Invalid> {
-    let gbit = fleet.hosts[0].link_gbit;
-    let plain = fleet.hosts.iter().all(|host| host.link_gbit == gbit && !host.mismatched);
-    if !plain || !fleet.faults.is_empty() || fleet.is_rollout() {
-        return Err(Invalid::new("the model needs like hosts, no faults and no `patch_s`"));
+    let mismatched = fleet.hosts.iter().any(|host| host.mismatched);
+    if mismatched || !fleet.faults.is_empty() || fleet.is_rollout() {
+        return Err(Invalid::new("the model needs no mismatched host, no faults and no `patch_s`"));
     }
     let machines = fleet.hosts.iter().map(|host| Machine {
         name: host.name.clone(),
@@ -141,7 +152,10 @@ pub fn predict(fleet: &Fleet) -> Result<Seconds, Invalid> {
             .map(|vm| (vm.name.clone(), vm.guest.memory_mib, Load::of(&vm.guest)))
             .collect(),
     });
-    let mut rehearsal = stage(&machines.collect::<Vec<_>>(), gbit * 1e9 / 8.0);
+    let mut rehearsal = stage(&machines.collect::<Vec<_>>(), LINK_RATE);
+    for host in &fleet.hosts {
+        rehearsal.set_link_rate(&host.name, (host.link_gbit * 1e9 / 8.0) as u64);
+    }
     for host in &fleet.drain {
         rehearsal.fleet.drain(host).map_err(Invalid::new)?;
     }

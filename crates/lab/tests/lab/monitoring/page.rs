@@ -115,7 +115,7 @@ fn simulated_night() -> Overview {
         Report { host, capacity_mib: 512 << 10, vmms, vms, ..Report::default() }
     };
     let intent = Intent { hosts: names().map(intent).collect(), ..Intent::default() };
-    let work = |vm: &VmSpec| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let work = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut night = Rehearsal::new(intent, names().map(report).collect(), 3_125_000_000, work);
     let policy =
         Policy { max_out: Some(36), window_ms: Some(300 * MINUTE_MS), ..Policy::default() };

@@ -1,0 +1,176 @@
+//! The rate of each path between two hosts, as the moves on it have measured it.
+//!
+//! Nothing is stored: a new controller learns the rates again from its first moves.
+
+use std::collections::HashMap;
+
+/// Assumed of a source that has measured nothing: 10 Gbit/s. Its paths then all count as equal.
+const DEFAULT_RATE: f64 = 1.25e9;
+/// Paths with at least this share of a source's best rate count as equally fast, so that noise
+/// steers nothing.
+const FULL_SPEED: f64 = 0.75;
+/// A source's best rate may be only that of a slow destination, until a second path has reached it.
+/// Meanwhile untried paths are assumed to be this many times as fast. So is a path that the source
+/// has used and could not keep full.
+const OPTIMISM: f64 = 2.0;
+/// A hiccup lowers a reading, so a path's rate is its highest of one or two windows this long.
+const WINDOW_MS: u64 = 400;
+/// A path that no move has used for this long is forgotten.
+const EXPIRY_MS: u64 = 3_600_000;
+
+/// What is known of the paths from every source. Rates are in bytes a second.
+#[derive(Debug, Default)]
+pub struct PathRates(HashMap<String, Source>);
+
+#[derive(Debug, Default)]
+struct Source {
+    paths: HashMap<String, Path>,
+    /// The highest rate of those, or 0.
+    best: f64,
+    /// Whether two of them are at full speed.
+    is_confirmed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Path {
+    /// The highest reading of this window and the one before, or 0 if there has been none.
+    rate: f64,
+    /// When this window began, and its highest reading.
+    window: (u64, f64),
+    /// Without a reading: the most that it has carried, though the source could never keep it full.
+    at_least: f64,
+    /// The highest reading since `dropped_ms`.
+    peak: f64,
+    /// When its rate last fell by half.
+    dropped_ms: u64,
+    used_ms: u64,
+}
+
+/// What one move shows of its path, in bytes a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// What the path carries when it is kept full, or 0 if that has not been measured.
+    pub path_rate: u64,
+    /// What the move gets.
+    pub transfer_rate: u64,
+    /// The sum of the rates of all paths in use into its destination.
+    pub inflow: u64,
+    /// The same of those out of its source,
+    pub outflow: u64,
+    /// and how many they are.
+    pub paths_out: usize,
+}
+
+/// What the planner assumes of one path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Estimate {
+    pub rate: f64,
+    /// The rate of the source's best path.
+    pub best: f64,
+    /// Whether a move has used the path, with or without a reading.
+    pub is_tried: bool,
+    pub is_measured: bool,
+    /// What it has carried, if it is not measured.
+    at_least: f64,
+    /// When its rate last fell by half, or else when it was first measured.
+    pub dropped_ms: u64,
+}
+
+impl Estimate {
+    pub fn is_slow(&self) -> bool {
+        self.rate < self.best
+    }
+
+    /// Ranks paths by how much speaks for their being fast.
+    pub fn evidence(&self) -> f64 {
+        match self.is_measured {
+            true => self.rate,
+            false if self.rate > self.best => self.best + self.at_least,
+            false => 0.0,
+        }
+    }
+}
+
+impl PathRates {
+    /// Notes that a move has used a path, and what it showed.
+    pub fn observe(&mut self, source: &str, destination: &str, reading: Reading, now_ms: u64) {
+        let source = self.0.entry(source.into()).or_default();
+        let path = source.paths.entry(destination.into()).or_default();
+        path.used_ms = now_ms;
+        let Reading { path_rate, transfer_rate, inflow, outflow, paths_out } = reading;
+        if path_rate > 0 {
+            // A destination that is busy with other sources is not slow.
+            let rate = (inflow as f64).min(source.best).max(path_rate as f64);
+            // Nor is a path that gets a fair share of a source's full link.
+            let is_share = paths_out > 1
+                && outflow as f64 >= source.best * FULL_SPEED
+                && path_rate as f64 >= outflow as f64 / paths_out as f64 * FULL_SPEED;
+            path.record(if is_share { rate.max(path.rate) } else { rate }, now_ms);
+        } else if path.rate == 0.0 {
+            path.at_least = path.at_least.max(transfer_rate as f64);
+        }
+        source.summarise();
+    }
+
+    /// Forgets the paths that have long been unused.
+    pub fn expire(&mut self, now_ms: u64) {
+        self.0.retain(|_, source| {
+            let count = source.paths.len();
+            source.paths.retain(|_, path| now_ms < path.used_ms + EXPIRY_MS);
+            if source.paths.len() < count {
+                source.summarise();
+            }
+            !source.paths.is_empty()
+        });
+    }
+
+    /// Whether two paths from `source` have reached its best rate. That is then likely the rate of
+    /// its own link, and no untried path will be faster.
+    pub(super) fn is_confirmed(&self, source: &str) -> bool {
+        self.0.get(source).is_some_and(|source| source.is_confirmed)
+    }
+
+    pub(super) fn estimate(&self, source: &str, destination: &str) -> Estimate {
+        let source = self.0.get(source);
+        let known = source.and_then(|source| source.paths.get(destination));
+        let path = known.copied().unwrap_or_default();
+        let best = source.map(|it| it.best).filter(|&best| best > 0.0).unwrap_or(DEFAULT_RATE);
+        let may_be_faster = source.is_some_and(|it| it.best > 0.0 && !it.is_confirmed);
+        let rate = match path.rate {
+            0.0 if may_be_faster || path.at_least > 0.0 => best * OPTIMISM,
+            0.0 => best,
+            rate if rate >= best * FULL_SPEED => best,
+            rate => rate,
+        };
+        let (is_tried, is_measured) = (known.is_some(), path.rate > 0.0);
+        let Path { at_least, dropped_ms, .. } = path;
+        Estimate { rate, best, is_tried, is_measured, at_least, dropped_ms }
+    }
+}
+
+impl Path {
+    fn record(&mut self, rate: f64, now_ms: u64) {
+        let (began_ms, highest) = self.window;
+        if now_ms >= began_ms + WINDOW_MS {
+            (self.rate, self.window) = (highest, (now_ms, 0.0));
+        }
+        (self.rate, self.window.1) = (self.rate.max(rate), self.window.1.max(rate));
+        if self.peak == 0.0 || self.rate < self.peak / 2.0 {
+            (self.peak, self.dropped_ms) = (self.rate, now_ms);
+        }
+        (self.peak, self.at_least) = (self.peak.max(self.rate), 0.0);
+    }
+}
+
+impl Source {
+    fn summarise(&mut self) {
+        let rates = self.paths.values().map(|path| path.rate).filter(|&rate| rate > 0.0);
+        self.best = self.paths.values().map(|it| it.rate.max(it.at_least)).fold(0.0, f64::max);
+        self.is_confirmed = rates.filter(|&rate| rate >= self.best * FULL_SPEED).count() > 1;
+    }
+}
+
+/// Whether two readings differ by enough to change a plan.
+pub fn rates_differ(one: u64, other: u64) -> bool {
+    (one.min(other) as f64) < one.max(other) as f64 * FULL_SPEED
+}

@@ -1,0 +1,101 @@
+//! Says which bookings start now.
+//!
+//! A source's agent shares its link among the moves that it has been given, so the planner need only
+//! keep every path supplied. The rest stay unstarted, where changing their destination is free.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use super::MOVES_OUT;
+use super::rooms::{Booked, Rooms};
+use super::snapshot::{Host, Motion};
+
+/// The most moves that leave one host at once, when its paths are too slow to fill its link.
+const MAX_MOVES_OUT: usize = 12;
+/// On a slow path one move sends, and the next fills its gaps.
+const MOVES_ON_SLOW_PATH: usize = 2;
+
+/// The moves that leave one host.
+#[derive(Debug, Default)]
+struct Outflow {
+    /// How many go to each destination.
+    on_path: HashMap<usize, usize>,
+    on_slow_paths: usize,
+    /// The bytes a second that each path in use delivers, and the most that it could.
+    usage: HashMap<usize, (u64, u64)>,
+}
+
+impl Outflow {
+    /// Whether every path in use is full, so that the source's own link holds nothing back.
+    fn has_spare_link(&self) -> bool {
+        let is_full = |&(delivered, most): &(u64, u64)| most > 0 && delivered >= most / 4 * 3;
+        !self.usage.is_empty() && self.usage.values().all(is_full)
+    }
+}
+
+impl<'a> Rooms<'a> {
+    /// The bookings to start now.
+    pub(super) fn starts(&self, is_on_hold: impl Fn(&Booked) -> bool) -> Vec<Booked<'a>> {
+        let (hosts, limit) = (&self.snapshot.hosts, self.snapshot.limits.moves_out);
+        let count = |motion| -> Vec<usize> {
+            hosts.iter().map(|h| h.vms.iter().filter(|vm| vm.motion == motion).count()).collect()
+        };
+        let (mut leaving, mut arriving) = (count(Motion::Leaving), count(Motion::Arriving));
+        let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
+        let mut outflows = self.outflows();
+
+        let mut queue = self.in_starting_order();
+        queue.retain(|booked| {
+            let &Booked { vm, source, destination, .. } = booked;
+            let outflow = outflows.entry(source).or_default();
+            let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
+            let is_slow = self.path(source, destination).is_slow();
+            let is_wanted = if is_slow {
+                on_path < MOVES_ON_SLOW_PATH
+            } else {
+                leaving[source] - outflow.on_slow_paths < limit.unwrap_or(MOVES_OUT)
+                    || on_path == 0 && outflow.has_spare_link()
+            };
+            // More may arrive than leave, since a VM still counts as arriving while it tidies up.
+            let can_start = is_wanted
+                && !is_on_hold(booked)
+                && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
+                && arriving[destination] < limit.unwrap_or(MOVES_OUT).saturating_mul(2)
+                && free_mib[destination] >= vm.mib()
+                && !(leaving[source] > 0 && self.awaits_slower_paths(booked));
+            if can_start {
+                leaving[source] += 1;
+                arriving[destination] += 1;
+                free_mib[destination] -= vm.mib();
+                *outflow.on_path.entry(destination).or_default() += 1;
+                outflow.on_slow_paths += usize::from(is_slow);
+            }
+            can_start
+        });
+        queue
+    }
+
+    /// The slowest paths first, since they need the most time; then the biggest VMs.
+    fn in_starting_order(&self) -> Vec<Booked<'a>> {
+        let mut queue = self.bookings().to_vec();
+        queue.retain(|booked| self.is_connected(booked));
+        queue.sort_by_cached_key(|booked| {
+            let path = self.path(booked.source, booked.destination);
+            ((path.rate / path.best).min(1.0).to_bits(), Reverse(booked.vm.mib()))
+        });
+        queue
+    }
+
+    fn outflows(&self) -> HashMap<usize, Outflow> {
+        let mut outflows: HashMap<usize, Outflow> = HashMap::new();
+        for (Booked { source, destination, .. }, transfer) in self.transfers() {
+            let outflow = outflows.entry(source).or_default();
+            *outflow.on_path.entry(destination).or_default() += 1;
+            outflow.on_slow_paths += usize::from(self.path(source, destination).is_slow());
+            let (delivered, most) = outflow.usage.entry(destination).or_default();
+            *delivered = delivered.saturating_add(transfer.transfer_rate);
+            *most = transfer.path_rate.max(*most);
+        }
+        outflows
+    }
+}

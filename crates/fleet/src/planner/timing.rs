@@ -1,0 +1,276 @@
+//! Places a drain's VMs so that it ends soon, and no hot VM takes a path that it would outrun.
+//!
+//! Every plan places the VMs that have not started afresh, so a change in a path's rate takes
+//! effect at once. A move that has started is cancelled only if that clearly pays.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use super::rates::Estimate;
+use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
+use super::snapshot::{Host, Motion, Transfer, Vm};
+
+/// How many hosts are compared for one VM.
+const SHORTLIST: usize = 24;
+/// Where room is tight, each choice is checked by packing all the VMs that follow it. That is
+/// quadratic, so more VMs than this are packed by room alone.
+const MAX_LOOKAHEAD_VMS: usize = 48;
+const LOOKAHEAD_BUDGET: usize = 16;
+/// How many seconds of a drain one second of [`overload`] is worth.
+const OVERLOAD_WEIGHT: f64 = 4.0;
+/// A redirect must save this share of the drain's cost,
+const LEAST_SAVING: f64 = 0.1;
+/// and this many seconds; or, if its new path is only assumed to be faster, that many.
+const LEAST_SAVING_S: f64 = 1.0;
+const LEAST_ASSUMED_SAVING_S: f64 = 3.0;
+/// A path's first readings may be those of TCP's slow start.
+const LEAST_SLOW_S: f64 = 0.3;
+
+/// How long each destination's link will be busy with the moves that are started or booked.
+#[derive(Debug, Default)]
+struct Timetable {
+    busy_s: HashMap<usize, f64>,
+}
+
+/// Seconds to send `bytes` of a VM, and what it dirties meanwhile.
+fn duration(vm: &Vm, bytes: u64, rate: f64) -> f64 {
+    bytes as f64 / rate * (1.0 + (vm.stats.dirty_rate as f64 / rate).min(1.0))
+}
+
+/// How badly a VM outruns a path, in seconds that grow with the brownout to expect. Zero if each
+/// round of precopy halves the last, or if its goals allow any brownout.
+pub(super) fn overload(vm: &Vm, rate: f64) -> f64 {
+    let excess = 2.0 * vm.stats.dirty_rate as f64 / rate - 1.0;
+    if vm.must_converge { vm.stats.nonzero_bytes as f64 / rate * excess.max(0.0) } else { 0.0 }
+}
+
+impl<'a> Rooms<'a> {
+    pub(super) fn path(&self, source: usize, destination: usize) -> Estimate {
+        let hosts = &self.snapshot.hosts;
+        self.snapshot.rates.estimate(hosts[source].name, hosts[destination].name)
+    }
+
+    pub(super) fn is_confirmed(&self, source: usize) -> bool {
+        self.snapshot.rates.is_confirmed(self.snapshot.hosts[source].name)
+    }
+
+    /// Whether a VM dirties so much that even a moderately slow path would hurt it.
+    pub(super) fn is_hot(&self, vm: &Vm, source: usize) -> bool {
+        vm.stats.dirty_rate as f64 > self.path(source, source).best / 8.0
+    }
+
+    /// Books all these VMs, each where it will arrive soonest, or books none.
+    pub(super) fn place_by_time(&mut self, travellers: &[Traveller<'a>]) -> bool {
+        self.place_without(travellers, None)
+    }
+
+    /// The same, as if the move of the VM `cancelled` were not under way.
+    fn place_without(&mut self, travellers: &[Traveller<'a>], cancelled: Option<&str>) -> bool {
+        let mut travellers = travellers.to_vec();
+        travellers.sort_by_cached_key(|it| Reverse((self.is_hot(it.vm, it.source()), it.vm.mib())));
+        self.place_in_order(&travellers, cancelled, false)
+            || travellers.len() <= MAX_LOOKAHEAD_VMS
+                && self.place_in_order(&travellers, cancelled, true)
+    }
+
+    fn place_in_order(
+        &mut self,
+        travellers: &[Traveller<'a>],
+        cancelled: Option<&str>,
+        look_ahead: bool,
+    ) -> bool {
+        let (mut timetable, mut rest) = (self.timetable(cancelled), travellers);
+        self.all_or_none(travellers, |rooms, traveller| {
+            rest = &rest[1..];
+            let mut hosts = rooms.soonest_first(traveller, &timetable).into_iter();
+            let chosen =
+                hosts.find(|&host| !look_ahead || rooms.leaves_room(traveller, host, rest));
+            let Some(host) = chosen else { return false };
+            let rate = rooms.path(traveller.source(), host).rate;
+            timetable.add(host, duration(traveller.vm, traveller.vm.stats.nonzero_bytes, rate));
+            rooms.send(traveller, host);
+            true
+        })
+    }
+
+    fn soonest_first(&self, traveller: Traveller<'a>, timetable: &Timetable) -> Vec<usize> {
+        let (vm, source) = (traveller.vm, traveller.source());
+        let is_hot = self.is_hot(vm, source);
+        let hosts = self.candidates(traveller, vm.mib(), Fit::Roomiest, Standard::Proven);
+        let mut hosts: Vec<_> = hosts.take(SHORTLIST).collect();
+        hosts.sort_by_cached_key(|&host| {
+            let path = self.path(source, host);
+            let done_s = timetable.busy_s(host) + duration(vm, vm.stats.nonzero_bytes, path.rate);
+            // Of paths that seem as good, a hot VM takes the one that has shown the most.
+            let shown = if is_hot { path.evidence() } else { 0.0 };
+            // The bits of floats that are not negative sort as their values do.
+            let Host { name, patch, .. } = self.snapshot.hosts[host];
+            let was_left = vm.motion == Motion::Still && vm.redirected_from == Some(name);
+            (
+                was_left,
+                patch,
+                overload(vm, path.rate).to_bits(),
+                Reverse(shown.to_bits()),
+                done_s.to_bits(),
+            )
+        });
+        hosts
+    }
+
+    /// Whether the `rest` can still be packed if `traveller` goes to `host`.
+    fn leaves_room(
+        &mut self,
+        traveller: Traveller<'a>,
+        host: usize,
+        rest: &[Traveller<'a>],
+    ) -> bool {
+        let (before, mut rest) = (self.bookings().len(), rest.to_vec());
+        rest.sort_by_key(|it| -it.vm.mib());
+        self.send(traveller, host);
+        let fits = self.search_within(&rest, &mut LOOKAHEAD_BUDGET.clone());
+        self.roll_back(before);
+        fits
+    }
+
+    /// Every move that is started or booked, with the bytes that it has yet to send.
+    fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Booked<'a>, u64)> {
+        let started = self.transfers().filter(move |it| Some(it.1.vm) != cancelled);
+        let booked = self.bookings().iter().map(|it| (*it, it.vm.stats.nonzero_bytes));
+        started.map(|(route, transfer)| (route, transfer.remaining(route.vm))).chain(booked)
+    }
+
+    /// The moves under way, each with its VM and hosts.
+    pub(super) fn transfers(
+        &self,
+    ) -> impl Iterator<Item = (Booked<'a>, &'a Transfer<'a>)> + use<'a> {
+        let snapshot = self.snapshot;
+        snapshot.transfers.iter().filter_map(move |transfer| {
+            let source = snapshot.find(transfer.source)?;
+            let destination = snapshot.find(transfer.destination)?;
+            let mut leaving = snapshot.hosts[source].vms.iter();
+            let vm =
+                leaving.find(|vm| vm.motion == Motion::Leaving && vm.spec.name == transfer.vm)?;
+            Some((Booked { vm, source, destination, purpose: source }, transfer))
+        })
+    }
+
+    fn timetable(&self, cancelled: Option<&str>) -> Timetable {
+        let mut timetable = Timetable::default();
+        for (Booked { vm, source, destination, .. }, bytes) in self.moves(cancelled) {
+            timetable.add(destination, duration(vm, bytes, self.path(source, destination).rate));
+        }
+        timetable
+    }
+
+    /// Seconds until `source` is empty, plus a penalty for each VM that outruns its path.
+    fn cost(&self, source: usize, cancelled: Option<&str>) -> f64 {
+        let timetable = self.timetable(cancelled);
+        let (mut sending_s, mut receiving_s, mut overloads) = (0.0, 0.0, 0.0);
+        for (route, bytes) in self.moves(cancelled).filter(|it| it.0.source == source) {
+            let path = self.path(source, route.destination);
+            sending_s += duration(route.vm, bytes, path.rate.max(path.best));
+            receiving_s = timetable.busy_s(route.destination).max(receiving_s);
+            overloads += overload(route.vm, path.rate);
+        }
+        f64::max(sending_s, receiving_s) + OVERLOAD_WEIGHT * overloads
+    }
+
+    /// Whether a hot VM should wait, since moves on slower paths would leave it too little of the
+    /// link to converge. It starts once they will end during its first round.
+    pub(super) fn awaits_slower_paths(&self, booked: &Booked) -> bool {
+        let &Booked { vm, source, destination, .. } = booked;
+        let own = self.path(source, destination);
+        if !(self.is_hot(vm, source) && own.is_tried) {
+            return false;
+        }
+        let mut slower: HashMap<usize, (f64, f64)> = HashMap::new();
+        for (other, bytes) in self.moves(None).filter(|it| it.0.source == source) {
+            let path = self.path(source, other.destination);
+            if path.is_measured && path.rate < own.rate {
+                let (_, busy_s) = slower.entry(other.destination).or_insert((path.rate, 0.0));
+                *busy_s += duration(other.vm, bytes, path.rate);
+            }
+        }
+        let first_round_s = vm.stats.nonzero_bytes as f64 / own.rate;
+        let lasting = slower.values().filter(|&&(_, busy_s)| busy_s > first_round_s);
+        let left = own.best.max(own.rate) - lasting.map(|&(rate, _)| rate).sum::<f64>();
+        left < own.rate && overload(vm, left.max(1.0)) > 0.0
+    }
+
+    /// Whether a move from `source` is being cancelled, or has yet to give its room back. The
+    /// host's bookings are about to change.
+    pub(super) fn is_redirecting(&self, source: usize) -> bool {
+        let snapshot = self.snapshot;
+        let has_copy = |vm: &Vm| {
+            let left = vm.redirected_from.and_then(|name| snapshot.find(name));
+            let left = left.map(|host| &snapshot.hosts[host]).filter(|host| host.reachable);
+            left.is_some_and(|host| host.vms.iter().any(|it| it.spec.name == vm.spec.name))
+        };
+        self.transfers().any(|(route, it)| route.source == source && it.is_redirected)
+            || snapshot.hosts[source]
+                .vms
+                .iter()
+                .any(|it| it.motion == Motion::Still && has_copy(it))
+    }
+
+    /// The VM whose move from `source` is most worth cancelling, to start it again on another path.
+    pub(super) fn best_redirect(&mut self, source: usize) -> Option<&'a str> {
+        let is_confirmed = self.is_confirmed(source);
+        let suspects: Vec<_> = (self.transfers())
+            .filter(|(route, transfer)| {
+                let path = self.path(route.source, route.destination);
+                let is_beatable = path.is_measured && (path.is_slow() || !is_confirmed);
+                route.source == source && transfer.may_redirect && is_beatable
+            })
+            .collect();
+        if suspects.is_empty() {
+            return None;
+        }
+        let (cost, booked) = (self.cost(source, None), self.bookings().to_vec());
+        let waiting = self.unbook(|it| it.source == source && it.purpose == source);
+        let savings = suspects.into_iter().filter_map(|(route, transfer)| {
+            Some((self.saving(route, transfer, &waiting, cost)?, transfer.vm))
+        });
+        let best = savings.max_by(|one, other| one.0.total_cmp(&other.0));
+        self.restore(booked);
+        best.map(|(_, vm)| vm)
+    }
+
+    /// What cancelling a move would take off `cost`, if that is worth it.
+    fn saving(
+        &mut self,
+        route: Booked<'a>,
+        transfer: &Transfer,
+        waiting: &[Traveller<'a>],
+        cost: f64,
+    ) -> Option<f64> {
+        let (Booked { vm, source, destination, .. }, before) = (route, self.bookings().len());
+        let travellers = [waiting, &[Traveller { vm, source: Some(source) }]].concat();
+        self.take_room(destination, -vm.mib());
+        let placed = self.place_without(&travellers, Some(transfer.vm));
+        self.take_room(destination, vm.mib());
+        placed.then_some(())?;
+        let saving = cost - self.cost(source, Some(transfer.vm));
+        let rebooked = self.bookings()[before..].iter().find(|it| it.vm.spec.name == transfer.vm);
+        let new_path = self.path(source, rebooked.expect("it was placed").destination);
+        self.roll_back(before);
+
+        // A dip may pass, so it is borne for as long as it would take to redo what is thrown away.
+        let redo_s = (vm.stats.nonzero_bytes - transfer.remaining(vm)) as f64 / new_path.rate;
+        let old_path = self.path(source, destination);
+        let slow_s = self.snapshot.now_ms.saturating_sub(old_path.dropped_ms) as f64 / 1e3;
+        let least_s = if new_path.is_measured { LEAST_SAVING_S } else { LEAST_ASSUMED_SAVING_S };
+        let pays = new_path.rate > old_path.rate && saving >= least_s.max(LEAST_SAVING * cost);
+        (pays && slow_s >= redo_s.max(LEAST_SLOW_S)).then_some(saving)
+    }
+}
+
+impl Timetable {
+    fn add(&mut self, destination: usize, seconds: f64) {
+        *self.busy_s.entry(destination).or_default() += seconds;
+    }
+
+    fn busy_s(&self, destination: usize) -> f64 {
+        self.busy_s.get(&destination).copied().unwrap_or(0.0)
+    }
+}

@@ -1,0 +1,101 @@
+//! What moves under way tell the planner about their paths, and its redirects.
+
+use std::collections::HashMap;
+
+use decant_api::{Figures, Phase};
+
+use super::Fleet;
+use super::moves::Move;
+use crate::planner::{Reading, Transfer};
+
+/// A drain waits this long for a move to measure its path, once it is not queued. The path may be dead, or the agent too
+/// old to measure.
+const PROBE_TIMEOUT_MS: u64 = 1000;
+/// The most times that a VM is redirected before a move of it completes, so that its drain ends
+/// however the rates swing.
+const MAX_REDIRECTS: usize = 4;
+
+/// The sums of the rates of the paths in use into one host and out of it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Flow {
+    inflow: u64,
+    outflow: u64,
+    paths_out: usize,
+}
+
+impl Fleet {
+    /// Takes in the rates that sources have measured.
+    pub(super) fn learn_rates(&mut self, now_ms: u64) {
+        self.rates.expire(now_ms);
+        let flows = self.flows();
+        self.moves.for_each_open(|record| {
+            let view = record.source.as_ref().unwrap_or(&record.attempt);
+            let Figures { path_rate, transfer_rate, .. } = view.figures;
+            if view.phase == Phase::Queued {
+                record.unmeasured_since_ms = None;
+            }
+            let since_ms = *record.unmeasured_since_ms.get_or_insert(now_ms);
+            let is_over = view.phase.is_over() || record.refusal.is_some();
+            record.is_probing = path_rate == 0 && !is_over && now_ms < since_ms + PROBE_TIMEOUT_MS;
+            if record.is_confirmed() && !record.is_probing {
+                let flow = |host| flows.get(host).copied().unwrap_or_default();
+                let Flow { outflow, paths_out, .. } = flow(&view.source);
+                let inflow = flow(&view.destination).inflow;
+                let reading = Reading { path_rate, transfer_rate, inflow, outflow, paths_out };
+                self.rates.observe(&view.source, &view.destination, reading, now_ms);
+            }
+        });
+    }
+
+    fn flows(&self) -> HashMap<String, Flow> {
+        let mut paths: HashMap<_, u64> = HashMap::new();
+        for it in self.transfers().into_iter().filter(|it| it.transfer_rate > 0) {
+            let rate = paths.entry((it.source, it.destination)).or_default();
+            *rate = it.path_rate.max(it.transfer_rate).max(*rate);
+        }
+        let mut flows: HashMap<String, Flow> = HashMap::new();
+        for ((source, destination), rate) in paths {
+            let out = flows.entry(source.into()).or_default();
+            (out.outflow, out.paths_out) = (out.outflow.saturating_add(rate), out.paths_out + 1);
+            let into = flows.entry(destination.into()).or_default();
+            into.inflow = into.inflow.saturating_add(rate);
+        }
+        flows
+    }
+
+    pub(super) fn transfers(&self) -> Vec<Transfer<'_>> {
+        let under_way =
+            |it: &&Move| it.source.as_ref().map_or(it.ordering, |it| !it.phase.is_over());
+        self.moves.open().filter(under_way).map(|record| self.transfer(record)).collect()
+    }
+
+    fn transfer<'a>(&self, record: &'a Move) -> Transfer<'a> {
+        let view = record.source.as_ref().unwrap_or(&record.attempt);
+        Transfer {
+            vm: &view.vm,
+            source: &view.source,
+            destination: &view.destination,
+            remaining_bytes: (view.figures.sent_bytes > 0).then_some(view.figures.remaining_bytes),
+            transfer_rate: view.figures.transfer_rate,
+            path_rate: view.figures.path_rate,
+            is_probing: record.is_probing,
+            may_redirect: record.is_in_precopy()
+                && record.planned
+                && !record.ordering
+                && self.answers(&view.source)
+                && self.setbacks.redirects(&view.vm).len() < MAX_REDIRECTS,
+            is_redirected: record.is_in_precopy() && record.redirected,
+        }
+    }
+
+    /// Marks the moves that the plan redirects. [`Self::order_repairs`] cancels them.
+    pub(super) fn mark_redirects(&mut self) {
+        let vms = std::mem::take(&mut self.plan.redirects);
+        self.moves.for_each_open(|record| {
+            if record.is_in_precopy() && vms.contains(&record.attempt.vm) {
+                self.setbacks.note_redirect(&record.attempt);
+                (record.redirected, self.needs_step) = (true, true);
+            }
+        });
+    }
+}
