@@ -17,6 +17,7 @@ const OTHER_SIZES_GB: [u64; 6] = [4, 8, 16, 32, 64, 128];
 /// The most that a big VM dirties. Smaller ones are in proportion.
 const BIG_DIRTY_RATE: f64 = 2e9;
 const MIB_PER_GB: u64 = 954;
+pub const CAPACITY_MIB: u64 = CAPACITY_GB * MIB_PER_GB;
 
 pub fn machines(hosts: usize, random: &mut Generator) -> Vec<Machine> {
     let big_vms = ((hosts * VMS_PER_HOST) as f64 * BIG_SHARE).round() as usize;
@@ -24,7 +25,7 @@ pub fn machines(hosts: usize, random: &mut Generator) -> Vec<Machine> {
     has_big.shuffle(random);
     let machine = |(host, big): (usize, bool)| Machine {
         name: format!("h{host}"),
-        capacity_mib: CAPACITY_GB * MIB_PER_GB,
+        capacity_mib: CAPACITY_MIB,
         vms: (sizes(big, random).into_iter().enumerate())
             .map(|(index, gb)| (format!("h{host}-{index}"), gb * MIB_PER_GB, load(gb, random)))
             .collect(),

@@ -3,8 +3,9 @@
 
 mod draw;
 mod model;
+mod spare;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::draw::{Generator, generator};
 use crate::workload::Invalid;
 use model::Machine;
 pub use model::predict;
+pub use spare::SpareHours;
 
 /// 25 Gbit, in bytes a second.
 const LINK_RATE: f64 = 3.125e9;
@@ -33,6 +35,8 @@ const LONGEST_BLIP_MS: u64 = 20_000;
 const PRECOPY_PATIENCE_MS: u64 = 10_000;
 /// The controller answers news this much later. A real one is faster.
 const TICK_MS: u64 = 1000;
+/// The spare capacity is accounted for this often.
+const ACCOUNTING_MS: u64 = 10_000;
 const HOUR_MS: f64 = 3.6e6;
 const GIVE_UP_HOURS: f64 = 24.0;
 
@@ -47,6 +51,8 @@ pub struct Report {
     pub hours: f64,
     /// With perfect packing, idle guests, no failure, and each VM moved once.
     pub lower_bound_hours: f64,
+    /// Where `hours` went.
+    pub spare_hours: SpareHours,
     /// Moves started, failed ones too, for each VM.
     pub moves_per_vm: f64,
     /// VMs that do not run, exactly once, at the end.
@@ -75,7 +81,8 @@ struct Night {
     hosts: Vec<String>,
     random: Generator,
     agenda: BTreeMap<u64, Vec<(String, Event)>>,
-    switched_off: HashSet<String>,
+    /// Hosts that are down, and since when.
+    switched_off: HashMap<String, u64>,
     moves: usize,
     report: Report,
 }
@@ -92,7 +99,7 @@ pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Inva
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),
         random,
         agenda: BTreeMap::new(),
-        switched_off: HashSet::new(),
+        switched_off: HashMap::new(),
         moves: 0,
         report: Report {
             lower_bound_hours: lower_bound_hours(&machines, link_rate),
@@ -130,13 +137,19 @@ impl Night {
             }
         }
         self.report.most_out = self.report.most_out.max(self.rehearsal.fleet.hosts_out());
+        if now_ms.is_multiple_of(ACCOUNTING_MS) {
+            let is_overdue =
+                |host: &str| self.switched_off.get(host).is_some_and(|off| now_ms > off + PATCH_MS);
+            let hours = ACCOUNTING_MS as f64 / HOUR_MS;
+            self.report.spare_hours.add(hours, &self.rehearsal, draw::CAPACITY_MIB, is_overdue);
+        }
     }
 
     fn happen(&mut self, host: &str, event: Event) {
         match event {
             Event::PrecopiesFail => self.rehearsal.break_precopies(host),
             Event::LinkReturns => {
-                self.rehearsal.set_reachable(host, !self.switched_off.contains(host))
+                self.rehearsal.set_reachable(host, !self.switched_off.contains_key(host))
             }
             Event::Boots => {
                 self.switched_off.remove(host);
@@ -163,7 +176,7 @@ impl Night {
         if !self.random.random_bool(NEVER_RETURNS) {
             self.schedule(PATCH_MS, &host, Event::Boots);
         }
-        self.switched_off.insert(host);
+        self.switched_off.insert(host, self.rehearsal.now_ms());
     }
 
     fn schedule(&mut self, in_ms: u64, host: &str, event: Event) {
@@ -226,6 +239,7 @@ impl fmt::Display for Report {
             f,
             "hosts         {hosts_patched} patched, {hosts_failed} never returned, at most {most_out} out"
         )?;
+        writeln!(f, "spare room    {}", self.spare_hours)?;
         writeln!(f, "moves a VM    {moves_per_vm:.3}")?;
         writeln!(f, "VMs lost      {vms_lost}, through {blips} link blips")?;
         writeln!(f, "slowest step  {slowest_step_ms:.1} ms")?;

@@ -1,0 +1,74 @@
+//! Where the night's time goes.
+//!
+//! At every moment each byte of the fleet's spare capacity is somewhere: on a host that is down, on
+//! one that is half drained, and so on. Each place's share, summed over the night, is its hours.
+
+use std::collections::HashMap;
+use std::fmt;
+
+use decant_api::VmState;
+use decant_api::rollout::Stage;
+use decant_fleet::rehearsal::Rehearsal;
+use serde::Serialize;
+
+/// The hours of a night, by where the spare capacity was.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct SpareHours {
+    /// On hosts being patched, for the time that patching takes.
+    pub patching: f64,
+    /// On hosts that never came back, after that time.
+    pub lost: f64,
+    /// Vacated on draining hosts.
+    pub draining: f64,
+    /// Held for VMs that were on their way.
+    pub moving: f64,
+    /// Free on patched hosts.
+    pub patched: f64,
+    /// Free on hosts that awaited their turn.
+    pub unpatched: f64,
+}
+
+impl SpareHours {
+    /// Shares out `hours` as things stand. `is_overdue` tells the hosts that should be back by now.
+    pub(super) fn add(
+        &mut self,
+        hours: f64,
+        rehearsal: &Rehearsal,
+        capacity_mib: u64,
+        is_overdue: impl Fn(&str) -> bool,
+    ) {
+        let (mut used_mib, mut moving_mib) = (HashMap::<_, u64>::new(), 0);
+        for copy in rehearsal.copies() {
+            *used_mib.entry(&copy.host).or_default() += copy.spec.memory_mib;
+            if matches!(copy.state, VmState::Incoming | VmState::Arriving) {
+                moving_mib += copy.spec.memory_mib;
+            }
+        }
+        let hosts = rehearsal.fleet.rollout().expect("it was started").hosts;
+        let spare_mib =
+            capacity_mib * hosts.len() as u64 + moving_mib - used_mib.values().sum::<u64>();
+        let share = |mib: u64| hours * mib as f64 / spare_mib as f64;
+        self.moving += share(moving_mib);
+        for host in &hosts {
+            let place = match host.stage {
+                _ if is_overdue(&host.name) => &mut self.lost,
+                Stage::Patching | Stage::Returning | Stage::Failed { .. } => &mut self.patching,
+                Stage::Draining => &mut self.draining,
+                Stage::Patched => &mut self.patched,
+                Stage::Waiting { .. } => &mut self.unpatched,
+            };
+            *place += share(capacity_mib - used_mib.get(&host.name).unwrap_or(&0));
+        }
+    }
+}
+
+impl fmt::Display for SpareHours {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { patching, lost, draining, moving, patched, unpatched } = self;
+        write!(
+            f,
+            "{patching:.2} h patching, {lost:.2} lost, {draining:.2} draining, {moving:.2} moving, \
+             {patched:.2} free on patched hosts, {unpatched:.2} on others"
+        )
+    }
+}
