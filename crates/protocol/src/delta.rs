@@ -46,8 +46,7 @@ pub struct Hashes {
 }
 
 /// What the source needs of a copy to send a delta on it. At 36 bytes it is under 1% of the page.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signature {
     /// Names the copy by its contents. A round could not, since a retransmission is read anew.
     name: u32,

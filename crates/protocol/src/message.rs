@@ -34,8 +34,6 @@ pub enum ToDestination {
     State(#[serde(with = "serde_bytes")] Vec<u8>),
     /// With [`FAILOVER`]: the connection that carries this is now the control connection.
     MoveControl,
-    /// On trial: asks for the signatures of the staged copies of these pages.
-    Describe(Vec<Page>),
 }
 
 /// From the destination, on the control connection.
@@ -61,8 +59,6 @@ pub enum ToSource {
     UrgentStalled,
     /// With [deltas](crate::delta): as `Placed`, but the deltas for these pages were refused.
     Refused(BatchId, Vec<Page>),
-    /// On trial: answers `Describe` on the connection that carried it, with a signature for each page.
-    Signatures(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// All that the destination sends on the urgent connection, without [`FAILOVER`]. The answer is a

@@ -16,10 +16,9 @@ use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{self, FAILOVER, Fetch, ToDestination, ToSource};
-use decant_protocol::pages::{MAX_DATA_PAGES, Pages};
+use decant_protocol::pages::Pages;
 use decant_protocol::{BatchId, Page, Round};
 use parking_lot::{Condvar, Mutex};
-use zerocopy::IntoBytes;
 
 use super::arrival::Arrival;
 use super::driver::Input;
@@ -280,14 +279,6 @@ impl Session {
         match (message, arrival) {
             (ToDestination::Ping, _) => {
                 sender.tell(&ToSource::Pong { has_arrivals: self.link.has_arrivals() })
-            }
-            (ToDestination::Describe(pages), arrival) => {
-                let signature =
-                    |page| Some(arrival.as_ref()?.stage.signature(page, self.hasher.as_ref()?));
-                let pages = pages.into_iter().take(MAX_DATA_PAGES as usize);
-                let signatures: Vec<_> =
-                    pages.map(|page| signature(page).unwrap_or_default()).collect();
-                sender.tell(&ToSource::Signatures(signatures.as_bytes().into()));
             }
             (ToDestination::MoveControl, _) => self.move_control(sender),
             (ToDestination::Retire(stream), _) => {

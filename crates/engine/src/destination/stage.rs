@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use decant_memory::Error as MemoryError;
 use decant_protocol::claims::{Base, Claim, Claims};
-use decant_protocol::delta::{Hasher, Signature};
+use decant_protocol::delta::Hasher;
 use decant_protocol::frame::Malformed;
 use decant_protocol::pages::{Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
@@ -149,16 +149,6 @@ impl<M: Memory> Stage<M> {
             }
         }
         Ok(placed)
-    }
-
-    /// The signature of the staged copy of `page`, or the default one if there is no such copy.
-    pub fn signature(&self, page: Page, hasher: &Hasher) -> Signature {
-        if page >= self.all().end || self.base(page, Round::FINAL) != Base::Staged {
-            return Signature::default();
-        }
-        let mut copy = [0; PAGE_BYTES];
-        self.memory.read(Span::page(page), &mut copy);
-        hasher.hash(&copy).signature()
     }
 
     fn base(&self, page: Page, round: Round) -> Base {

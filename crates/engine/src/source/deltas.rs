@@ -5,7 +5,6 @@
 
 use decant_protocol::backlog::Batch;
 use decant_protocol::delta::{Delta, Hasher, Key, Signature};
-use decant_protocol::pages::Fill;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round};
 use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
@@ -19,18 +18,7 @@ const MAX_MISSES: u8 = 16;
 /// Every so many pages, one is a probe. A probe whose delta pays turns hashing on again.
 const PROBE_INTERVAL: Page = 32;
 
-/// How the source learns which blocks changed. Both are on trial, and `DECANT_DELTAS` chooses.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Way {
-    Off,
-    /// It keeps the signature of each copy that it sends.
-    Keep,
-    /// It asks the destination for the signatures of a batch's pages, just before it reads them.
-    Ask,
-}
-
 pub struct Encoder {
-    way: Way,
     pub key: Key,
     hasher: Hasher,
     chunks: Vec<Mutex<Chunk>>,
@@ -52,22 +40,7 @@ impl Encoder {
 
     fn with_key(pages: u32, key: Key) -> Self {
         let chunks = (0..pages.div_ceil(CHUNK_PAGES)).map(|_| Mutex::default()).collect();
-        let way = match std::env::var("DECANT_DELTAS").as_deref() {
-            Ok("off") => Way::Off,
-            Ok("ask") => Way::Ask,
-            _ => Way::Keep,
-        };
-        Self { way, key, hasher: Hasher::new(&key), chunks }
-    }
-
-    /// The pages of `batch` whose signatures are worth asking for.
-    pub fn questions(&self, batch: &Batch) -> Vec<Page> {
-        if self.way != Way::Ask || batch.round == Round::FIRST || batch.is_retransmission {
-            return Vec::new();
-        }
-        let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
-        let pages = data.flat_map(|run| run.span.pages());
-        pages.filter(|&page| self.chunk(page).lock().is_worth_hashing(page)).collect()
+        Self { key, hasher: Hasher::new(&key), chunks }
     }
 
     /// `copy`, or else a zero marker, is about to be sent in `batch`. Gives the delta to send in its
@@ -77,16 +50,7 @@ impl Encoder {
         batch: &Batch,
         page: Page,
         copy: Option<&[u8; PAGE_BYTES]>,
-        answers: &[(Page, Signature)],
     ) -> Option<Delta> {
-        if self.way != Way::Keep {
-            let (_, base) =
-                answers.iter().find(|it| it.0 == page && it.1 != Signature::default())?;
-            let delta = self.hasher.hash(copy?).delta_on(base);
-            let (pays, mut chunk) = (delta.saved_bytes() >= MIN_SAVING, self.chunk(page).lock());
-            chunk.misses = if pays { 0 } else { chunk.misses.saturating_add(1) };
-            return pays.then_some(delta);
-        }
         let mut chunk = self.chunk(page).lock();
         // What the destination holds is unknown after a loss, and is no base after a refusal.
         let base = chunk
@@ -142,7 +106,7 @@ mod tests {
     fn send(encoder: &Encoder, round: Round, changed: usize) -> usize {
         let mut copy = [0xaa; PAGE_BYTES];
         copy[..changed].fill(round.0);
-        let encode = |page| encoder.encode(&Batch::empty(round), page, Some(&copy), &[]);
+        let encode = |page| encoder.encode(&Batch::empty(round), page, Some(&copy));
         (0..CHUNK_PAGES).filter_map(encode).count()
     }
 
@@ -163,11 +127,11 @@ mod tests {
     #[test]
     fn a_page_goes_whole_in_a_retransmission_after_a_zero_marker_and_after_its_final_delta() {
         let (encoder, copy) = (Encoder::new(1), [1; PAGE_BYTES]);
-        let is_delta = |batch: &Batch| encoder.encode(batch, 0, Some(&copy), &[]).is_some();
+        let is_delta = |batch: &Batch| encoder.encode(batch, 0, Some(&copy)).is_some();
         let [batch, mut again, last] = [Round(2), Round(2), Round::FINAL].map(Batch::empty);
         again.is_retransmission = true;
         assert_eq!([&batch, &batch, &again, &batch].map(is_delta), [false, true, false, true]);
-        encoder.encode(&batch, 0, None, &[]);
+        encoder.encode(&batch, 0, None);
         assert_eq!([&batch, &last, &last].map(is_delta), [false, true, false]);
     }
 }

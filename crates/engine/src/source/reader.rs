@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use decant_memory::Ram;
 use decant_protocol::backlog::Batch;
-use decant_protocol::delta::Signature;
 use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{PAGE_BYTES, Page, PageSet, Span};
@@ -46,20 +45,14 @@ impl Reader {
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder.
-    pub fn read(
-        &self,
-        batch: &Batch,
-        body: &mut Builder,
-        encoder: Option<&Encoder>,
-        answers: &[(Page, Signature)],
-    ) {
+    pub fn read(&self, batch: &Batch, body: &mut Builder, encoder: Option<&Encoder>) {
         body.clear();
         for &run in &batch.runs {
             if run.fill == Fill::Data {
                 for page in run.span.split(1) {
                     let copy = |into: &mut [u8]| self.read_page(page, into);
                     body.page_or_delta(page, self.elide_zeros, copy, |copy| {
-                        encoder?.encode(batch, page.start, copy, answers)
+                        encoder?.encode(batch, page.start, copy)
                     });
                 }
             } else {
@@ -77,7 +70,7 @@ impl Reader {
         let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);
         for page in data.flat_map(|run| run.span.split(1)) {
             self.ram.read(page, &mut live);
-            encoder.encode(batch, page.start, Some(&live), &[]);
+            encoder.encode(batch, page.start, Some(&live));
         }
     }
 

@@ -13,14 +13,12 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver as Jobs;
 use decant_protocol::backlog::Batch;
 use decant_protocol::compression::{self, Codec};
-use decant_protocol::delta::Signature;
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToDestination, ToSource};
+use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
 use decant_protocol::{BatchId, PAGE_BYTES, Page, Round, StreamId, delta};
 use parking_lot::{Condvar, Mutex};
-use zerocopy::FromBytes;
 
 use super::dialer::{Dialer, Input};
 use super::outbox::{Outbox, Work};
@@ -64,8 +62,6 @@ struct Writer<'a> {
     link: link::Writer<'a>,
     builder: Builder,
     codec: Option<Codec>,
-    /// The answers to its `Describe`s, from the connection's reader.
-    signatures: Jobs<Vec<u8>>,
 }
 
 impl Streams<'_> {
@@ -134,37 +130,29 @@ impl Streams<'_> {
         let connection = connection.with_patience(None);
         let Connection { sender, mut receiver, .. } =
             if lane == Lane::Urgent { connection.eager() } else { connection };
-        let (answer, signatures) = crossbeam_channel::unbounded();
         thread::scope(|scope| {
             crate::spawn_scoped(
                 scope,
                 if lane == Lane::Urgent { "urgent" } else { "acks" },
                 || {
-                    let Err(error) = self.read(id, lane, &mut receiver, &sender, answer);
+                    let Err(error) = self.read(id, lane, &mut receiver, &sender);
                     tracing::debug!(?lane, %error, "a connection ended");
                     self.pool.lock().remove(id);
                     _ = self.events.send(Event::Closed(id, error));
                 },
             );
             // A write that fails closes the connection, and the reader reports that.
-            _ = self.write(id, &sender, jobs, signatures);
+            _ = self.write(id, &sender, jobs);
         });
         self.retransmit(|stream| stream == id);
     }
 
-    fn write(
-        &self,
-        stream: StreamId,
-        sender: &Sender,
-        jobs: &Jobs<Job>,
-        signatures: Jobs<Vec<u8>>,
-    ) -> Result<(), Error> {
+    fn write(&self, stream: StreamId, sender: &Sender, jobs: &Jobs<Job>) -> Result<(), Error> {
         let mut writer = Writer {
             stream,
             sender,
             link: self.dialer.flow.writer(),
             builder: Builder::default(),
-            signatures,
             codec: self.features.contains(compression::FEATURE).then(Codec::default),
         };
         while let Ok(job) = jobs.recv() {
@@ -190,8 +178,7 @@ impl Streams<'_> {
     /// can be, and a slow stream gets few.
     fn send(&self, writer: &mut Writer, id: BatchId, batch: &Batch) -> Result<(), Error> {
         writer.link.enter(WriterState::Building);
-        let answers = self.ask(writer, batch);
-        if !self.read_pages(batch, &mut writer.builder, &answers) {
+        if !self.read_pages(batch, &mut writer.builder) {
             writer.link.enter(WriterState::Idle);
             return Ok(());
         }
@@ -224,23 +211,11 @@ impl Streams<'_> {
         Ok(())
     }
 
-    /// Waits for the destination's signatures, while the other streams use the link.
-    fn ask(&self, writer: &Writer, batch: &Batch) -> Vec<(Page, Signature)> {
-        let pages = self.dialer.deltas.questions(batch);
-        if pages.is_empty() || !self.features.contains(delta::FEATURE) {
-            return Vec::new();
-        }
-        writer.sender.tell(&ToDestination::Describe(pages.clone()));
-        let bytes = writer.signatures.recv().unwrap_or_default();
-        let signatures = bytes.chunks(size_of::<Signature>()).map(Signature::read_from_bytes);
-        pages.into_iter().zip(signatures.map(Result::unwrap_or_default)).collect()
-    }
-
     /// Says whether the pages may be sent. While they were read, a held copy may have been resumed,
     /// or the RAM file truncated.
-    fn read_pages(&self, batch: &Batch, body: &mut Builder, answers: &[(Page, Signature)]) -> bool {
+    fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
         let encoder = self.features.contains(delta::FEATURE).then_some(&self.dialer.deltas);
-        self.outbox.reader.read(batch, body, encoder, answers);
+        self.outbox.reader.read(batch, body, encoder);
         !self.dialer.this.is_released() && self.outbox.reader.check().is_ok()
     }
 
@@ -250,7 +225,6 @@ impl Streams<'_> {
         lane: Lane,
         receiver: &mut Receiver,
         sender: &Sender,
-        signatures: crossbeam_channel::Sender<Vec<u8>>,
     ) -> Result<Infallible, Error> {
         if lane == Lane::Urgent {
             haste::take_precedence();
@@ -265,7 +239,6 @@ impl Streams<'_> {
             };
             match message {
                 ToSource::Fetch(page) if page < self.outbox.all().end => fetches.push(page),
-                ToSource::Signatures(bytes) => _ = signatures.send(bytes),
                 message => self.handle(id, message)?,
             }
             // One answer to all the fetches that are waiting costs little more than an answer to one.
@@ -301,7 +274,6 @@ impl Streams<'_> {
             ToSource::Step(peer, reason) => self.dialer.report(Input::Heard(peer, reason)),
             ToSource::StreamLost(stream) => pool.remove(stream),
             ToSource::UrgentStalled => pool.remove_urgent(),
-            ToSource::Signatures(_) => unreachable!("they go to the writer"),
             ToSource::Finals(_) => return Err(Malformed::Invalid("final pages out of turn").into()),
             ToSource::Fetch(_) => {
                 return Err(Malformed::Invalid("it asks for a page outside the guest").into());
@@ -321,7 +293,7 @@ impl Streams<'_> {
 
     fn answer(&self, pages: &[Page], body: &mut Builder, sender: &Sender) -> Result<(), Error> {
         let Dialer { this, flow, .. } = self.dialer;
-        if self.outbox.fetch(pages).is_some_and(|batch| self.read_pages(&batch, body, &[])) {
+        if self.outbox.fetch(pages).is_some_and(|batch| self.read_pages(&batch, body)) {
             let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, this.label()) };
             let sent = sender.frame(header, body.finish())?;
             flow.on_sent_urgently(sent);
