@@ -3,6 +3,8 @@
 //! Nothing here has to be right for the guest's memory to be: if a signature is not that of the copy
 //! which the destination holds, the delta is refused and the page goes whole.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use decant_protocol::backlog::Batch;
 use decant_protocol::delta::{Delta, Hasher, Key, Signature};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round};
@@ -22,6 +24,7 @@ pub struct Encoder {
     pub key: Key,
     hasher: Hasher,
     chunks: Vec<Mutex<Chunk>>,
+    expects_small_writes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -40,7 +43,21 @@ impl Encoder {
 
     fn with_key(pages: u32, key: Key) -> Self {
         let chunks = (0..pages.div_ceil(CHUNK_PAGES)).map(|_| Mutex::default()).collect();
-        Self { key, hasher: Hasher::new(&key), chunks }
+        Self { key, hasher: Hasher::new(&key), chunks, expects_small_writes: true.into() }
+    }
+
+    /// Says whether the guest has been seen to change many pages in part.
+    pub fn expect_small_writes(&self, expected: bool) {
+        self.expects_small_writes.store(expected, Ordering::Relaxed);
+    }
+
+    /// Whether `batch` should be encoded at all. Hashing the first round is a bet on later writes, so
+    /// without any sign of them it gets only time in which the link is full anyway.
+    pub fn is_wanted(&self, batch: &Batch, is_link_bound: impl FnOnce() -> bool) -> bool {
+        batch.round != Round::FIRST
+            || batch.is_retransmission
+            || self.expects_small_writes.load(Ordering::Relaxed)
+            || is_link_bound()
     }
 
     /// `copy`, or else a zero marker, is about to be sent in `batch`. Gives the delta to send in its
@@ -122,6 +139,15 @@ mod tests {
         assert_eq!([1, 2, 3].map(|round| send(&encoder, Round(round), PAGE_BYTES)), [0; 3]);
         assert_eq!(bases(&encoder), CHUNK_PAGES / PROBE_INTERVAL);
         assert_eq!([4, 5, 6].map(|round| send(&encoder, Round(round), 1)), [0, 16, 512]);
+    }
+
+    #[test]
+    fn the_first_round_of_a_guest_without_small_writes_is_hashed_only_while_the_link_is_full() {
+        let (encoder, first) = (Encoder::new(1), Batch::empty(Round::FIRST));
+        assert!(encoder.is_wanted(&first, || false));
+        encoder.expect_small_writes(false);
+        assert!(!encoder.is_wanted(&first, || false) && encoder.is_wanted(&first, || true));
+        assert!(encoder.is_wanted(&Batch::empty(Round(2)), || false));
     }
 
     #[test]

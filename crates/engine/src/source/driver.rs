@@ -254,14 +254,9 @@ impl Driver {
                     return;
                 }
                 dialer.report(Input::Dequeued);
-                let outcome = precopy::run(
-                    &dialer.this,
-                    &outbox,
-                    &dialer.flow,
-                    &control,
-                    &throttle,
-                    has_deltas,
-                );
+                let deltas = has_deltas.then_some(&dialer.deltas);
+                let outcome =
+                    precopy::run(&dialer.this, &outbox, &dialer.flow, &control, &throttle, deltas);
                 dialer.report(Input::Precopied(outcome));
             }));
         }

@@ -10,6 +10,7 @@ use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
+use super::deltas::Encoder;
 use super::outbox::{Outbox, Survey};
 use super::policy::{Decision, Outlook, Policy};
 use super::pool::Control;
@@ -29,11 +30,15 @@ const SURVEYS_A_PASS: u64 = 32;
 /// On a slow link there is a survey at least this often, for the people who watch.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// If no more than one page is partly changed for this many that are sent, deltas would save under 2%.
+const SENT_PER_SMALL_WRITE: u64 = 50;
+
 pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
     flow: &'a Flow,
     throttle: &'a Throttle,
+    deltas: Option<&'a Encoder>,
     policy: Policy,
     sampler: Sampler,
     /// How long the quickest survey took.
@@ -53,7 +58,7 @@ pub fn run(
     flow: &Flow,
     control: &Control,
     throttle: &Throttle,
-    has_deltas: bool,
+    deltas: Option<&Encoder>,
 ) -> Result<String, Error> {
     let data = outbox.arm()?;
     control.tell(ToDestination::Allocate(data.clone()));
@@ -69,10 +74,11 @@ pub fn run(
             outbox,
             flow,
             throttle,
+            deltas,
             policy: Policy::new(this.attempt().goals, data_pages),
             sampler: Sampler::new(
                 &data,
-                if has_deltas { BLOCK_BYTES } else { PAGE_BYTES },
+                if deltas.is_some() { BLOCK_BYTES } else { PAGE_BYTES },
                 began,
                 read,
             ),
@@ -120,6 +126,11 @@ impl Precopy<'_> {
                 }
                 self.sampler
                     .update(Instant::now(), |page, into| self.outbox.reader.copy(page, into));
+                if let Some((deltas, pages)) = self.deltas.zip(self.sampler.partly_changed_pages())
+                    && progress.sent > FIRST_GAP
+                {
+                    deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
+                }
                 // A huge guest is not kept under survey for their sake.
                 due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
             }

@@ -44,6 +44,12 @@ pub struct Sampler {
     compared: Instant,
 }
 
+impl Sample {
+    fn is_rewritten(&self) -> bool {
+        4 * self.bytes > 3 * self.changes * PAGE_BYTES as u64
+    }
+}
+
 impl Sampler {
     /// Samples `data`, the stretches that can be read without filling a hole.
     pub fn new(
@@ -88,8 +94,13 @@ impl Sampler {
         let middle = self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2);
         let around =
             self.samples.iter().skip(middle.saturating_sub(NEIGHBOURS / 2)).take(NEIGHBOURS);
-        let is_rewritten = |it: &&Sample| 4 * it.bytes > 3 * it.changes * PAGE_BYTES as u64;
-        around.filter(is_rewritten).count() > NEIGHBOURS / 2
+        around.filter(|it| it.is_rewritten()).count() > NEIGHBOURS / 2
+    }
+
+    /// How many of the guest's pages have been changed only in part, if any have been compared yet.
+    pub fn partly_changed_pages(&self) -> Option<u64> {
+        let samples = self.samples.iter().filter(|it| it.changes > 0 && !it.is_rewritten());
+        (self.compared > self.began).then(|| samples.count() as u64 * self.stride)
     }
 
     pub fn writes(&self) -> Writes {
@@ -129,6 +140,8 @@ mod tests {
             let writes = sampler.writes();
             assert!((99_000.0..101_000.0).contains(&writes.pages_per_second), "{writes:?}");
             assert_eq!(writes.resent_share, share);
+            let partly_changed = sampler.partly_changed_pages().unwrap();
+            assert_eq!((partly_changed + 5000) / 10_000, if share < 1.0 { 10 } else { 0 });
             let is_nursery =
                 [0, 650_000].map(|page| sampler.is_nursery(Span::new(page, page + 512)));
             assert_eq!(is_nursery, [false, share == 1.0]);

@@ -214,8 +214,10 @@ impl Streams<'_> {
     /// Says whether the pages may be sent. While they were read, a held copy may have been resumed,
     /// or the RAM file truncated.
     fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
-        let encoder = self.features.contains(delta::FEATURE).then_some(&self.dialer.deltas);
-        self.outbox.reader.read(batch, body, encoder);
+        let Dialer { deltas, flow, .. } = self.dialer;
+        let is_encoded = self.features.contains(delta::FEATURE)
+            && deltas.is_wanted(batch, || flow.is_link_bound());
+        self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
         !self.dialer.this.is_released() && self.outbox.reader.check().is_ok()
     }
 
