@@ -117,7 +117,9 @@ fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
         Fate::Pass
     });
     assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
-    assert_eq!(copies.of(|round, _| round == Round(3)), [DELTA, INITIAL]);
+    // Round 4 repeats round 3, and either may be the first to be refused.
+    let later = copies.of(|round, _| round > Round(2));
+    assert!(later[0] == DELTA && later.contains(&INITIAL), "{later:?}");
 }
 
 /// Has the guest fetch a page of which it changed a byte just before the pause. Gives the answers.
