@@ -12,11 +12,12 @@ const SAMPLE_ACKS: u32 = 32;
 /// A sample waits no longer than this for its acknowledgements, since a wrong rate makes them rare.
 const ACK_TIMEOUT: Duration = Duration::from_millis(80);
 
-/// How many samples the capacity is taken from.
-const HISTORY: usize = 16;
+/// The capacity is the best mean of this many samples in a row, among the latest few.
+const MEAN_SAMPLES: usize = 8;
+const HISTORY: usize = 32;
 
-/// A sample that is further than this share from the median is left out.
-const OUTLIER: f64 = 0.12;
+/// A sample within this share of the capacity bears it out.
+const STEADY: f64 = 0.12;
 
 /// The delivery rate over one interval.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +51,7 @@ impl Estimator {
         Self {
             smoothed_rtt: Duration::ZERO,
             min_rtt: None,
-            starts_at: None,
+            starts_at: Some(now),
             since: now,
             bytes: 0,
             acks: 0,
@@ -103,6 +104,10 @@ impl Estimator {
         let elapsed = now - self.since;
         let least = if self.acks < SAMPLE_ACKS { ACK_TIMEOUT } else { SAMPLE_TIME };
         if elapsed < least.max(SAMPLE_RTTS * self.smoothed_rtt) {
+            // Frames are sized by the rate, and the first ones are too short to fill a fast link.
+            if self.capacity.is_none() && self.acks >= SAMPLE_ACKS {
+                self.latest_rate = self.latest_rate.max(self.bytes as f64 / elapsed.as_secs_f64());
+            }
             return None;
         }
         self.latest_rate = self.bytes as f64 / elapsed.as_secs_f64();
@@ -115,12 +120,10 @@ impl Estimator {
     pub fn record(&mut self, sample: Sample) {
         self.history.truncate(HISTORY - 1);
         self.history.push_front(sample);
-        // A mean cancels out bursts of acknowledgements. The median keeps hiccups out of it.
-        let mut rates = Vec::from_iter(self.history.iter().map(|it| it.rate));
-        rates.sort_by(f64::total_cmp);
-        let median = rates[rates.len() / 2];
-        rates.retain(|rate| (rate / median - 1.0).abs() <= OUTLIER);
-        self.capacity = Some(rates.iter().sum::<f64>() / rates.len() as f64);
+        // A mean cancels out bursts of acknowledgements, and the best leaves out a busy host's hiccups.
+        let rates = Vec::from_iter(self.history.iter().map(|it| it.rate));
+        let means = rates.windows(MEAN_SAMPLES.min(rates.len()));
+        self.capacity = means.map(|it| it.iter().sum::<f64>() / it.len() as f64).reduce(f64::max);
     }
 
     /// A probe has found more room than plain TCP had.
@@ -137,7 +140,7 @@ impl Estimator {
 
     /// Whether the latest sample bears the capacity out.
     pub fn is_steady(&self) -> bool {
-        (self.latest_rate / self.rate() - 1.0).abs() <= OUTLIER
+        (self.latest_rate / self.rate() - 1.0).abs() <= STEADY
     }
 
     pub fn samples(&self) -> usize {
