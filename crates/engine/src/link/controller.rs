@@ -42,9 +42,10 @@ const MEASUREMENT: usize = 3;
 /// Where pacing did not shorten the RTT, plain TCP costs faults nothing, and runs for longer.
 const LONG_MEASUREMENT: usize = 12;
 
-/// A queue delays every ping and a late thread only some, so it takes this many, over this long.
+/// A queue delays every ping and a late thread only some, so it takes this many, over this long
+/// and an RTT.
 const QUEUE_PINGS: u32 = 3;
-const QUEUE_TIME: Duration = Duration::from_millis(2);
+const QUEUE_TIME: Duration = Duration::from_millis(3);
 
 /// The tolerance before any backoff, unless half the RTT is more.
 const MIN_TOLERANCE: Duration = Duration::from_micros(150);
@@ -57,6 +58,8 @@ pub struct Controller {
     base_rtt: Option<Duration>,
     /// The pings that have all been slow: when the first came, how many, and the least delay.
     slow_pings: Option<(Instant, u32, Duration)>,
+    /// When the last pause ended. A ping that was sent before then met the queue that it drained.
+    drained_at: Instant,
     /// How many times the tolerance has doubled.
     backoff: u32,
     probe_interval: Duration,
@@ -78,6 +81,7 @@ impl Controller {
             state: State::Measuring { samples_left: MEASUREMENT },
             base_rtt: None,
             slow_pings: None,
+            drained_at: now,
             backoff: 0,
             probe_interval: MIN_PROBE_INTERVAL,
             samples: Vec::new(),
@@ -110,14 +114,16 @@ impl Controller {
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) -> Option<Duration> {
         self.gain()?;
         let delay = rtt - *self.base_rtt.insert(self.base_rtt.map_or(rtt, |base| base.min(rtt)));
-        if delay <= self.tolerance() {
+        if delay <= self.tolerance() || now < self.drained_at + rtt {
             self.slow_pings = None;
             return None;
         }
         let (since, count, queue) = self.slow_pings.get_or_insert((now, 0, delay));
         (*count, *queue) = (*count + 1, delay.min(*queue));
-        let is_standing = *count >= QUEUE_PINGS && now - *since >= QUEUE_TIME;
-        self.slow_pings.take_if(|_| is_standing).map(|(.., queue)| queue)
+        let is_standing = *count >= QUEUE_PINGS && now - *since >= QUEUE_TIME.max(rtt - delay);
+        let (.., queue) = self.slow_pings.take_if(|_| is_standing)?;
+        self.drained_at = now + queue;
+        Some(queue)
     }
 
     pub fn on_sample(&mut self, sample: Sample, estimator: &mut Estimator, now: Instant) {
