@@ -13,8 +13,8 @@ const SAMPLE_ACKS: u32 = 32;
 const ACK_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// The capacity is the best mean of this many samples in a row, among the latest few.
-const MEAN_SAMPLES: usize = 8;
-const HISTORY: usize = 32;
+const MEAN_SAMPLES: usize = 16;
+const HISTORY: usize = 64;
 
 /// A sample within this share of the capacity bears it out.
 const STEADY: f64 = 0.12;
