@@ -111,9 +111,11 @@ impl Userfault {
         unsafe { ioctl(self.as_fd(), request::UFFDIO_WAKE, &mut range(addresses)) }.map(drop)
     }
 
-    /// Maps whatever the file holds, each page atomically, and wakes whoever waits for it.
-    pub(crate) fn install(&self, addresses: Range<u64>) -> Result<Installed, Errno> {
-        let mut install = sys::uffdio_continue { range: range(addresses), mode: 0, mapped: 0 };
+    /// Maps whatever the file holds, each page atomically, and may `wake` whoever waits for it.
+    pub(crate) fn install(&self, addresses: Range<u64>, wake: bool) -> Result<Installed, Errno> {
+        const UFFDIO_CONTINUE_MODE_DONTWAKE: u64 = 1;
+        let mode = if wake { 0 } else { UFFDIO_CONTINUE_MODE_DONTWAKE };
+        let mut install = sys::uffdio_continue { range: range(addresses), mode, mapped: 0 };
         // SAFETY: the request takes this structure.
         match unsafe { ioctl(self.as_fd(), request::UFFDIO_CONTINUE, &mut install) } {
             Ok(_) | Err(Errno::AGAIN) => {

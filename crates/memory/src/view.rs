@@ -59,9 +59,26 @@ impl GuestView {
     ///
     /// The kernel checks nothing: the caller must know that the pages are final.
     pub fn publish(&self, span: Span) -> Result<(), Error> {
+        self.install(span, true)
+    }
+
+    /// The same for several spans, with one wakeup for those that lie close together. Every wakeup
+    /// takes one spinlock, for which all publishing threads would queue. A thread that waits for a
+    /// page in between faults again.
+    pub fn publish_all(&self, spans: &[Span]) -> Result<(), Error> {
+        let is_close = |a: &Span, b: &Span| (a.end..a.end + CHUNK_PAGES).contains(&b.start);
+        spans.chunk_by(is_close).try_for_each(|close| {
+            let [first, .., last] = close else { return self.publish(close[0]) };
+            close.iter().try_for_each(|&span| self.install(span, false))?;
+            let all = self.addresses(Span::new(first.start, last.end));
+            self.userfault.wake(all).map_err(Error::trying("wake the guest"))
+        })
+    }
+
+    fn install(&self, span: Span, wake: bool) -> Result<(), Error> {
         let mut rest = self.addresses(span);
         while !rest.is_empty() {
-            rest.start += match self.userfault.install(rest.clone()) {
+            rest.start += match self.userfault.install(rest.clone(), wake) {
                 Ok(Installed::Bytes(bytes)) => bytes,
                 Ok(Installed::Present | Installed::Hole) => PAGE_BYTES as u64,
                 // Not registered any more: the guest sees everything.

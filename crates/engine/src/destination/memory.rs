@@ -69,4 +69,8 @@ impl Memory for GuestMemory {
     fn publish(&self, span: Span) -> Result<(), MemoryError> {
         self.view.publish(span)
     }
+
+    fn publish_all(&self, spans: &[Span]) -> Result<(), MemoryError> {
+        self.view.publish_all(spans)
+    }
 }

@@ -38,6 +38,10 @@ pub trait Memory {
     fn finals(&self, span: Span) -> Vec<Span>;
     /// Shows pages to the guest. Holes are skipped.
     fn publish(&self, span: Span) -> Result<(), MemoryError>;
+    /// The same for several spans, which may be quicker than one by one.
+    fn publish_all(&self, spans: &[Span]) -> Result<(), MemoryError> {
+        spans.iter().try_for_each(|&span| self.publish(span))
+    }
 }
 
 /// Why a frame was not placed.
@@ -56,6 +60,8 @@ pub enum Error {
 pub struct Placed {
     /// Pages that it made final by a verdict. They wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
+    /// Pages that it brought final copies of.
+    filled: Vec<Span>,
     /// Pages that it had to leave, because a newer or final copy was there.
     pub stale: u32,
     /// Pages whose deltas did not fit the copies that were there.
@@ -121,9 +127,22 @@ impl<M: Memory> Stage<M> {
 
     /// Places a frame, and publishes the final copies in it. Deltas need the session's `hasher`.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
-        let (mut placed, round) = (Placed::default(), pages.round());
+        let mut placed = Placed::default();
+        let outcome = self.place_runs(pages, hasher, &mut placed);
+        // Even if the frame failed half way, since no later copy of a final page is placed.
+        self.memory.publish_all(&placed.filled)?;
+        outcome.map(|()| placed)
+    }
+
+    fn place_runs(
+        &self,
+        pages: &Pages,
+        hasher: Option<&Hasher>,
+        placed: &mut Placed,
+    ) -> Result<(), Error> {
+        let round = pages.round();
         for (run, contents) in pages.runs().filter(|(run, _)| run.fill != Fill::Delta) {
-            self.place_run(run, round, contents, &mut placed)?;
+            self.place_run(run, round, contents, placed)?;
         }
         let mut copy = [0; PAGE_BYTES];
         for (page, delta, blocks) in pages.deltas() {
@@ -137,18 +156,15 @@ impl<M: Memory> Stage<M> {
                     // page meanwhile, the torn copy fails the delta's checks.
                     self.memory.read(span, &mut copy);
                     match hasher.patch(&mut copy, delta, blocks) {
-                        Ok(()) => self.place_run(
-                            Run { span, fill: Fill::Data },
-                            round,
-                            &copy,
-                            &mut placed,
-                        )?,
+                        Ok(()) => {
+                            self.place_run(Run { span, fill: Fill::Data }, round, &copy, placed)?
+                        }
                         Err(_) => placed.refused.push(page),
                     }
                 }
             }
         }
-        Ok(placed)
+        Ok(())
     }
 
     fn base(&self, page: Page, round: Round) -> Base {
@@ -175,7 +191,7 @@ impl<M: Memory> Stage<M> {
             for claim in claims.iter().filter(|_| allocated && round == Round::FINAL) {
                 match run.fill {
                     Fill::Keep => placed.kept.push(claim.span),
-                    _ => self.memory.publish(claim.span)?,
+                    _ => placed.filled.push(claim.span),
                 }
             }
         }
@@ -250,7 +266,7 @@ impl<M: Memory> Stage<M> {
     /// Publishes the final pages that are still hidden in the chunk of `page`, which has memory.
     pub fn publish_rest(&self, page: Page) -> Result<(), MemoryError> {
         let hidden = std::mem::take(&mut self.chunks[Span::page(page).chunk()].lock().unpublished);
-        hidden.into_iter().try_for_each(|span| self.memory.publish(span))
+        self.memory.publish_all(&hidden)
     }
 }
 

@@ -26,6 +26,17 @@ fn a_thread_waits_through_the_death_of_the_agent_that_had_its_fault() {
     assert_eq!(waiter.outcome(&second, 7).unwrap(), 2);
 }
 
+#[test]
+fn pages_published_together_wake_their_threads_and_show_nothing_in_between() {
+    let guest = Guest::new();
+    let view = guest.hidden();
+    guest.stage(Span::new(5, 10), 1);
+    let [first, between, last] = [5, 7, 9].map(|page| guest.read(&view, page).unwrap_err());
+    view.publish_all(&[Span::page(5), Span::page(9)]).unwrap();
+    between.outcome(&view, 7).unwrap_err();
+    assert_eq!([first.outcome(&view, 5).unwrap(), last.outcome(&view, 9).unwrap()], [1, 1]);
+}
+
 /// Reading a hole fills it, and a missing fault is raised only for holes.
 #[test]
 fn a_hole_that_the_agent_has_read_is_still_hidden() {
