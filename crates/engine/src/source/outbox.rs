@@ -50,8 +50,8 @@ struct State {
     low_water: usize,
     /// The chunks of a round that starts as soon as the scanner has finished this one.
     next_round: Option<Vec<Span>>,
-    /// The scanner has taken chunks off the plan, and has yet to queue them.
-    is_scanning: bool,
+    /// Scans that have begun, and have yet to queue their chunks.
+    scans: u32,
     /// Why precopy cannot go on.
     failure: Option<Error>,
 }
@@ -297,33 +297,34 @@ impl Outbox {
 
 /// For the scanner.
 impl Outbox {
-    /// Waits until the round has chunks left and at most `low_water` batches are queued. Gives the
-    /// pages in a batch, or `None` if precopy is over.
+    /// Waits until the round has chunks left and the queue is low, and begins a scan, which must end
+    /// in [`queue`](Self::queue). Gives the pages in a batch, or `None` if precopy is over.
     pub fn await_refill(&self, low_water: usize) -> Option<u32> {
         let mut state = self.state.lock();
         state.low_water = low_water;
         loop {
             let is_finished = state.plan()?.is_empty();
-            if state.backlog.queued_batches() > low_water
-                || (is_finished && state.next_round.is_none())
-            {
-                self.refill.wait(&mut state);
-            } else if is_finished {
-                state.stage = Stage::Precopy(state.next_round.take()?);
-                state.backlog.next_round();
-                self.progress.notify_all();
-            } else {
+            if state.is_low() && !is_finished {
+                state.scans += 1;
                 return Some(state.backlog.batch_limit());
+            }
+            // A scan must end in the round in which it began, or that round might cut a page twice.
+            let may_roll_over = state.is_low() && state.scans == 0;
+            match state.next_round.take_if(|_| may_roll_over) {
+                Some(plan) => {
+                    state.stage = Stage::Precopy(plan);
+                    state.backlog.next_round();
+                    self.progress.notify_all();
+                    self.refill.notify_all();
+                }
+                None => self.refill.wait(&mut state),
             }
         }
     }
 
-    /// Takes the round's next chunk, which must go to [`queue`](Self::queue) in the end.
+    /// Takes the round's next chunk.
     pub fn next_chunk(&self) -> Option<Span> {
-        let mut state = self.state.lock();
-        let chunk = state.plan()?.pop()?;
-        state.is_scanning = true;
-        Some(chunk)
+        self.state.lock().plan()?.pop()
     }
 
     /// Records what a scan of `chunk` found, and says how many of its pages are now owed.
@@ -338,7 +339,7 @@ impl Outbox {
         for &chunk in chunks {
             self.state.lock().backlog.cut(chunk);
         }
-        self.change(|state| state.is_scanning = false);
+        self.change(|state| state.scans -= 1);
     }
 
     /// A scan failed, so the account of dirty pages is incomplete.
@@ -429,8 +430,8 @@ impl Outbox {
         if state.sent >= state.due {
             self.progress.notify_all();
         }
-        if state.backlog.queued_batches() <= state.low_water {
-            self.refill.notify_all();
+        if state.is_low() {
+            self.refill.notify_one();
         }
         Some((state.backlog.launch(stream, batch.clone()), batch))
     }
@@ -502,7 +503,7 @@ impl State {
             due: 0,
             low_water: 0,
             next_round: None,
-            is_scanning: false,
+            scans: 0,
             failure: None,
         }
     }
@@ -531,6 +532,11 @@ impl State {
         backlog.peek().map(|_| Work::Send { is_retransmission: backlog.retransmission().is_some() })
     }
 
+    /// Whether another scan should begin. Each that is under way halves the low water mark.
+    fn is_low(&self) -> bool {
+        self.backlog.queued_batches() <= self.low_water >> self.scans
+    }
+
     fn check_open(&mut self) -> Result<(), Error> {
         match self.stage {
             Stage::Closed => Err(self.failure.take().unwrap_or(Error::Cancelled)),
@@ -548,7 +554,7 @@ impl State {
     /// Whether a round of precopy has more to send.
     fn has_plan(&self) -> bool {
         let is_sending =
-            self.is_scanning || self.next_round.is_some() || self.backlog.peek().is_some();
+            self.scans > 0 || self.next_round.is_some() || self.backlog.peek().is_some();
         matches!(&self.stage, Stage::Precopy(plan) if is_sending || !plan.is_empty())
     }
 }

@@ -166,6 +166,7 @@ impl Precopy<'_> {
             rtt: self.flow.min_rtt(),
             round_over,
             cold_left,
+            link_bound: self.flow.is_link_bound(),
             yielded: self.flow.has_yielded(),
             straggling,
         };

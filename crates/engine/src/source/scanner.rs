@@ -2,13 +2,12 @@
 //!
 //! A chunk is protected again shortly before it is sent, not when its round begins, so that only
 //! later writes dirty it. Each stretch then has to wait for the guest's disks, and the streams send
-//! the stretch before it meanwhile. In late rounds a chunk has few dirty pages and a stretch has
-//! hundreds of chunks, so several threads scan it.
+//! the stretch before it meanwhile.
+//!
+//! A chunk takes up to 100 µs, mostly to flush TLBs, however few of its pages are dirty. So in late
+//! rounds one thread cannot keep up, and others join in as the queue runs low.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-
-use decant_protocol::Span;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::outbox::Outbox;
 use crate::Error;
@@ -16,75 +15,46 @@ use crate::Error;
 /// The shortest stretch, in batches.
 const MIN_STRETCH: u64 = 32;
 
-/// A thread is worth starting for this many chunks, going by the stretch before.
-const CHUNKS_A_THREAD: usize = 32;
-
-const MAX_THREADS: usize = 4;
+/// More would seldom leave a gap between their calls, and KVM keeps vCPUs waiting until there is one.
+const THREADS: usize = 4;
 
 /// Runs until precopy is over.
 pub fn run(outbox: &Outbox) {
-    if let Err(error) = scan_ahead(outbox) {
-        outbox.fail(error);
-    }
+    let stretch = AtomicU64::new(MIN_STRETCH);
+    std::thread::scope(|scope| {
+        for _ in 0..THREADS {
+            crate::spawn_scoped(scope, "scanner", || {
+                if let Err(error) = scan_ahead(outbox, &stretch) {
+                    outbox.fail(error);
+                }
+            });
+        }
+    });
 }
 
-fn scan_ahead(outbox: &Outbox) -> Result<(), Error> {
-    let (mut stretch, mut threads) = (MIN_STRETCH, 1);
-    while let Some(batch_pages) = outbox.await_refill(stretch as usize / 2) {
-        let scan = Scan::new(outbox, stretch * u64::from(batch_pages));
-        let chunks = scan.run(threads)?;
-        threads = chunks.len().div_ceil(CHUNKS_A_THREAD).clamp(1, MAX_THREADS);
-        if scan.has_protected.into_inner() {
+fn scan_ahead(outbox: &Outbox, shared_stretch: &AtomicU64) -> Result<(), Error> {
+    let (log, stretch) = (outbox.dirty_log(), || shared_stretch.load(Ordering::Relaxed));
+    while let Some(batch_pages) = outbox.await_refill(stretch() as usize / 2) {
+        let stretch = stretch();
+        let (mut chunks, mut pages, mut has_protected) = (Vec::new(), 0, false);
+        while pages < stretch * u64::from(batch_pages)
+            && let Some(chunk) = outbox.next_chunk()
+        {
+            let dirty = log.tracker.take_written(chunk)?;
+            has_protected |= !dirty.is_empty();
+            // A chunk of holes costs a scan, if no bytes.
+            pages += u64::from(outbox.mark_dirty(chunk, &dirty).max(1));
+            chunks.push(chunk);
+        }
+        if has_protected {
             let before = outbox.sent_pages();
-            outbox.dirty_log().await_device_writes()?;
-            stretch =
-                next_stretch(stretch, (outbox.sent_pages() - before) / u64::from(batch_pages));
+            log.await_device_writes()?;
+            let sent = (outbox.sent_pages() - before) / u64::from(batch_pages);
+            shared_stretch.store(next_stretch(stretch, sent), Ordering::Relaxed);
         }
         outbox.queue(&chunks);
     }
     Ok(())
-}
-
-/// The scan of one stretch.
-struct Scan<'a> {
-    outbox: &'a Outbox,
-    wanted: u64,
-    found: AtomicU64,
-    has_protected: AtomicBool,
-}
-
-impl<'a> Scan<'a> {
-    fn new(outbox: &'a Outbox, wanted: u64) -> Self {
-        Self { outbox, wanted, found: 0.into(), has_protected: false.into() }
-    }
-
-    /// Gives the chunks that it took off the plan. The threads all end with the stretch, because KVM
-    /// keeps vCPUs waiting for as long as their calls overlap.
-    fn run(&self, threads: usize) -> Result<Vec<Span>, Error> {
-        std::thread::scope(|scope| {
-            let helpers: Vec<_> =
-                (1..threads).map(|_| scope.spawn(|| self.take_chunks())).collect();
-            let mut chunks = self.take_chunks()?;
-            for helper in helpers {
-                chunks.extend(helper.join().expect("a scan panicked")?);
-            }
-            Ok(chunks)
-        })
-    }
-
-    fn take_chunks(&self) -> Result<Vec<Span>, Error> {
-        let mut chunks = Vec::new();
-        while self.found.load(Relaxed) < self.wanted
-            && let Some(chunk) = self.outbox.next_chunk()
-        {
-            let dirty = self.outbox.dirty_log().tracker.take_written(chunk)?;
-            self.has_protected.fetch_or(!dirty.is_empty(), Relaxed);
-            // A chunk of holes costs a scan, if no bytes.
-            self.found.fetch_add(self.outbox.mark_dirty(chunk, &dirty).max(1).into(), Relaxed);
-            chunks.push(chunk);
-        }
-        Ok(chunks)
-    }
 }
 
 /// A refill starts with half a stretch queued, which should outlast the wait for the disks twice

@@ -93,19 +93,22 @@ impl Forecast {
         let owed = outlook.unsent as f64 * meter.first_cost + stale * resend_cost;
         let Rates { transfer, dirty, throughput, fair } = meter.rates;
         let (throughput, link) = (throughput.max(1.0), meter.link().max(1.0));
-        // Seconds to send so many pages of such a total cost. Deltas may be too small to fill the
-        // link, and then it is the number of pages that counts.
-        let time = |pages: f64, cost: f64| match outlook.resent.pages {
-            0 => cost / throughput,
-            _ => (cost / link.max(throughput)).max(pages / transfer.max(1.0)),
+        // Deltas may be too small to fill the link, and then it is the number of pages that counts.
+        // Late rounds also wait for the scanner, which postcopy does not.
+        let (rest, waste) = if outlook.link_bound || outlook.resent.pages == 0 {
+            (owed / throughput, dirty * resend_cost / throughput)
+        } else {
+            let peak = meter.peak_transfer.max(transfer).max(1.0);
+            let rest = (owed / link.max(throughput)).max(outlook.missing as f64 / peak);
+            (rest, (dirty * resend_cost / link).max(dirty / transfer.max(1.0)))
         };
-        let rest = Duration::from_secs_f64(time(outlook.missing as f64, owed));
+        let rest = Duration::from_secs_f64(rest);
         let is_telling = fair && !outlook.cold_left;
         let pages = (outlook.first.pages + outlook.unsent) as f64;
         Self {
             rest,
             brownout: rest + outlook.scan,
-            waste: if is_telling { time(dirty, dirty * resend_cost) } else { 0.0 },
+            waste: if is_telling { waste } else { 0.0 },
             load: outlook.writes.pages_per_second * sampled_cost / link,
             pass: Duration::from_secs_f64(pages * meter.first_cost / link),
         }

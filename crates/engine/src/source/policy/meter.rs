@@ -31,6 +31,8 @@ pub struct Meter {
     pub first_cost: f64,
     /// The cost of a page that goes again, as last measured. Zero until one has.
     pub resend_cost: f64,
+    /// The most pages a second in any fair window.
+    pub peak_transfer: f64,
     /// The length of all fair windows.
     pub fair_time: Duration,
     /// The cost acknowledged in the fair windows of the first round, and their length in seconds.
@@ -50,6 +52,7 @@ impl Meter {
             rates: Rates::default(),
             first_cost: cost(PAGE_BYTES as f64),
             resend_cost: 0.0,
+            peak_transfer: 0.0,
             fair_time: Duration::ZERO,
             first_round: (0.0, 0.0),
             base: Outlook { missing, ..Outlook::default() },
@@ -92,6 +95,7 @@ impl Meter {
         self.rates = Rates { transfer, dirty: stale as f64 / seconds, throughput, fair };
         if fair {
             self.fair_time += time;
+            self.peak_transfer = self.peak_transfer.max(transfer);
             if resent.pages == 0 {
                 self.first_round.0 += throughput * seconds;
                 self.first_round.1 += seconds;

@@ -46,6 +46,8 @@ pub struct Outlook {
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,
+    /// The link is what limits it, and not the scanner or the processors.
+    pub link_bound: bool,
     /// It has had to make way on the link since the last outlook.
     pub yielded: bool,
     /// A stream has stopped with pages in flight, so the length of a pause cannot be told.
