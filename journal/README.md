@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 - [The baseline](baseline.md) that later versions are measured against.
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
+- [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
 - [The last scan](last-scan.md), in the pause or after it.
 - [One scheduler for the link](link-scheduler.md), with four wrong guesses.
 - [Few writers](one-writer.md), and [the urgent path](urgent-path.md).
@@ -29,7 +30,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 ## Proof, and what it broke
 
-- The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [seven bugs that it must catch](sabotage.md).
+- The lab: [its checker](lab-checker.md), [its links](lab-links.md), and [the bugs that it must catch](sabotage.md).
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.

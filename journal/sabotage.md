@@ -1,5 +1,7 @@
 # Sabotage: seven bugs that the checker must catch
 
+Two more came with [deltas](deltas.md).
+
 ## The problem
 
 Every `ok` from the lab rests on its checker, which had never seen a real engine go wrong.
