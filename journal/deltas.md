@@ -73,7 +73,7 @@ happened to 2 to 15 deltas in 100,000, so the path of a refusal runs in every la
 - **The first sabotage of the base proved nothing.** It took the destination's checks away and relied on slow streams to let deltas overtake their bases. The checker did
   find a wrong page, but only one in each run: about what the unchecked tags would miss by themselves, and sound runs showed almost no overtaking. Now
   the source takes a lost copy for a base, and the digest is skipped only on a wrong base. It gives 178 to 1,169 failed checks (10 runs).
-- **A tag from the live page did no harm at first**, even without the digest, because the base's name came from the live page too and so the delta was refused.
+- **A tag from the live page did almost no harm at first** (0 and 1 wrong pages), even without the digest, because the base's name came from the live page too and so the delta was refused.
   With that check off as well it gives 50 to 649 (8 runs).
 
 ## How it is tested
