@@ -114,6 +114,12 @@ impl Flow {
         self.change(|scheduler, now| scheduler.set_urgent(self.id, urgent, now));
     }
 
+    /// Once it is urgent, waits for what other migrations had written to leave the link.
+    pub fn await_drained_link(&self) {
+        let time = self.link.0.turns.lock().scheduler.drain_time(self.id);
+        std::thread::sleep(time);
+    }
+
     /// An answer to a fault has gone ahead of everything.
     pub fn on_sent_urgently(&self, bytes: usize) {
         self.urgent_bytes.fetch_add(bytes, Ordering::Relaxed);

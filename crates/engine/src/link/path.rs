@@ -11,8 +11,9 @@ use super::pacer::Pacer;
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
 const MIN_QDISC_BYTES: f64 = 65_536.0;
 
-/// How long the qdisc is watched before a path is judged, in time and in RTTs.
-const JUDGING_TIME: Duration = Duration::from_millis(20);
+/// How long the qdisc is watched before a path is judged, in time and in RTTs. It must outlast a
+/// hiccup of the destination's, which fills the sockets just as a slow path does.
+const JUDGING_TIME: Duration = Duration::from_millis(60);
 const JUDGING_RTTS: u32 = 10;
 
 /// What a migration's sockets hold, as `SO_MEMINFO` counts it.
@@ -109,12 +110,17 @@ impl Path {
         }
     }
 
+    /// Whether this much of its data in the qdisc means that the host's link is saturated.
+    pub fn is_queue(&self, bytes: usize) -> bool {
+        bytes as f64 >= MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64())
+    }
+
     /// Takes a reading of the qdisc while the sockets are full. Gives whether it has mostly had a
     /// queue, once it has been watched for long enough.
     pub fn on_qdisc(&mut self, bytes: usize, now: Instant) -> Option<bool> {
-        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64());
+        let is_queue = self.is_queue(bytes);
         let (since, votes) = self.qdisc_votes.get_or_insert((now, 0));
-        *votes += if bytes as f64 >= least { 1 } else { -1 };
+        *votes += if is_queue { 1 } else { -1 };
         let is_due = now - *since >= JUDGING_TIME.max(JUDGING_RTTS * self.estimator.min_rtt());
         self.qdisc_votes.take_if(|_| is_due).map(|(_, votes)| votes >= 0)
     }

@@ -24,6 +24,12 @@ const CAP_BURST: Duration = Duration::from_millis(5);
 /// A backlog counts for this long after it has gone, while the sockets still hold its last frames.
 const BACKLOG_LINGER: Duration = Duration::from_millis(2);
 
+/// The same for a migration whose guest waits, which sends nothing during the handover itself.
+const URGENT_LINGER: Duration = Duration::from_millis(8);
+
+/// The longest that a handover waits for other migrations' sockets to drain.
+const MAX_DRAIN: Duration = Duration::from_millis(20);
+
 /// A queued migration starts when those ahead of it have had no backlog for this long.
 const IDLE_LINK: Duration = Duration::from_millis(50);
 
@@ -82,6 +88,8 @@ struct Flow {
     /// How many of its writers are in each state.
     writers: [usize; 5],
     last_backlog: Instant,
+    /// Its sockets, as last read.
+    queues: SocketQueues,
     /// Where its last frame ended, in the bytes that start-time fair queueing counts.
     finish_tag: u64,
     remaining_bytes: u64,
@@ -146,6 +154,7 @@ impl Scheduler {
             cap_pacer: Pacer::new(CAP_BURST, now),
             writers: [0; _],
             last_backlog: now,
+            queues: SocketQueues::default(),
             finish_tag: 0,
             remaining_bytes: u64::MAX,
             has_yielded: false,
@@ -186,12 +195,24 @@ impl Scheduler {
     pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
         self.flow(id).is_urgent = is_urgent;
         self.update_pacing(id, now);
+        if is_urgent {
+            self.flow(id).last_backlog = now + self.drain_time(id);
+        }
+    }
+
+    /// How long the link needs for what the sockets of the migrations behind `id` hold already.
+    pub fn drain_time(&self, id: FlowId) -> Duration {
+        let own = &self.flows[&id];
+        let behind = self.flows.values().filter(|it| !it.is_urgent && self.are_rivals(own, it));
+        let bytes: usize = behind.map(|flow| flow.queues.unacknowledged).sum();
+        let seconds = bytes as f64 / self.path_of(id).estimator.rate().max(1.0);
+        Duration::from_secs_f64(seconds.min(MAX_DRAIN.as_secs_f64()))
     }
 
     pub fn on_writer(&mut self, id: FlowId, from: Writer, to: Writer, now: Instant) {
         let flow = self.flow(id);
         if flow.is_backlogged() {
-            flow.last_backlog = now;
+            flow.last_backlog = flow.last_backlog.max(now);
         }
         flow.writers[from as usize] -= usize::from(from != Writer::Idle);
         flow.writers[to as usize] += usize::from(to != Writer::Idle);
@@ -247,6 +268,13 @@ impl Scheduler {
 
     /// Takes a reading of a migration's sockets, which tells where its path's bottleneck is.
     pub fn on_socket_queues(&mut self, id: FlowId, queues: SocketQueues, now: Instant) {
+        let is_link_full = self.path_of(id).is_queue(queues.qdisc);
+        let flow = self.flow(id);
+        flow.queues = queues;
+        // If the link is full, a younger migration can only send at this one's expense.
+        if is_link_full && flow.count(Writer::Building) > 0 {
+            flow.last_backlog = flow.last_backlog.max(now + BACKLOG_LINGER);
+        }
         let flow = &self.flows[&id];
         let are_sockets_full = flow.count(Writer::SocketFull) > flow.count(Writer::Building);
         let is_alone = self.flows.values().all(|it| it.to == flow.to || !it.is_backlogged());
@@ -350,18 +378,22 @@ impl Scheduler {
     /// The migrations that go before `id` at a bottleneck that they share.
     fn rivals_ahead(&self, id: FlowId) -> impl Iterator<Item = &Flow> {
         let own = &self.flows[&id];
-        let fills_link = |flow: &Flow| self.paths[&flow.to].fills_link;
         let ahead = self.flows.iter().filter(move |(other, flow)| {
             // A capped migration cannot fill the link, so nobody waits for it.
             !own.is_urgent && self.rank(**other) < self.rank(id) && flow.cap().is_none()
         });
         let ahead = ahead.map(|(_, flow)| flow);
-        ahead.filter(move |flow| flow.to == own.to || (fills_link(flow) && fills_link(own)))
+        ahead.filter(move |flow| self.are_rivals(flow, own))
+    }
+
+    fn are_rivals(&self, one: &Flow, other: &Flow) -> bool {
+        one.to == other.to || (self.paths[&one.to].fills_link && self.paths[&other.to].fills_link)
     }
 
     fn held_until(&self, id: FlowId, now: Instant) -> Option<Instant> {
         let ahead = self.rivals_ahead(id).filter(|flow| !flow.is_queued);
-        ahead.map(|flow| flow.backlogged_until(BACKLOG_LINGER, now)).filter(|&it| it > now).max()
+        let linger = |flow: &Flow| if flow.is_urgent { URGENT_LINGER } else { BACKLOG_LINGER };
+        ahead.map(|flow| flow.backlogged_until(linger(flow), now)).filter(|&it| it > now).max()
     }
 
     /// When the pacers let `id` send.
