@@ -49,12 +49,14 @@ impl<'a> Rooms<'a> {
             let &Booked { vm, source, destination, .. } = booked;
             let outflow = outflows.entry(source).or_default();
             let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
-            let is_slow = self.path(source, destination).is_slow();
+            let path = self.path(source, destination);
+            let is_slow = path.is_slow();
             let is_wanted = if is_slow {
                 on_path < MOVES_ON_SLOW_PATH
             } else {
+                // Paths that are all alike may all be slower than the link, so none is left idle.
                 leaving[source] - outflow.on_slow_paths < limit.unwrap_or(MOVES_OUT)
-                    || on_path == 0 && outflow.has_spare_link()
+                    || on_path == 0 && (path.is_measured || outflow.has_spare_link())
             };
             // More may arrive than leave, since a VM still counts as arriving while it tidies up.
             let can_start = is_wanted
