@@ -36,6 +36,37 @@ link that missed the bar on three seeds of ten. Without blips the same planner t
 
 Ten fresh seeds then gave at most 1.183, and 5.61 h. The margin on moves is thin. Up to 0.14 of it is the first wave, and the rest is moves that blips broke.
 
+## Where the hours go, and why 1.25 times the bound was missed
+
+The aim was 1.25 times the lower bound, or 3.40 h. We expected to find the rest in bad packing. So `night` now shares its hours out by where the spare capacity was. 400 hosts, the mean of seeds 7001-7010:
+
+| the spare capacity was | hours | in the bound |
+| --- | --- | --- |
+| On hosts being patched | 2.51 | 2.51 |
+| On hosts that never came back | 0.42 | 0 |
+| Vacated on draining hosts | 0.23 | 0.21 |
+| Held for VMs on their way | 0.27 | 0 |
+| Free on patched hosts: being filled, in fragments, or waiting for the night's last host | 0.29 | 0 |
+| Free on unpatched hosts | 0.07 | 0 |
+
+The guess was wrong. Until hosts are lost, 39 are out in every wave, and 40 cannot be: sizes are multiples of 4 GB, so each host wastes 1 GB. The bound leaves out two things that no planner can avoid.
+A host that never returns takes its capacity with it. And a host that comes back empty takes as long to fill as another takes to drain, about 220 s with the pages that go twice. The first four rows alone come to 3.43 h.
+By arithmetic, 400 turns of 1,120 s, over 39 places less those lost, take 3.5 h, or 1.29 times the bound, before the 30 minutes' wait for a last host that never returns.
+
+What could be won was tried with no host failing, on one seed, by the mean time at which a host was handed over. Whole waves of 39 at 1,121 s would give 5,400 s.
+
+| | seconds | moves a VM |
+| --- | --- | --- |
+| As it was | 5,441 | 1.162 |
+| Smallest VM first | 5,464 | 1.163 |
+| Two moves from a host at once; twelve | 5,435; 5,410 | 1.145; 1.189 |
+| Hosts that are slowest to drain first | 5,451 | 1.158 |
+| Quick hosts at the start of each wave | 5,433 | 1.162 |
+| **Each draining host fills one patched host** | 5,380 | 1.159 |
+
+With that the ten seeds take 3.80 h, or 1.40 times the bound, against 3.83 h before: less than seeds differ by. Half the link takes 4.62 h against 4.79, and 100 hosts 4.07 h against 4.43 (five seeds each, with fewer hosts lost in the later runs).
+What is left is at the end: a twelfth wave of a few hosts costs a whole turn. Staggering the waves and bringing them together again for the last might save half a turn, about 4%. We did not build that.
+
 ## Cost
 
 A step rebuilds an index of hosts by free room and looks at eight of them for a VM, so it grows about as the fleet does. The controller rests four times as long as it plans, so planning takes at most a fifth of a core however many events there are.

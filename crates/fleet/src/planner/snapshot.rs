@@ -130,7 +130,7 @@ impl<'a> Vm<'a> {
 }
 
 /// A move under way, as its source tells of it. Rates are in bytes a second.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Transfer<'a> {
     /// The VM.
     pub vm: &'a str,

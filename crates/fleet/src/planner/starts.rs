@@ -4,7 +4,7 @@
 //! keep every path supplied. The rest stay unstarted, where changing their destination is free.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::MOVES_OUT;
 use super::rooms::{Booked, Rooms};
@@ -21,15 +21,14 @@ struct Outflow {
     /// How many go to each destination.
     on_path: HashMap<usize, usize>,
     on_slow_paths: usize,
-    /// The bytes a second that each path in use delivers, and the most that it could.
-    usage: HashMap<usize, (u64, u64)>,
+    /// The destinations to which a move is sending, at a measured rate.
+    sending_to: HashSet<usize>,
 }
 
 impl Outflow {
-    /// Whether every path in use is full, so that the source's own link holds nothing back.
+    /// Whether the source sends on all its paths side by side, as it does while its link has room.
     fn has_spare_link(&self) -> bool {
-        let is_full = |&(delivered, most): &(u64, u64)| most > 0 && delivered >= most / 4 * 3;
-        !self.usage.is_empty() && self.usage.values().all(is_full)
+        !self.on_path.is_empty() && self.sending_to.len() == self.on_path.len()
     }
 }
 
@@ -43,6 +42,8 @@ impl<'a> Rooms<'a> {
         let (mut leaving, mut arriving) = (count(Motion::Leaving), count(Motion::Arriving));
         let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
         let mut outflows = self.outflows();
+        let has_spare_link: HashSet<_> =
+            outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
         let mut queue = self.in_starting_order();
         queue.retain(|booked| {
@@ -56,7 +57,7 @@ impl<'a> Rooms<'a> {
             } else {
                 // Paths that are all alike may all be slower than the link, so none is left idle.
                 leaving[source] - outflow.on_slow_paths < limit.unwrap_or(MOVES_OUT)
-                    || on_path == 0 && (path.is_measured || outflow.has_spare_link())
+                    || on_path == 0 && (path.is_measured || has_spare_link.contains(&source))
             };
             // More may arrive than leave, since a VM still counts as arriving while it tidies up.
             let can_start = is_wanted
@@ -94,9 +95,9 @@ impl<'a> Rooms<'a> {
             let outflow = outflows.entry(source).or_default();
             *outflow.on_path.entry(destination).or_default() += 1;
             outflow.on_slow_paths += usize::from(self.path(source, destination).is_slow());
-            let (delivered, most) = outflow.usage.entry(destination).or_default();
-            *delivered = delivered.saturating_add(transfer.transfer_rate);
-            *most = transfer.path_rate.max(*most);
+            if transfer.transfer_rate > 0 && transfer.path_rate > 0 {
+                outflow.sending_to.insert(destination);
+            }
         }
         outflows
     }

@@ -65,8 +65,20 @@ impl Room {
                 .collect(),
         });
         let (hosts, limits) = (hosts.collect(), Limits::default());
-        let (transfers, rates, verdicts) = (Vec::new(), &self.rates, &self.verdicts);
+        let (transfers, rates, verdicts) = (self.transfers(), &self.rates, &self.verdicts);
         plan(&Snapshot { now_ms: 1000, hosts, transfers, rates, verdicts, limits }, earlier)
+    }
+
+    fn transfers(&self) -> Vec<Transfer<'_>> {
+        let copies = |wanted| {
+            let all = self.machines.iter().flat_map(|it| it.vms.iter().map(move |vm| (it, vm)));
+            all.filter(move |(_, vm)| vm.1 == wanted).map(|(host, vm)| (&*host.name, &*vm.0.name))
+        };
+        let transfer = |(source, vm)| {
+            let (destination, _) = copies(Motion::Arriving).find(|it| it.1 == vm)?;
+            Some(Transfer { vm, source, destination, ..Transfer::default() })
+        };
+        copies(Motion::Leaving).filter_map(transfer).collect()
     }
 
     fn machine(&mut self, name: &str) -> &mut Machine {
@@ -98,7 +110,7 @@ impl Room {
         assert_eq!(std::mem::replace(motion, Motion::Leaving), Motion::Still);
         let spec = spec.clone();
         let leaving = self.machine(source).vms.iter().filter(|vm| vm.1 == Motion::Leaving);
-        assert!(leaving.count() <= MOVES_OUT);
+        assert!(leaving.count() <= MOVES_OUT + 2, "only the two measured paths may add a move");
 
         let host = self.machine(destination);
         assert_eq!(host.service, Service::Open);
