@@ -18,6 +18,9 @@ use super::reader::Reader;
 use crate::Error;
 use crate::silence::TICK;
 
+/// A long stretch is queued in pieces, so that the streams get the lock in between.
+const CUTS_A_LOCK: usize = 16;
+
 pub struct Outbox {
     pub reader: Reader,
     /// `None` if an earlier agent paused the guest.
@@ -322,22 +325,26 @@ impl Outbox {
         }
     }
 
-    /// Takes the round's next chunk.
-    pub fn next_chunk(&self) -> Option<Span> {
-        self.state.lock().plan()?.pop()
+    /// Takes up to `count` of the round's next chunks.
+    pub fn next_chunks(&self, count: usize) -> Vec<Span> {
+        let mut state = self.state.lock();
+        std::iter::from_fn(|| state.plan()?.pop()).take(count).collect()
     }
 
-    /// Records what a scan of `chunk` found, and says how many of its pages are now owed.
-    pub fn mark_dirty(&self, chunk: Span, dirty: &[Span]) -> u32 {
+    /// Records what a scan of `chunks` found, and says how many of their pages are now to be read.
+    pub fn mark_dirty(&self, chunks: &[Span], dirty: &[Span]) -> u32 {
         let backlog = &mut self.state.lock().backlog;
         dirty.iter().for_each(|&span| backlog.written(span));
-        backlog.owed().count(chunk) - backlog.hollow().count(chunk).min(backlog.owed().count(chunk))
+        let data =
+            |&chunk| backlog.owed().count(chunk).saturating_sub(backlog.hollow().count(chunk));
+        chunks.iter().map(data).sum()
     }
 
-    /// Queues the pages of `chunks` that are owed.
+    /// Queues the pages of `chunks` that are owed, and ends a scan.
     pub fn queue(&self, chunks: &[Span]) {
-        for &chunk in chunks {
-            self.state.lock().backlog.cut(chunk);
+        for group in chunks.chunks(CUTS_A_LOCK) {
+            let backlog = &mut self.state.lock().backlog;
+            group.iter().for_each(|&chunk| _ = backlog.cut(chunk));
         }
         self.change(|state| state.scans -= 1);
     }

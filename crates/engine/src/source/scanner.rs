@@ -15,6 +15,9 @@ use crate::Error;
 /// The shortest stretch, in batches.
 const MIN_STRETCH: u64 = 32;
 
+/// The most chunks that are scanned between two visits to the outbox, whose lock is busy.
+const MAX_GROUP: u64 = 16;
+
 /// More would seldom leave a gap between their calls, and KVM keeps vCPUs waiting until there is one.
 const THREADS: usize = 4;
 
@@ -37,14 +40,21 @@ fn scan_ahead(outbox: &Outbox, shared_stretch: &AtomicU64) -> Result<(), Error> 
     while let Some(batch_pages) = outbox.await_refill(stretch() as usize / 2) {
         let stretch = stretch();
         let (mut chunks, mut pages, mut has_protected) = (Vec::new(), 0, false);
-        while pages < stretch * u64::from(batch_pages)
-            && let Some(chunk) = outbox.next_chunk()
-        {
-            let dirty = log.tracker.take_written(chunk)?;
+        while let Some(wanted @ 1..) = (stretch * u64::from(batch_pages)).checked_sub(pages) {
+            // As many as should fill the stretch, going by those so far.
+            let count = (wanted * chunks.len() as u64).checked_div(pages).unwrap_or(1);
+            let group = outbox.next_chunks(count.clamp(1, MAX_GROUP) as usize);
+            if group.is_empty() {
+                break;
+            }
+            let mut dirty = Vec::new();
+            for &chunk in &group {
+                dirty.extend(log.tracker.take_written(chunk)?);
+            }
             has_protected |= !dirty.is_empty();
             // A chunk of holes costs a scan, if no bytes.
-            pages += u64::from(outbox.mark_dirty(chunk, &dirty).max(1));
-            chunks.push(chunk);
+            pages += u64::from(outbox.mark_dirty(&group, &dirty)).max(group.len() as u64);
+            chunks.extend(group);
         }
         if has_protected {
             let before = outbox.sent_pages();
