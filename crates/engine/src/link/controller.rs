@@ -1,7 +1,7 @@
 //! Keeps one path's queue empty while a guest waits for pages on it. Time is an argument.
 //!
 //! ```text
-//!                  3 samples                  on a timer
+//!             3 samples, a queue              on a timer
 //!   Measuring ───────────────────> Cruising ───────────────> Probing ──┐ the path delivered
 //!   (plain TCP) <───────────────── (97%)    <─────────────── (120%+) <─┘ it: double the excess
 //!               it is not working             it did not
@@ -87,7 +87,7 @@ impl Controller {
             samples: Vec::new(),
             was_failing: false,
         };
-        if estimator.samples() >= MEASUREMENT {
+        if estimator.samples() >= MEASUREMENT && has_queue(estimator) {
             this.cruise(
                 if estimator.is_steady() { MAX_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL },
                 now,
@@ -132,8 +132,8 @@ impl Controller {
             State::Measuring { .. } | State::Cruising { .. } if sample.is_app_limited => {}
             State::Measuring { samples_left } => {
                 estimator.record(sample);
-                *samples_left -= 1;
-                if *samples_left == 0 {
+                *samples_left = samples_left.saturating_sub(1);
+                if *samples_left == 0 && has_queue(estimator) {
                     (self.base_rtt, self.was_failing) = (None, false);
                     self.cruise(MIN_PROBE_INTERVAL, now);
                 }
@@ -186,4 +186,9 @@ impl Controller {
         self.probe_interval = probe_interval;
         self.state = State::Cruising { until: now + probe_interval };
     }
+}
+
+/// Whether plain TCP makes a queue that pacing could shorten. If not, TCP may still be speeding up.
+fn has_queue(estimator: &Estimator) -> bool {
+    estimator.min_rtt() < estimator.plain_rtt().mul_f64(RTT_SHARE)
 }

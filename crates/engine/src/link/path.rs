@@ -71,8 +71,9 @@ impl Path {
 
     pub fn set_waiting_guest(&mut self, is_waiting: bool, now: Instant) {
         if is_waiting != self.has_waiting_guest() {
+            let was_paced = self.pacing_rate().is_some();
             self.controller = is_waiting.then(|| Controller::new(&self.estimator, now));
-            self.drain(now);
+            self.drain(was_paced, now);
         }
     }
 
@@ -98,9 +99,7 @@ impl Path {
             None if sample.is_app_limited => {}
             None => self.estimator.record(sample),
         }
-        if was_paced != self.pacing_rate().is_some() {
-            self.drain(now);
-        }
+        self.drain(was_paced, now);
     }
 
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
@@ -125,8 +124,11 @@ impl Path {
         self.qdisc_votes.take_if(|_| is_due).map(|(_, votes)| votes >= 0)
     }
 
-    /// Pacing has started or stopped. If it has started, it first lets TCP's queue drain.
-    fn drain(&mut self, now: Instant) {
+    /// Pacing may have started or stopped. If it has started, it first lets TCP's queue drain.
+    fn drain(&mut self, was_paced: bool, now: Instant) {
+        if was_paced == self.pacing_rate().is_some() {
+            return;
+        }
         self.pacer = Pacer::new(Duration::ZERO, now);
         if let Some(rate) = self.pacing_rate() {
             let backlog = Duration::from_secs_f64(self.unacknowledged as f64 / rate);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::scheduler::{Scheduler, Turn};
-use super::simulation::scenario::{GBIT, Jitter, Move, Route, Scenario, Steps};
+use super::simulation::scenario::{GBIT, Hop, Jitter, Move, Route, Scenario, Steps};
 use super::simulation::verdict::percentile;
 use super::simulation::world::{self, BIN, Outcome, Sender};
 use super::*;
@@ -99,6 +99,17 @@ fn the_pace_follows_a_link_that_slows_down_and_recovers() {
         assert!(ours.gbit(during.clone()) > PACED * gbit, "{gbit} Gbit/s");
         assert!(ours.fault_queue(during, 75) < SHORT, "{gbit} Gbit/s");
     }
+}
+
+#[test]
+fn guests_that_come_and_go_do_not_hold_tcp_to_the_rate_that_it_started_at() {
+    // Slow start overflows the buffer, and TCP then takes seconds to fill the path.
+    let route = Route { bottleneck: Hop::clean(0.75 * GBIT, 0.003), ..Route::clean(0.0, 0.035) };
+    let mut scenario = Scenario::clean(4.0 * GBIT, 8.0, vec![route], vec![Move::precopy(0)]);
+    let toggle = |steps: Steps<_>, it: u32| steps.then(1.0 + 0.1 * f64::from(it), it % 4 < 3);
+    scenario.routes[0].has_arrivals = (0..70).fold(Steps::new(false), toggle);
+    let ([ours], plain) = (run(&scenario), world::run(&scenario, Sender::PlainTcp));
+    assert!(ours.gbit(6.0..8.0) > 0.85 * plain[0].gbit(6.0..8.0));
 }
 
 #[test]
