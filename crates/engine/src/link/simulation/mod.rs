@@ -26,8 +26,8 @@ const SEEDS: Range<u64> = 0..400;
 
 /// The bar is that no move starves on any path, and it is not met: the journal says why. These
 /// shares of all paths are what is met, and keep it from getting worse.
-const MOST_STARVED: f64 = 0.1;
-const MOST_STARVED_WHILE_SENDING: f64 = 0.04;
+const MOST_STARVED: f64 = 0.08;
+const MOST_STARVED_WHILE_SENDING: f64 = 0.035;
 
 #[test]
 fn moves_rarely_starve() {
@@ -96,7 +96,10 @@ fn report(verdicts: &[Verdict]) {
     };
     line("for too long (the bar is 0)", |it| it.longest);
     line("  though it waited for no move", |it| it.while_sending);
+    line("  and so did all moves together", |it| it.together);
     line("for too long, in several spells", |it| it.added_up);
+    let slowest = verdicts.iter().min_by(|a, b| a.throughput.total_cmp(&b.throughput));
+    println!("The fewest bytes got through with seed {}.", slowest.expect("there are seeds").seed);
     println!("{:<32}{:>9}{:>9}{:>9}{:>9}{:>9}", "percentile of paths", 0, 1, 10, 50, 90);
     let row = |name: &str, value: &dyn Fn(&Verdict) -> Option<f64>| {
         let values = || verdicts.iter().filter_map(value);

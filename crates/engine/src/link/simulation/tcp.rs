@@ -10,6 +10,8 @@ const INITIAL_WINDOW: f64 = 10.0 * MSS as f64;
 const MAX_WINDOW: f64 = (4 << 20) as f64;
 const MAX_QDISC_BYTES: f64 = (1 << 20) as f64;
 
+const HYSTART_SAMPLES: u32 = 8;
+
 /// From RFC 9438.
 const BETA: f64 = 0.7;
 const C: f64 = 0.4 * MSS as f64;
@@ -42,6 +44,8 @@ pub struct Tcp {
     last_sent: f64,
     smoothed_rtt: f64,
     min_rtt: f64,
+    /// How many RTTs in a row have been long enough to end slow start.
+    slow_rtts: u32,
 }
 
 impl Tcp {
@@ -61,6 +65,7 @@ impl Tcp {
             last_sent: 0.0,
             smoothed_rtt: rtt,
             min_rtt: f64::INFINITY,
+            slow_rtts: 0,
         }
     }
 
@@ -117,6 +122,8 @@ impl Tcp {
         let rtt = now - segment.sent_at;
         self.smoothed_rtt += (rtt - self.smoothed_rtt) / 8.0;
         self.min_rtt = self.min_rtt.min(rtt);
+        let is_slow = rtt > self.min_rtt + (self.min_rtt / 8.0).clamp(0.004, 0.016);
+        self.slow_rtts = if is_slow { self.slow_rtts + 1 } else { 0 };
         if !is_recovering && self.last_window_limited >= segment.sent_at {
             self.grow(segment.bytes as f64, now);
         }
@@ -132,7 +139,7 @@ impl Tcp {
     fn grow(&mut self, acknowledged: f64, now: f64) {
         if self.window < self.threshold {
             self.window += acknowledged;
-            if self.smoothed_rtt > self.min_rtt + (self.min_rtt / 8.0).clamp(0.004, 0.016) {
+            if self.slow_rtts >= HYSTART_SAMPLES {
                 (self.threshold, self.plateau) = (self.window, (self.window, now, 0.0));
             }
         } else {

@@ -24,6 +24,8 @@ pub struct Starvation {
     pub while_sending: f64,
     /// All its spells that lie within twice the time allowed.
     pub added_up: f64,
+    /// Its longest spell while all moves together were under half too: the drain lost its link.
+    pub together: f64,
 }
 
 #[derive(Debug)]
@@ -46,6 +48,7 @@ impl Verdict {
             longest: worst.longest.max(it.longest),
             while_sending: worst.while_sending.max(it.while_sending),
             added_up: worst.added_up.max(it.added_up),
+            together: worst.together.max(it.together),
         });
         Self {
             seed: scenario.seed,
@@ -91,10 +94,18 @@ fn starvation(
     let sending: Vec<_> =
         bins.iter().zip(&ours[index].waited).map(|(&it, &waited)| it && !waited).collect();
     let added_up = bins.windows(2 * allowed).map(count).max().expect("a run is longer than that");
-    let [longest, while_sending, added_up] =
-        [longest_spell(&bins), longest_spell(&sending), added_up]
-            .map(|it| it as f64 / allowed as f64);
-    Starvation { longest, while_sending, added_up }
+    let are_all_starved = |bin: usize| {
+        let sum = |run: &[Outcome]| run.iter().map(|it| it.delivered[bin]).sum::<f64>();
+        bins[bin] && sum(ours) < sum(plain) / 2.0
+    };
+    let together: Vec<_> = (0..bins.len()).map(are_all_starved).collect();
+    let share = |bins: usize| bins as f64 / allowed as f64;
+    Starvation {
+        longest: share(longest_spell(&bins)),
+        while_sending: share(longest_spell(&sending)),
+        together: share(longest_spell(&together)),
+        added_up: share(added_up),
+    }
 }
 
 fn longest_spell(bins: &[bool]) -> usize {
