@@ -29,7 +29,7 @@ use self::status::Status;
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};
 use crate::process::Memory;
-use crate::{Attachment, Error, Plan, Process, Vmm, output, sandbox};
+use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, output, sandbox};
 
 // Files in the VMM's directory.
 const MONITOR: &str = "qmp";
@@ -54,6 +54,8 @@ pub(crate) struct Qemu {
     has_disks: OnceLock<bool>,
     /// Whether QEMU's own migration may have been started since the guest last resumed.
     may_be_saving: AtomicBool,
+    /// Whether the guest has been throttled since it was last paused.
+    was_throttled: AtomicBool,
     /// Connected when needed: a QEMU that waits for a page does not answer.
     monitor: Mutex<Option<Monitor>>,
     /// Written only under the monitor's lock, so that an old poll cannot overwrite a resume.
@@ -96,6 +98,7 @@ impl Qemu {
             directory: directory.into(),
             has_disks: OnceLock::new(),
             may_be_saving: AtomicBool::new(true),
+            was_throttled: AtomicBool::new(false),
             monitor: Mutex::new(None),
             stop_reason: Mutex::new(fs::read_to_string(directory.join(STOPPED)).ok()),
         })
@@ -159,6 +162,7 @@ impl Vmm for Qemu {
     }
 
     /// QEMU's own migration stops the guest, and only after its set-up, which is half of its time.
+    /// A guest that had to be throttled is stopped first, or it would write flat out meanwhile.
     fn pause(&self) -> Result<(), Error> {
         self.talk("pause", |monitor| {
             // Saving would overwrite the run state, and an abort would then revive the guest.
@@ -166,6 +170,9 @@ impl Vmm for Qemu {
                 return Err(io::Error::other(format!("the guest has stopped for good ({cause})")));
             }
             self.may_be_saving.store(true, Ordering::Relaxed);
+            if self.was_throttled.swap(false, Ordering::Relaxed) {
+                monitor.call("stop", json!({}))?;
+            }
             monitor.migrate("migrate", json!({ "channels": self.state_channels() }))
         })
     }
@@ -237,6 +244,11 @@ impl Vmm for Qemu {
             }
             monitor.call("transaction", json!({ "actions": [] })).map(drop)
         })
+    }
+
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        self.was_throttled.store(true, Ordering::Relaxed);
+        Throttle::start(self.attachment(), percent)
     }
 
     /// The retry cannot start a second copy. On a source, `pause` holds the monitor until QEMU is

@@ -22,3 +22,17 @@ fn a_throttled_qemu_keeps_its_disk_working_and_its_paused_guest_paused() {
     vmm.resume().unwrap();
     home.await_progress();
 }
+
+#[test]
+fn a_throttled_guest_is_handed_over_like_any_other() {
+    let (guest, old, new) = (Guest::reader(), Home::new(), Home::new());
+    let (source, destination) = (guest.boot(&old, &[]), guest.launch(&new, true, &[]).unwrap());
+    drop(source.throttle(90).unwrap());
+    source.pause().unwrap();
+    new.copy_ram_from(&old);
+    destination.load(&source.save().unwrap()).unwrap();
+    destination.resume().unwrap();
+    new.await_progress();
+    destination.poll_status();
+    assert_eq!(destination.stop_reason(), None);
+}
