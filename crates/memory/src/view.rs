@@ -13,8 +13,8 @@ use crate::procfs::{self, FileId};
 use crate::userfault::{Installed, Mode, Userfault, last_errno};
 use crate::{Error, Ram};
 
-/// How much memory one call stops tracking: 64 MiB, which takes a few hundred microseconds.
-const RELEASE_PAGES: u32 = 32 * CHUNK_PAGES;
+/// How much memory one call releases or collapses: 64 MiB, which takes a few hundred microseconds.
+const PIECE_PAGES: u32 = 32 * CHUNK_PAGES;
 
 /// What the guest can see of its RAM.
 ///
@@ -122,7 +122,7 @@ impl GuestView {
     /// all the guest's page faults wait. So this goes in pieces, and leaves the lock free for at
     /// least half the time.
     pub fn release(&self) -> Result<(), Error> {
-        for piece in self.all.split(RELEASE_PAGES) {
+        for piece in self.all.split(PIECE_PAGES) {
             let began = Instant::now();
             self.unregister(piece)?;
             std::thread::sleep(began.elapsed());
@@ -133,11 +133,15 @@ impl GuestView {
     /// Gives a released or revealed guest its huge mappings back. Holes stay holes.
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
-        // One call for each chunk, because the kernel stops at the first that it cannot do.
-        for chunk in ram.data()?.into_iter().flat_map(|extent| extent.split(CHUNK_PAGES)) {
-            if chunk.len() == CHUNK_PAGES {
-                // The kernel asks for another try when it finds a page busy.
-                let mut tries = std::iter::repeat_with(|| self.collapse_chunk(chunk)).take(4);
+        for piece in ram.data()?.into_iter().flat_map(|extent| extent.split(PIECE_PAGES)) {
+            // Every call waits for a job on each core, so first try for the whole piece.
+            if piece.len() > CHUNK_PAGES && self.collapse_span(piece).is_ok() {
+                continue;
+            }
+            // The kernel may have stopped at the first chunk that it could not do.
+            for chunk in piece.split(CHUNK_PAGES).filter(|chunk| chunk.len() == CHUNK_PAGES) {
+                // It asks for another try when it finds a page busy.
+                let mut tries = std::iter::repeat_with(|| self.collapse_span(chunk)).take(4);
                 let result = tries.find(|result| *result != Err(Errno::AGAIN));
                 outcome = outcome.and(result.unwrap_or(Err(Errno::AGAIN)));
             }
@@ -145,9 +149,9 @@ impl GuestView {
         outcome.map_err(Error::trying("restore the guest's huge mappings"))
     }
 
-    fn collapse_chunk(&self, chunk: Span) -> Result<(), Errno> {
-        let start = self.addresses(chunk).start;
-        let range = libc::iovec { iov_base: start as *mut _, iov_len: chunk.bytes().len() };
+    fn collapse_span(&self, span: Span) -> Result<(), Errno> {
+        let start = self.addresses(span).start;
+        let range = libc::iovec { iov_base: start as *mut _, iov_len: span.bytes().len() };
         let process = self.process.as_fd().as_raw_fd();
         // SAFETY: the kernel reads one `iovec`, and this advice changes no contents.
         let result = unsafe {
