@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
 - [The last scan](last-scan.md), in the pause or after it.
+- [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).
 - [One scheduler for the link](link-scheduler.md), with four wrong guesses.
 - [Few writers](one-writer.md), and [the urgent path](urgent-path.md).
 - [Where the processor time goes](cpu.md).
