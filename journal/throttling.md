@@ -74,6 +74,7 @@ its own migration before it stops the guest, so a throttled QEMU is sent `stop` 
 | The last version, beside a chaos run and a build; it also stalled once for 148 ms | 29 | 0.23 | 92% |
 | `hot-32g-never`, first version | 205 | 0.56 | 88% |
 | With [merged claims](stalls.md) | 38 | 0.64 | 81% |
+| The last version | 55 | 0.77 | 81% |
 
 In those `hot-32g-never` runs the busy machine sent about 500,000 pages a second, of the link's 760,000, so the guest did outrun it.
 
