@@ -3,7 +3,7 @@
 The first scheduler was tuned on a path with no noise, and on real machines it fell to 1-5% of the link. So its successor runs in a simulation of paths that nobody chose.
 The bar: in 10,000 paths, no move gets under half of its fair share for more than a second or 50 round trips, whichever is longer.
 
-**The bar is not met.** A move starves on 586 of 10,000 paths. Most of those have several moves, one of which waits for another when it need not. With one move a path, it is 3 in 1,500.
+**The bar is not met.** A move starves on about 6% of 10,000 paths. Most of those have several moves, one of which waits for another when it need not. With one move a path, it is 3 in 1,500.
 
 `make simulate-link` runs 10,000 fresh seeds in about 20 CPU-minutes, and prints the worst. `make test` runs 400 fixed ones. Both fail only if things get clearly worse than they are now
 (8% of paths, or 3.5% for moves that waited for no other), so **a pass does not mean that the bar is met**. The code is in `crates/engine/src/link/simulation`.
@@ -47,6 +47,8 @@ Paths on which a move stayed under half of its share for too long:
 | Of those, with all moves together under half | 55 | 10 | 102 |
 | With spells added up | 265 | 104 | 790 |
 
+Tuning for real runs went on meanwhile. With that, at 6fab42f, the same 10,000 give **642**, 207, 123 and 875. The other figures here are from before it.
+
 Over the 10,000:
 
 | percentile of paths | 1 | 10 | 50 | 90 |
@@ -75,6 +77,7 @@ On a simulated path like jitter.toml's, the 99th percentile went from 6-8 ms to 
   The link stays full meanwhile. This is over half of the misses: on 1,000 paths, never holding a move for another destination's gave 28 in place of 65. But then moves to equal hosts would share the link evenly,
   which is what the order is there to prevent. Giving each new path a short turn alone (91 against 94 of 1,500), comparing capacities (62 against 65), and both (67) gained nothing. A shaper's burst or other traffic fools a short trial.
 - **One move at a time has 16 streams.** Where loss or the window limits each stream, three moves at once would get three times as much.
+  The worst path of all (seed 131060018, 3% of plain TCP's bytes) is cut again and again: the first move's streams lose their windows early, and it holds back one whose streams were luckier in the reference.
 - **TCP's latecomers.** A move that starts beside a running one leaves slow start early, and on a long path it takes seconds to catch up. In the reference it had started with the others.
 - **Noisy probes.** With jitter and other traffic on a slow path, several probes in a row can still fail.
 
