@@ -80,6 +80,12 @@ impl GuestView {
         while !rest.is_empty() {
             rest.start += match self.userfault.install(rest.clone(), wake) {
                 Ok(Installed::Bytes(bytes)) => bytes,
+                // Whoever mapped it may not have woken its thread yet.
+                Ok(Installed::Present) if wake => {
+                    let page = rest.start..rest.start + PAGE_BYTES as u64;
+                    self.userfault.wake(page).map_err(Error::trying("wake the guest"))?;
+                    PAGE_BYTES as u64
+                }
                 Ok(Installed::Present | Installed::Hole) => PAGE_BYTES as u64,
                 // Not registered any more: the guest sees everything.
                 Err(Errno::NOENT) => break,
