@@ -92,14 +92,16 @@ impl Forecast {
         let stale = outlook.missing.saturating_sub(outlook.unsent) as f64;
         let owed = outlook.unsent as f64 * meter.first_cost + stale * resend_cost;
         let Rates { transfer, dirty, throughput, fair } = meter.rates;
-        let (throughput, link) = (throughput.max(1.0), meter.link().max(1.0));
+        let throughput = throughput.max(1.0);
+        // The link may have been shared for most of the first round.
+        let link = meter.link().max(throughput);
         // Deltas may be too small to fill the link, and then it is the number of pages that counts.
         // Late rounds also wait for the scanner, which postcopy does not.
         let (rest, waste) = if outlook.link_bound || outlook.resent.pages == 0 {
             (owed / throughput, dirty * resend_cost / throughput)
         } else {
             let peak = meter.peak_transfer.max(transfer).max(1.0);
-            let rest = (owed / link.max(throughput)).max(outlook.missing as f64 / peak);
+            let rest = (owed / link).max(outlook.missing as f64 / peak);
             (rest, (dirty * resend_cost / link).max(dirty / transfer.max(1.0)))
         };
         let rest = Duration::from_secs_f64(rest);
