@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The baseline](baseline.md) that later versions are measured against.
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
+- [A goal for the brownout](brownout-goal.md): telling a guest that converges from one that cannot.
 - [The last scan](last-scan.md), in the pause or after it.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).
 - [One scheduler for the link](link-scheduler.md), with four wrong guesses.

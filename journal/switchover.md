@@ -1,5 +1,7 @@
 # One more round, or an earlier postcopy
 
+This is now what `--max-brownout none` does. The default [follows a goal](brownout-goal.md).
+
 ## The problem
 
 A hot guest makes stale much of what precopy sends. Another round spends the link on pages that may have to go again. Postcopy sends each
