@@ -35,12 +35,18 @@ pub struct Plan {
     /// The sizes of each host's VMs, with commas between
     #[arg(long, required = true, value_delimiter = ',', value_parser = clap::value_parser!(u64).range(2..=65536))]
     vms_mib: Vec<u64>,
+    /// Boot at most so many VMs: each host's first, then each host's second, and so on
+    #[arg(long)]
+    vms: Option<usize>,
     /// The pages that a VM visits in a second, give or take a half. It rewrites a quarter of them
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(200..))]
     rate: u32,
     /// Start one rollout after another, and abort the one that is under way after this long. The first is never aborted
     #[arg(long, default_value_t = 0)]
     seconds: u32,
+    /// Start no rollout, and leave the moves to another program for `--seconds`
+    #[arg(long)]
+    no_rollouts: bool,
     /// Boot lost VMs afresh, and make handovers slow. Look at each VM every 5 s, and at this percentage of
     /// the looks move, hurry, cancel or stop it
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
@@ -132,7 +138,8 @@ impl Plan {
             let name = format!("{}-{index}", self.hosts[host].0);
             spec(name, memory_mib, habits, goals(self.grace_s.into()))
         };
-        self.vms_mib.iter().enumerate().map(vm).collect()
+        let is_wanted = |index| self.vms.is_none_or(|most| index * self.hosts.len() + host < most);
+        self.vms_mib.iter().enumerate().filter(|(index, _)| is_wanted(*index)).map(vm).collect()
     }
 
     fn try_out(&self, vms: &[VmSpec], operators: &Operators, recorder: &Recorder) -> Dossier {
@@ -176,6 +183,11 @@ impl Plan {
 
     fn patch(&self, patcher: &Patcher, outcomes: &mut Vec<Outcome>) -> Result<()> {
         let until = clock::now() + f64::from(self.seconds);
+        if self.no_rollouts {
+            progress("ready for moves");
+            clock::sleep_until(until);
+            return Ok(());
+        }
         while outcomes.is_empty() || clock::now() < until {
             progress(format_args!("starting rollout {}", outcomes.len() + 1));
             let deadline = if outcomes.is_empty() { f64::INFINITY } else { until };
