@@ -55,6 +55,10 @@ impl Silence {
         Self { checked: Instant::now(), length: Duration::ZERO }
     }
 
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+
     /// Gives its length, given whether there was `progress` since the last call.
     pub fn update(&mut self, progress: bool) -> Duration {
         let since = std::mem::replace(&mut self.checked, Instant::now()).elapsed();

@@ -200,7 +200,7 @@ impl Driver {
 
     fn advance(&mut self) {
         match self.step {
-            Step::Precopy if self.precopied && self.control.is_some() => {
+            Step::Precopy if self.precopied && self.is_destination_answering() => {
                 self.mark_copying();
                 self.apply(Event::Switchover)
             }
@@ -228,6 +228,12 @@ impl Driver {
             let remaining = outbox.owed_bytes();
             self.this.figures(|figures| figures.remaining_bytes = remaining);
         }
+    }
+
+    /// A pause that began during a silence would time out at once. One slow dial makes such a
+    /// silence, since the first ping waits for it.
+    fn is_destination_answering(&self) -> bool {
+        self.control.is_some() && self.silence.length() < SILENT_PAUSE / 2
     }
 
     fn mark_copying(&mut self) {

@@ -71,6 +71,24 @@ fn a_stream_that_cannot_be_redialled_leaves_the_others_alone() {
 }
 
 #[test]
+fn a_wait_for_one_slow_dial_does_not_count_against_the_pause() {
+    let (pair, lost) = (Pair::new(Postcopy::Auto), Flag::default());
+    let moves = pair.start(move |frame| {
+        if matches!(frame.lane, Lane::Bulk(_)) && lost.raise() {
+            return Fate::BlackHole;
+        }
+        // On a slow path the guest is paused before the first pong.
+        if frame.header.kind == Kind::Message {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Fate::Pass
+    });
+    _ = moves.out.start_postcopy();
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
 fn a_session_starts_with_the_streams_that_did_connect() {
     let (pair, first) = (Pair::new(Postcopy::Auto), OnceLock::new());
     pair.moved(&pair.start(move |frame| match frame.lane {
