@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Atomic page install](atomic-page-install.md), and why most pages are never published.
 - [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
+- [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
 
@@ -18,8 +19,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A goal for the brownout](brownout-goal.md): telling a guest that converges from one that cannot.
 - [The last scan](last-scan.md), in the pause or after it.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).
-- [One scheduler for the link](link-scheduler.md), with four wrong guesses.
-- [Few writers](one-writer.md), and [the urgent path](urgent-path.md).
+- [Leaving congestion control to TCP](tcp-fills-the-link.md), which replaced [our own scheduler](link-scheduler.md) and [its few writers](one-writer.md).
+- [The urgent path](urgent-path.md).
 - [Where the processor time goes](cpu.md).
 
 ## The fleet

@@ -1,5 +1,7 @@
 # One scheduler for the link
 
+*This is the first release's design. [It has been replaced.](tcp-fills-the-link.md)*
+
 Figures here are single runs made while tuning, on a busy 32-core Xeon unless they say EPYC, which was an idle machine.
 [docs/results.md](../docs/results.md) has the medians.
 

@@ -1,5 +1,7 @@
 # Few writers
 
+*This is the first release's design. [It has been replaced.](tcp-fills-the-link.md)*
+
 ## The problem
 
 `quiet` sent 8.85 GB for 8.59 GB of memory, and a quarter of the agents' time went to the kernel's locks and timers. We had put the extra bytes
