@@ -6,7 +6,7 @@ use super::controller::Controller;
 use super::estimator::Estimator;
 use super::pacer::Pacer;
 
-/// The host's own link is saturated when this much of a path's data waits in the qdisc. TCP Small
+/// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
 /// Queues lets a millisecond or more wait there.
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
 const MIN_QDISC_BYTES: f64 = 65_536.0;
@@ -109,15 +109,14 @@ impl Path {
         }
     }
 
-    /// Whether this much of its data in the qdisc means that the host's link is saturated.
+    /// Whether this much data in the qdisc means that the host's link is saturated.
     pub fn is_queue(&self, bytes: usize) -> bool {
         bytes as f64 >= MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64())
     }
 
     /// Takes a reading of the qdisc while the sockets are full. Gives whether it has mostly had a
     /// queue, once it has been watched for long enough.
-    pub fn on_qdisc(&mut self, bytes: usize, now: Instant) -> Option<bool> {
-        let is_queue = self.is_queue(bytes);
+    pub fn on_qdisc(&mut self, is_queue: bool, now: Instant) -> Option<bool> {
         let (since, votes) = self.qdisc_votes.get_or_insert((now, 0));
         *votes += if is_queue { 1 } else { -1 };
         let is_due = now - *since >= JUDGING_TIME.max(JUDGING_RTTS * self.estimator.min_rtt());

@@ -268,9 +268,11 @@ impl Scheduler {
 
     /// Takes a reading of a migration's sockets, which tells where its path's bottleneck is.
     pub fn on_socket_queues(&mut self, id: FlowId, queues: SocketQueues, now: Instant) {
-        let is_link_full = self.path_of(id).is_queue(queues.qdisc);
+        self.flow(id).queues = queues;
+        // All of it counts: a path's own part of a shared queue says nothing of that path.
+        let qdisc = self.flows.values().map(|flow| flow.queues.qdisc).sum();
+        let is_link_full = self.path_of(id).is_queue(qdisc);
         let flow = self.flow(id);
-        flow.queues = queues;
         // If the link is full, a younger migration can only send at this one's expense.
         if is_link_full && flow.count(Writer::Building) > 0 {
             flow.last_backlog = flow.last_backlog.max(now + BACKLOG_LINGER);
@@ -283,7 +285,7 @@ impl Scheduler {
         }
         let path = self.path(id);
         path.unacknowledged = queues.unacknowledged;
-        if are_sockets_full && let Some(has_queue) = path.on_qdisc(queues.qdisc, now) {
+        if are_sockets_full && let Some(has_queue) = path.on_qdisc(is_link_full, now) {
             // A queue that several paths have made together does not show that this one could.
             path.fills_link = has_queue && (path.fills_link || is_alone);
         }
