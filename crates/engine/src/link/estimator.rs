@@ -12,9 +12,12 @@ const SAMPLE_ACKS: u32 = 32;
 /// A sample waits no longer than this for its acknowledgements, since a wrong rate makes them rare.
 const ACK_TIMEOUT: Duration = Duration::from_millis(80);
 
-/// The capacity is the best mean of this many samples in a row, among the latest few.
+/// The capacity is the best mean of this many samples in a row, among the recent ones.
 const MEAN_SAMPLES: usize = 16;
-const HISTORY: usize = 64;
+const HISTORY: Duration = Duration::from_millis(700);
+
+/// On a slow or distant path so many samples are kept however old they are.
+const MIN_HISTORY: usize = 4;
 
 /// A sample within this share of the capacity bears it out.
 const STEADY: f64 = 0.12;
@@ -42,7 +45,7 @@ pub struct Estimator {
     is_app_limited: bool,
     latest_rate: f64,
     /// What TCP has delivered when nothing held it back, the latest first.
-    history: VecDeque<Sample>,
+    history: VecDeque<(Instant, Sample)>,
     capacity: Option<f64>,
 }
 
@@ -70,7 +73,7 @@ impl Estimator {
 
     /// The RTT while plain TCP fills the path.
     pub fn plain_rtt(&self) -> Duration {
-        self.history.iter().map(|it| it.rtt).sum::<Duration>() / self.samples().max(1) as u32
+        self.history.iter().map(|(_, it)| it.rtt).sum::<Duration>() / self.samples().max(1) as u32
     }
 
     pub fn min_rtt(&self) -> Duration {
@@ -118,10 +121,12 @@ impl Estimator {
 
     /// Adds a sample that the path itself limited.
     pub fn record(&mut self, sample: Sample) {
-        self.history.truncate(HISTORY - 1);
-        self.history.push_front(sample);
+        // `since` is when the sample ended.
+        self.history.push_front((self.since, sample));
+        let recent = self.history.iter().filter(|(at, _)| self.since - *at < HISTORY).count();
+        self.history.truncate(recent.max(MIN_HISTORY));
         // A mean cancels out bursts of acknowledgements, and the best leaves out a busy host's hiccups.
-        let rates = Vec::from_iter(self.history.iter().map(|it| it.rate));
+        let rates = Vec::from_iter(self.history.iter().map(|(_, it)| it.rate));
         let means = rates.windows(MEAN_SAMPLES.min(rates.len()));
         self.capacity = means.map(|it| it.iter().sum::<f64>() / it.len() as f64).reduce(f64::max);
     }

@@ -205,12 +205,14 @@ impl Pool {
         self.carriers(false).next().is_some()
     }
 
-    /// The carriers that are not slow, or all of them if all are.
+    /// The carriers that are not slow. If most are, it is the path that is, and waiting for the few
+    /// others would leave it idle.
     fn best_carriers(&self, avoid_streams: bool) -> impl Iterator<Item = (StreamId, &Member)> {
         let (timeout, now) = (self.watchdog.slow_after(), Instant::now());
-        let are_all_slow = self.carriers(avoid_streams).all(|(_, it)| it.is_slow(timeout, now));
+        let slow = self.carriers(avoid_streams).filter(|(_, it)| it.is_slow(timeout, now)).count();
+        let are_most_slow = 2 * slow > self.carriers(avoid_streams).count();
         self.carriers(avoid_streams)
-            .filter(move |(_, it)| are_all_slow || !it.is_slow(timeout, now))
+            .filter(move |(_, it)| are_most_slow || !it.is_slow(timeout, now))
     }
 
     /// The connection that should take the next batch, if one can now.
