@@ -39,4 +39,9 @@ impl Pacer {
     pub fn pause(&mut self, time: Duration, now: Instant) {
         self.next = self.next.max(now + time);
     }
+
+    /// Lets the next frame go by `deadline`, whatever is owed.
+    pub fn open_by(&mut self, deadline: Instant) {
+        self.next = self.next.min(deadline);
+    }
 }

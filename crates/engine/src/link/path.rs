@@ -16,6 +16,10 @@ const MIN_QDISC_BYTES: f64 = 65_536.0;
 const JUDGING_TIME: Duration = Duration::from_millis(60);
 const JUDGING_RTTS: u32 = 10;
 
+/// The longest that pacing keeps a frame back. A cut or a stalled host makes rates and RTTs absurd,
+/// and nothing corrects them until frames flow again.
+const MAX_WAIT: Duration = Duration::from_millis(100);
+
 /// What a migration's sockets hold, as `SO_MEMINFO` counts it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SocketQueues {
@@ -81,6 +85,7 @@ impl Path {
         if let (Some(rate), Some(controller)) = (self.pacing_rate(), &self.controller) {
             self.pacer.burst = 2 * controller.tolerance();
             self.pacer.on_sent(bytes, rate, now);
+            self.pacer.open_by(now + MAX_WAIT);
         }
     }
 
@@ -105,7 +110,7 @@ impl Path {
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
         self.estimator.on_rtt(rtt);
         if let Some(queue) = self.controller.as_mut().and_then(|it| it.on_rtt(rtt, now)) {
-            self.pacer.pause(queue, now);
+            self.pacer.pause(queue.min(MAX_WAIT), now);
         }
     }
 
@@ -131,7 +136,7 @@ impl Path {
         self.pacer = Pacer::new(Duration::ZERO, now);
         if let Some(rate) = self.pacing_rate() {
             let backlog = Duration::from_secs_f64(self.unacknowledged as f64 / rate);
-            self.pacer.pause(backlog.saturating_sub(self.estimator.min_rtt()), now);
+            self.pacer.pause(backlog.saturating_sub(self.estimator.min_rtt()).min(MAX_WAIT), now);
         }
         self.estimator.restart_sample(now);
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::path::Path;
 use super::scheduler::{Scheduler, Turn};
 use super::simulation::scenario::{GBIT, Hop, Jitter, Move, Route, Scenario, Steps};
 use super::simulation::verdict::percentile;
@@ -216,6 +217,50 @@ fn answers_to_faults_that_outrun_a_cap_leave_no_lasting_debt() {
     scheduler.close(urgent, now);
     let later = scheduler.open(to, None, now);
     assert_eq!(scheduler.turn(later, now + Duration::from_millis(100)), Turn::Now);
+}
+
+/// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
+fn measured_path(bytes: usize) -> (Path, Instant) {
+    let mut now = Instant::now();
+    let mut path = Path::new(now);
+    [1, 50, 50].into_iter().for_each(|ms| path.on_rtt(Duration::from_millis(ms), now));
+    for _ in 0..6 {
+        now += Duration::from_secs(1);
+        path.on_ack(bytes, now);
+    }
+    (path, now)
+}
+
+fn assert_opens_soon(path: &Path, now: Instant) {
+    let wait = path.next_frame().expect("the path is paced") - now;
+    assert!(!wait.is_zero() && wait <= Duration::from_millis(100), "{wait:?}");
+}
+
+#[test]
+fn an_absurd_measurement_does_not_close_a_path() {
+    let (mut path, now) = measured_path(400);
+    path.set_waiting_guest(true, now);
+    path.on_sent(256 << 10, now);
+    assert_opens_soon(&path, now);
+}
+
+#[test]
+fn frames_that_were_stuck_behind_a_cut_do_not_close_a_path() {
+    let (mut path, now) = measured_path(1_250_000);
+    path.unacknowledged = 32 << 20;
+    path.set_waiting_guest(true, now);
+    assert_opens_soon(&path, now);
+}
+
+#[test]
+fn pings_that_a_stalled_host_answered_late_do_not_close_a_path() {
+    let (mut path, mut now) = measured_path(1 << 30);
+    path.set_waiting_guest(true, now);
+    for ms in [1, 5000, 5000, 5000] {
+        now += Duration::from_millis(ms);
+        path.on_rtt(Duration::from_millis(ms), now);
+    }
+    assert_opens_soon(&path, now);
 }
 
 #[test]
