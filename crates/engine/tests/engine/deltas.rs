@@ -119,7 +119,9 @@ fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
     assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
     // Round 4 repeats round 3, and either may be the first to be refused.
     let later = copies.of(|round, _| round > Round(2));
-    assert!(later[0] == DELTA && later.contains(&INITIAL), "{later:?}");
+    let went_again_whole = |wanted| copies.of(|round, _| round == wanted) == [DELTA, INITIAL];
+    let was_resent = (3..=Round::LAST.0).map(Round).any(went_again_whole);
+    assert!(later[0] == DELTA && was_resent, "{:?}", copies.0.lock());
 }
 
 /// Has the guest fetch a page of which it changed a byte just before the pause. Gives the answers.
