@@ -40,5 +40,5 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
-- [Separate machines](separate-machines.md): a checker with no common clock, and what wrong clocks broke.
+- [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.

@@ -56,6 +56,21 @@ No run showed a wrong page, a second copy, a false status or a loss without excu
 - The first fault run had operators cancel about a fifth of all moves. Each cancel bars its VM from a rollout for a minute, so six rollouts took 14 minutes.
   Without them, 18 took seven and a half.
 
+## Filling the link
+
+The old pacing could hold a source at 1 to 5% of its link for minutes, with no fault. To try the new link we kept eight moves going among eight hosts, and read each agent's
+count of bytes five times a second. That collapse is gone: the longest of 1,982 moves took 54 s. But [the bar](../docs/results-apart.md#link-use-with-no-faults) is missed, for spells of up to 17 s.
+
+- **What to compare with.** One pair's iperf3 overrates a host that also receives, since the tunnel takes its cores: 3.5 Gbit/s alone, and 1.5 to 2.7 among eight transfers. So iperf3 runs in the
+  moves' own pattern. One idle pair also fell from 3.5 to 1.7 Gbit/s within a quarter of an hour, with CUBIC and BBR alike, so a pair's moves take turns with iperf3.
+- **A bug.** On the capped path 4 of 106 moves failed, "silent for 1s", 25 ms after their pause. The first ping waits up to a second for the streams to connect, that wait counted as silence, and a move that
+  was forced into postcopy then paused with its timeout already spent. A guest is no longer paused during a silence. The test failed before the fix, and none of the next 376 capped moves did.
+- **A wrong guess.** The first dips were flat, at about 560 Mbit/s, so we blamed a stale capacity. A trial build could switch modes as it ran. Uncapped, for 50 s each, the least window was 520 Mbit/s as built, 727 with no pacing,
+  and 903 when it measured again every 400 ms; the median fault p99 was 57, 230 and 70 ms. That looked like a fix. But the trace put the worst dip mostly in plain TCP, and on the capped path measuring again did not help
+  (a least window of 57 Mbit/s against 66, over 70 s each). We left it out.
+- **Still open.** All but one of the 38 capped spells had several sources on one destination, which no source's scheduler can see. Plain TCP shares that case far more evenly. We suspect that a paced source
+  gives way to the others, or that resting and replacing slow streams (299 were replaced) costs it its share. Neither is tested.
+
 ## What is left
 
 - A move that an operator asks for pays no heed to the room that a rollout has booked. Under constant such moves, one host waited 160 s for its turn; we did not
