@@ -5,7 +5,7 @@ what those tests never do, and then tried the system with a guest, a recorder an
 
 ## What is promised
 
-The seven [promises](../docs/promises.md). That without an operator: a bad stream is replaced; a cut in postcopy is waited out; either agent may be
+The [promises](../docs/promises.md). That without an operator: a bad stream is replaced; a cut in postcopy is waited out; either agent may be
 killed at any instant; old or empty records give neither two copies nor a false status; a VM can be moved again after any failure; and an abort
 leaves it at full speed. And from the documents: `stayed` and a successful cancel are binding, `lost` means dead, `vm stop` kills every copy, and a
 name is unique in the fleet.
@@ -211,6 +211,41 @@ A peer with a ticket could also grow an agent's memory without bound: 64 MiB of 
 
 `a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch` failed to force its case in 6 of 156 runs. The page's batch had queued behind another that the test holds,
 and was retransmitted on the urgent connection. The test now holds a later batch, with the same assertions, and passed 300 times in 300. That change has had no second reader.
+
+## After deltas, rounds without gaps and the new link
+
+A reader who wrote none of them checked the release build of `f015051`, on fresh seeds, at a load of 60 to 215. **No run found a breach,** and none was repeated or left out.
+
+| runs | seeds | faults | moves | also |
+| --- | --- | --- | --- | --- |
+| 4 inquests | 47689, 111385, 247327, 990295 | 423 | 2,736 handovers | 7,326 requests, 120 drains, 10.7 million reads |
+| 2 inquests with small writes | 478172, 812635 | 210 | 1,837 handovers | 4,851 requests, 69 drains, 5.5 million reads |
+| 500 of chaos | 636905 | 1,251 | 1,917 | 1.3 million deltas, of which 95,243 were refused; 235 VMs lost, as the promises allow |
+| 48 of chaos, `--throttled` | 272105 | 165 | 197 | 18 VMs lost, likewise |
+
+The inquest's judge is unchanged. It holds promises 1 to 4, 6 and 7, but not the fifth, nor the timing of the grace. Of the eighth it sees only a move that never ends; chaos judges the rest.
+Its guest rewrites whole pages, so it hardly tests deltas. For the second row the guest was changed, for those runs alone, to alter at most three blocks of a page. We did not count its deltas.
+
+**One bug, from reading: the new link had lost the old bounds on its pacer,** and the tests of them. A capacity measured during a crawl, or the bytes stuck behind a cut, or three late pongs
+closed a path that had recovered. In three new tests in `link/tests.rs` it stayed closed for 676, 28 and 5 s. Past the grace, that could cost a VM in postcopy. Pacing now holds a frame for at most 100 ms.
+No run met it, and the simulation passes with and without the fix.
+
+Reading found no way to a wrong page:
+
+- **The scanner.** A chunk is in a round's plan once, only one thread takes it, and a round rolls over only with no scan under way. Each thread waits for the disks itself. A scan that fails after precopy has ended still prevents the pause.
+- **Deltas.** The patched copy is private, is checked against the digest, and then passes the fence like any page. A refused page stays unacknowledged, and a restarted agent has no bases.
+- **Releasing in pieces.** Only a guest that has all its pages is released, and the next move waits for that. A piece that is not tracked fails a scan, and does not pass for clean.
+
+| changed test | as strict? |
+| --- | --- |
+| The old scheduler's tests | **Looser,** as above. Two of the three guards against stalls had gone, and are back. The link's use is now asserted at 1 to 25 Gbit/s and up to 4 ms, where it was up to 100 Gbit/s and 20 ms. Nothing replaces `the_end_of_pacing_lets_no_burst_loose`, or the bound on the queue of an unpaced link, which is now TCP's. |
+| Four engine tests at a time | **The same assertions under less load.** With 32 at a time, on a machine that was overloaded already, 11 of 216 failed, and none on a wrong page. Six were tests of deltas that did not get the deltas they expected, three gave up waiting for a timeout, one lost an old peer's session and one read a rate of zero. We did not trace them. With four, all 72 passed. |
+| `a_delta_that_overtakes_its_base_…` | **Looser:** any later whole copy passed. The whole copy must again be in the refused delta's own round, though that may be any round. It passed 60 times in 60. |
+| `a_new_session_pings_without_waiting_…` | Stricter: no ping of the old agent can be counted, where a sleep only made that unlikely. |
+| `a_bulk_page_in_flight_does_not_undo_…` | Yes. Another frame is held, and the assertions are the same. |
+| `Frame::copy_of` | Yes. A delta counts as a copy, so no fault misses it, and it passes for no byte that a test expects. |
+| `strangers_…`, `nonsense.rs`, `golden.rs`, the model, the interleavings, chaos's forty runs | Stricter. Cases were added, and none removed. |
+| Paging | Yes. The moderate form has the same guest, link, steps and 60 s. The relentless form is not in `make test`. |
 
 ## What is left
 
