@@ -69,7 +69,8 @@ count of bytes five times a second. That collapse is gone: the longest of 1,982 
   and 903 when it measured again every 400 ms; the median fault p99 was 57, 230 and 70 ms. That looked like a fix. But the trace put the worst dip mostly in plain TCP, and on the capped path measuring again did not help
   (a least window of 57 Mbit/s against 66, over 70 s each). We left it out.
 - **Still open.** All but one of the 38 capped spells had several sources on one destination, which no source's scheduler can see. Plain TCP shares that case far more evenly. We suspect that a paced source
-  gives way to the others, or that resting and replacing slow streams (299 were replaced) costs it its share. Neither is tested.
+  gives way to the others, or that resting and replacing slow streams (299 were replaced) costs it its share. Neither is tested alone.
+  After 6c15117 and 7b900ef, which touch both, a run of four minutes had 0.6% of its windows under a quarter, against 6.4%. It replaced more streams (401), and its faults waited longer.
 
 ## What is left
 
