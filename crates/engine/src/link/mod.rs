@@ -116,8 +116,7 @@ impl Flow {
 
     /// Once it is urgent, waits for what other migrations had written to leave the link.
     pub fn await_drained_link(&self) {
-        let time = self.link.0.turns.lock().scheduler.drain_time(self.id);
-        std::thread::sleep(time);
+        std::thread::sleep(self.change(|scheduler, now| scheduler.clear_link(self.id, now)));
     }
 
     /// An answer to a fault has gone ahead of everything.

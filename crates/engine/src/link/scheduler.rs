@@ -195,18 +195,18 @@ impl Scheduler {
     pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
         self.flow(id).is_urgent = is_urgent;
         self.update_pacing(id, now);
-        if is_urgent {
-            self.flow(id).last_backlog = now + self.drain_time(id);
-        }
     }
 
-    /// How long the link needs for what the sockets of the migrations behind `id` hold already.
-    pub fn drain_time(&self, id: FlowId) -> Duration {
+    /// Holds back the migrations behind an urgent one until their sockets have drained, and for its
+    /// handover. Gives the time until then.
+    pub fn clear_link(&mut self, id: FlowId, now: Instant) -> Duration {
         let own = &self.flows[&id];
         let behind = self.flows.values().filter(|it| !it.is_urgent && self.are_rivals(own, it));
         let bytes: usize = behind.map(|flow| flow.queues.unacknowledged).sum();
         let seconds = bytes as f64 / self.path_of(id).estimator.rate().max(1.0);
-        Duration::from_secs_f64(seconds.min(MAX_DRAIN.as_secs_f64()))
+        let drain = Duration::from_secs_f64(seconds.min(MAX_DRAIN.as_secs_f64()));
+        self.flow(id).last_backlog = now + drain;
+        drain
     }
 
     pub fn on_writer(&mut self, id: FlowId, from: Writer, to: Writer, now: Instant) {

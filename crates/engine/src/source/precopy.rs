@@ -95,9 +95,9 @@ pub fn run(
     // The scanner has stopped, and its last scan may have failed.
     outbox.hold()?;
     flow.set_urgent(true);
-    flow.await_drained_link();
     // The guest is not paused unless pages are known to get through.
     while !outbox.await_placed() {}
+    flow.await_drained_link();
     Ok(reason)
 }
 
