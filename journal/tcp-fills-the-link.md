@@ -67,9 +67,15 @@ At `dc22c8f`, in turn with `c4d8218`; medians, with the worst run in brackets. T
 | `fault-storm`, fault p99 | 767 us (767) | **879 us** (1,055) | no worse |
 
 Two of `quiet`'s three points are the retransmissions. In `fault-storm` a trace shows most paced samples short of frames and not of link, so the path from the one dispatcher to the
-socket is the suspect. In `host` the big guest often stops converging after two or three rounds, and the pauses are long; both point to other moves on the link when they should be held, which is not proven.
+socket is the suspect. A trace of six runs of `host` (1.16 to 1.42) found the cause there. On equal links the judgment of which paths are slow flips a dozen times a drain, because on a busy host the
+sockets can be full while the qdisc is empty. Moves then share the link, the big guest stops converging, and in two runs the planner cancelled moves to send them elsewhere. The qdisc alone
+is too weak a sign. Not yet tried: to count the link as full also when all moves together deliver nearly the most that it has carried.
+
+[On separate machines](../docs/results-apart.md) the collapse is gone, but a source still falls under a quarter of plain TCP at times, mostly where several send to one destination.
 
 ## Wrong guesses
+
+The worst was to delete the old pacer's tests with the old pacer. A second reader put their cases to the new one, and a garbage sample closed a path for 676 s. A frame now waits 100 ms at most.
 
 1. *"When pacing falls short, go back to plain TCP."* On a busy host late wake-ups alone cost 15%, so `jitter` spent most of its postcopy unpaced, with a median fault of 13 ms. Now the tolerated queue
    and the burst double first.
