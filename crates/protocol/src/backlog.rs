@@ -13,8 +13,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, RUN_BYTES, Run};
-use crate::{BatchId, PAGE_BYTES, Page, PageSet, Round, Span, StreamId};
+use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
+use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 
 /// The pages of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,11 +38,6 @@ impl Batch {
     /// How many pages are to be read for it.
     pub fn data_pages(&self) -> u32 {
         self.data_pages
-    }
-
-    /// The size of its frame's body, if no page that is read turns out to be zero.
-    pub fn bytes(&self) -> usize {
-        self.data_pages as usize * PAGE_BYTES + self.runs.len() * RUN_BYTES
     }
 
     /// Adds as much of `run` as fits with `limit` pages to read, and gives back the rest.

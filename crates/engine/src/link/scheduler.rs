@@ -39,7 +39,7 @@ const NEARLY_DONE: Duration = Duration::from_millis(150);
 /// A path's measured rate still shows this long afterwards that it had to share the link.
 const SHARE_MEMORY: Duration = Duration::from_millis(150);
 
-/// A path's first sample may be a burst that a shaper let through. The median of this many is not.
+/// A path's first sample may be a burst that a shaper let through. The mean of this many is close.
 const MIN_SAMPLES: usize = 3;
 
 /// What was learnt of a path is forgotten this long after its last migration.

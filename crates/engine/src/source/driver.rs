@@ -331,7 +331,7 @@ impl Driver {
     fn finish(mut self) {
         self.throttle.end();
         self.conclude();
-        // After this nothing of ours protects a page, which would hide a write from the next attempt.
+        // Once precopy's threads have stopped, no scan can hide a write from the next attempt.
         if let Some(outbox) = &self.outbox {
             outbox.close();
         }
