@@ -141,6 +141,7 @@ impl Attempt {
             failure: None,
             hindrance: None,
             stalled_s: None,
+            stall_cause: None,
             timeline: Vec::new(),
             figures,
             streams: Vec::new(),

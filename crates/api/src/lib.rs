@@ -14,7 +14,9 @@ pub mod rollout;
 mod vm;
 
 pub use bandwidth::Bandwidth;
-pub use migration::{BrownoutMiss, Channels, Failure, FailureKind, Fate, Latency, Round};
+pub use migration::{
+    BrownoutMiss, Channels, Failure, FailureKind, Fate, Latency, Round, StallCause,
+};
 pub use migration::{Figures, Goals, Mark, Migration, MigrationId, Milestone, Phase, Postcopy};
 pub use problem::{Problem, ProblemKind};
 pub use revocation::RevocationList;

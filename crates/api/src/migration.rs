@@ -143,10 +143,12 @@ pub struct Migration {
     /// locked, say.
     #[serde(default)]
     pub hindrance: Option<String>,
-    /// For how many seconds it has made no progress, once that is 2 or more. The peer is silent, or
-    /// pages are not getting through.
+    /// For how many seconds it has made no progress, once that is 2 or more.
     #[serde(default)]
     pub stalled_s: Option<u64>,
+    /// What it is stalled on. With `null`, the peer is silent or pages are not getting through.
+    #[serde(default)]
+    pub stall_cause: Option<StallCause>,
     /// What happened when, in order, by the reporting host's clock.
     pub timeline: Vec<Mark>,
     /// What it measured.
@@ -157,6 +159,16 @@ pub struct Migration {
     /// The source's end of its latest control and urgent connections.
     #[serde(default)]
     pub channels: Channels,
+}
+
+/// What a stalled migration waits for on its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum StallCause {
+    /// The guest's disk I/O does not finish.
+    Disks,
+    /// The VMM does not answer.
+    Vmm,
 }
 
 /// The source's end of the connections that are not bulk streams. `null`: none was opened yet.
@@ -311,6 +323,16 @@ pub struct Figures {
     /// The highest that this has been.
     #[serde(default)]
     pub peak_throttle_percent: u8,
+    /// Why the guest could not be throttled, when it should have been.
+    #[serde(default)]
+    pub throttle_refusal: Option<String>,
+    /// How long precopy has waited for the guest's disk I/O in all. QEMU's devices stand still
+    /// meanwhile, if any disk uses `O_DIRECT`.
+    #[serde(default)]
+    pub disk_wait_us: u64,
+    /// The longest of those waits.
+    #[serde(default)]
+    pub longest_disk_wait_us: u64,
     /// Each round of precopy.
     pub rounds: Vec<Round>,
     /// Always 0. It is sent only because the first release cannot read figures without it.

@@ -37,6 +37,12 @@ pub enum Error {
     /// The VMM failed.
     #[error(transparent)]
     Vmm(#[from] decant_vmm::Error),
+    /// A drain of the guest's disks has not ended.
+    #[error("the guest's disk I/O did not finish in {0:.0?}; check the storage of its disks")]
+    DiskHung(Duration),
+    /// The same, of a VMM that has stopped for the reason given.
+    #[error("the VMM did not answer for {0:.0?}: {1}")]
+    VmmHung(Duration, String),
     /// The device state is too big to send.
     #[error("the VMM's device state, of {0} bytes, is too big to send")]
     StateTooBig(usize),

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use decant_api::agent::Attempt;
 use decant_api::{
-    Failure, FailureKind, Fate, Figures, Mark, Migration, MigrationId, Milestone, Phase,
+    Failure, FailureKind, Fate, Figures, Mark, Migration, MigrationId, Milestone, Phase, StallCause,
 };
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
@@ -250,12 +250,24 @@ impl Move {
 
     /// Shows in the status for how long there has been no progress, and says if that is a stall.
     pub(crate) fn show_silence(&self, silence: Duration) -> bool {
-        let stalled_s = (silence >= silence::STALL).then_some(silence.as_secs());
+        self.show_stall(silence, None)
+    }
+
+    /// The same, for a wait whose `cause` may be on this host.
+    pub(crate) fn show_stall(&self, length: Duration, cause: Option<StallCause>) -> bool {
+        let stalled_s = (length >= silence::STALL).then_some(length.as_secs());
         if self.0.state.lock().record.migration.stalled_s != stalled_s {
             self.change(|state| {
                 let migration = &mut state.record.migration;
+                if migration.phase.is_over() {
+                    return;
+                }
+                migration.stall_cause = stalled_s.and(cause);
                 if std::mem::replace(&mut migration.stalled_s, stalled_s).is_none() {
-                    tracing::warn!("the migration has stalled");
+                    tracing::warn!(
+                        cause = cause.map(decant_api::word),
+                        "the migration has stalled"
+                    );
                     migration.figures.stalls += 1;
                 }
             });
@@ -276,7 +288,7 @@ impl Move {
             if migration.phase.is_over() {
                 return;
             }
-            migration.stalled_s = None;
+            (migration.stalled_s, migration.stall_cause) = (None, None);
             migration.phase = match failure {
                 None => Phase::Completed,
                 Some((Fate::Stayed, error)) if error.kind() == FailureKind::Cancelled => {

@@ -10,6 +10,7 @@ const [UPPER, LOWER] = [[38, 138], [176, 276]];
 const RATE_MS = 250;
 
 const PHASES = { setup: "setup", queued: "queued", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
+const STALLS = { disks: " The guest's disk I/O does not finish.", vmm: " Its VMM does not answer." };
 const FATES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
 
 const MISSES = {
@@ -32,7 +33,7 @@ export function showMigrations(migrations, chosen) {
 
 export function showMigration(migration, samples) {
   if (!migration) return show("migration", faint("None to show."));
-  const { id, vm, source, destination, phase, failure, hindrance, stalled_s, figures } = migration;
+  const { id, vm, source, destination, phase, failure, hindrance, stalled_s, stall_cause, figures } = migration;
   const facts = [
     `${bytes(figures.sent_bytes)} sent`,
     figures.rounds.length && count(figures.rounds.length, "round"),
@@ -47,7 +48,7 @@ export function showMigration(migration, samples) {
     figures.switchover ? make("p", {}, `Switched over: ${figures.switchover}.`) : "",
     brownout(migration),
     hindrance ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${hindrance}.`) : "",
-    stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.`) : "",
+    stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.${STALLS[stall_cause] ?? ""}`) : "",
     failure ? make("p", {}, word("failed", FATES[failure.fate]), ` Cause: ${failure.message}.`) : "",
     throttle(figures),
     faint(`decant migration show ${id}`),

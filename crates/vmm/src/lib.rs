@@ -18,7 +18,7 @@ pub use qemu::{Installation, Monitor};
 pub use throttle::Throttle;
 
 /// Why a VMM did not do as asked.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// Its process has ended.
     #[error("the VMM has exited")]
@@ -77,6 +77,12 @@ pub trait Vmm: Send + Sync {
 
     /// Waits for the device writes to RAM that are now in flight, which write tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
+
+    /// `false` if [`await_device_writes`](Self::await_device_writes) is known to have nothing to
+    /// wait for. It never blocks.
+    fn has_untracked_writes(&self) -> bool {
+        true
+    }
 
     /// Keeps the guest stopped for `percent` of the time, until the result is dropped.
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {

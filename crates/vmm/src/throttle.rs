@@ -29,8 +29,8 @@ pub struct Throttle(Arc<Slicer>);
 
 struct Slicer {
     process: OwnedFd,
-    /// 0 once the throttle has ended. The process is only ever stopped under this lock.
-    percent: Mutex<u8>,
+    /// `None` once the throttle has ended. The process is only ever stopped under this lock.
+    percent: Mutex<Option<u8>>,
 }
 
 impl Throttle {
@@ -38,7 +38,7 @@ impl Throttle {
         let failed = |reason: &dyn ToString| Error::failed("be throttled", reason.to_string());
         let failsafe = Failsafe::new(vmm.pid, FAILSAFE_INTERVAL).map_err(|it| failed(&it))?;
         let process = vmm.process.try_clone_to_owned().map_err(|it| failed(&it))?;
-        let this = Self(Arc::new(Slicer { process, percent: Mutex::new(0) }));
+        let this = Self(Arc::new(Slicer { process, percent: Mutex::new(None) }));
         this.set(percent);
         let slicer = this.0.clone();
         let thread = thread::Builder::new().name("throttle".into()).spawn(move || {
@@ -48,17 +48,17 @@ impl Throttle {
         thread.map(|_| this).map_err(|it| failed(&it))
     }
 
-    /// Keeps the guest stopped for `percent` of the time, from 1 to 99, from the next slice on.
+    /// Keeps the guest stopped for `percent` of the time, from 0 to 99, from the next slice on.
     pub fn set(&self, percent: u8) {
-        assert!((1..100).contains(&percent));
-        *self.0.percent.lock() = percent;
+        assert!(percent < 100);
+        *self.0.percent.lock() = Some(percent);
     }
 }
 
 impl Drop for Throttle {
     /// This does not wait for the thread: a pause follows, and the guest runs flat out until then.
     fn drop(&mut self) {
-        *self.0.percent.lock() = 0;
+        *self.0.percent.lock() = None;
         _ = pidfd_send_signal(&self.0.process, Signal::CONT);
     }
 }
@@ -72,6 +72,10 @@ impl Slicer {
             _ = setpriority_process(Some(rustix::thread::gettid()), -15);
         }
         while let Some(percent) = self.stop() {
+            if percent == 0.0 {
+                thread::sleep(STOP);
+                continue;
+            }
             let (began, stop_to_run) = (Instant::now(), percent / (100.0 - percent));
             thread::sleep(STOP.max(MIN_RUN.mul_f64(stop_to_run)));
             _ = pidfd_send_signal(&self.process, Signal::CONT);
@@ -84,7 +88,7 @@ impl Slicer {
     /// Stops the process if it is still being throttled, and says by what percentage.
     fn stop(&self) -> Option<f64> {
         let percent = self.percent.lock();
-        (*percent > 0 && pidfd_send_signal(&self.process, Signal::STOP).is_ok())
-            .then(|| f64::from(*percent))
+        let stop = || pidfd_send_signal(&self.process, Signal::STOP).is_ok();
+        percent.filter(|&percent| percent == 0 || stop()).map(f64::from)
     }
 }

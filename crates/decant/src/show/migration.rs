@@ -1,7 +1,8 @@
 //! Migrations, in words.
 
 use decant_api::{
-    BrownoutMiss, FailureKind, Fate, Latency, Migration, Milestone, Phase, Postcopy, Vm, VmState,
+    BrownoutMiss, FailureKind, Fate, Latency, Migration, Milestone, Phase, Postcopy, StallCause,
+    Vm, VmState,
 };
 
 use super::{table, word};
@@ -39,9 +40,14 @@ pub fn headline(migration: &Migration) -> String {
     } else if let Some(hindrance) = &migration.hindrance {
         line += &format!(": {hindrance}; the VM stays paused, and it is tried again");
     } else if let Some(stalled_s) = migration.stalled_s {
-        line += &format!(
-            ": no progress for {stalled_s} s; check the link to {destination}, its MTU and its agent"
-        );
+        let advice = match migration.stall_cause {
+            Some(StallCause::Disks) => {
+                "the guest's disk I/O does not finish; check its storage".into()
+            }
+            Some(StallCause::Vmm) => format!("its VMM on {source} does not answer"),
+            None => format!("check the link to {destination}, its MTU and its agent"),
+        };
+        line += &format!(": no progress for {stalled_s} s; {advice}");
     } else if let (Some(took_us), Some(pause_us)) = (duration_us(migration), figures.pause_us) {
         line += &format!(" in {}, paused for {}", micros(took_us), micros(pause_us));
         if let (Some(_), Some(brownout_us)) = (figures.brownout_miss, figures.postcopy_us) {
@@ -73,6 +79,11 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         ("streams", format!("{}, {} replaced", migration.goals.streams, figures.streams_replaced)),
     ];
     facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
+    facts.extend(figures.throttle_refusal.clone().map(|why| ("not throttled", why)));
+    if figures.disk_wait_us > 0 {
+        let [total, longest] = [figures.disk_wait_us, figures.longest_disk_wait_us].map(micros);
+        facts.push(("disk waits", format!("{total} in all, longest {longest}")));
+    }
     facts.extend(figures.switchover.clone().map(|why| ("switchover", why)));
     facts.extend(figures.pause_us.map(|time| ("pause", micros(time))));
     facts.extend(figures.postcopy_us.map(|time| {

@@ -1,11 +1,12 @@
 //! Which pages the leaving guest has dirtied. Any thread may ask.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_memory::{Error as MemoryError, Tracker};
 use decant_protocol::{CHUNK_PAGES, Span};
-use decant_vmm::Vmm;
 
+use super::disk_barrier::DiskBarrier;
 use crate::{Error, Guest};
 
 /// The most threads that share a walk over the guest's page tables.
@@ -16,15 +17,15 @@ const WALK_PAGES: u32 = 128 * CHUNK_PAGES;
 
 pub struct DirtyLog {
     pub tracker: Tracker,
-    vmm: Arc<dyn Vmm>,
+    pub disks: Arc<DiskBarrier>,
     all: Span,
 }
 
 impl DirtyLog {
-    pub fn new(guest: &Guest) -> Result<Self, Error> {
+    pub fn new(guest: &Guest, disks: Arc<DiskBarrier>) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
-        Ok(Self { tracker, vmm: guest.vmm.clone(), all: ram.all() })
+        Ok(Self { tracker, disks, all: ram.all() })
     }
 
     /// Write-protects every page, 2 GiB at a time.
@@ -41,7 +42,11 @@ impl DirtyLog {
     /// Call this between protecting pages and reading them. A device that was already writing to
     /// one will not dirty it again.
     pub fn await_device_writes(&self) -> Result<(), Error> {
-        Ok(self.vmm.await_device_writes()?)
+        let ticket = self.disks.request();
+        while !self.disks.is_passed(ticket) {
+            self.disks.wait(ticket, Duration::from_secs(1))?;
+        }
+        Ok(())
     }
 
     /// Every page dirtied since it was last protected.

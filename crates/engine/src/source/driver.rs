@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use decant_api::{BrownoutMiss, Fate, Milestone, Phase, Postcopy};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use decant_api::{BrownoutMiss, Fate, Milestone, Phase, Postcopy, StallCause};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::{MAX_STATE_BYTES, ToDestination};
 
 use super::dialer::{Dialer, Input};
+use super::disk_barrier::{DiskBarrier, Waits};
 use super::outbox::Outbox;
 use super::pool::Control;
 use super::throttle::Throttle;
@@ -25,6 +27,12 @@ const SILENT_PAUSE: Duration = Duration::from_secs(1);
 /// It also resumes after this long, however well the destination answers.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
+/// The move fails when one drain of the guest's disks has taken this long.
+const DISK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The throttle is lifted when the move has been unable to send for this long, plus two RTTs.
+const LIFT_THROTTLE_AFTER: Duration = Duration::from_millis(100);
+
 /// How often a queued move asks whether its turn has come.
 const QUEUE_POLL: Duration = Duration::from_millis(5);
 
@@ -33,9 +41,11 @@ pub struct Driver {
     step: Step,
     guest: Option<Guest>,
     outbox: Option<Arc<Outbox>>,
+    /// `None` if an earlier agent ran precopy.
+    disks: Option<Arc<DiskBarrier>>,
     throttle: Arc<Throttle>,
     dialer: Arc<Dialer>,
-    inputs: crossbeam_channel::Receiver<Input>,
+    inputs: Receiver<Input>,
     silence: Silence,
     transfer_rate: TransferRate,
     control: Option<Control>,
@@ -44,10 +54,16 @@ pub struct Driver {
     is_copying: bool,
     precopied: bool,
     is_stalled: bool,
+    /// Since when another move has kept this one off the link.
+    held_since: Option<Instant>,
     /// What the destination has told.
     loaded: bool,
     running: bool,
     paused_at: Option<Instant>,
+    /// Whether this agent or an earlier one may have asked the VMM to pause.
+    may_be_paused: bool,
+    /// The outcome of a resume that the VMM has yet to answer.
+    resuming: Option<Receiver<Result<(), Error>>>,
     /// Why there is no session.
     last_trouble: Option<Error>,
     /// Why the attempt ended.
@@ -61,6 +77,7 @@ impl Driver {
         step: Step,
         guest: Option<Guest>,
         outbox: Option<Outbox>,
+        disks: Option<Arc<DiskBarrier>>,
     ) -> Self {
         let (inbox, inputs) = crossbeam_channel::unbounded();
         let vmm = guest.as_ref().map(|guest| guest.vmm.clone());
@@ -71,6 +88,7 @@ impl Driver {
             step,
             guest,
             outbox: outbox.map(Arc::new),
+            disks,
             inputs,
             silence: Silence::new(),
             transfer_rate: TransferRate::new(Instant::now()),
@@ -80,9 +98,12 @@ impl Driver {
             is_copying: false,
             precopied: false,
             is_stalled: false,
+            held_since: None,
             loaded: false,
             running: false,
             paused_at: None,
+            may_be_paused: false,
+            resuming: None,
             last_trouble: None,
             cause: Error::Restarted,
         }
@@ -93,6 +114,7 @@ impl Driver {
         if self.step.is_over() && self.guest.is_none() {
             return self.conclude();
         }
+        self.may_be_paused = true;
         crate::spawn("source", move || {
             self.apply(Event::Restarted { guest: self.guest.is_some() });
             self.run();
@@ -162,7 +184,12 @@ impl Driver {
     /// Looks for what no thread reports: requests, the guest's death, and the passing of time.
     fn check(&mut self) {
         let silence = self.silence.update(self.dialer.progress.take());
-        self.is_stalled = self.this.show_silence(silence);
+        let disk_wait = self.check_disks();
+        self.is_stalled = match disk_wait > silence {
+            true => self.this.show_stall(disk_wait, Some(self.disk_wait_cause())),
+            false => self.this.show_silence(silence),
+        };
+        self.lift_throttle_if_blocked(silence.max(disk_wait));
         if let Some(rate) =
             self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now())
         {
@@ -196,6 +223,46 @@ impl Driver {
         if !self.is_guest_alive() {
             self.suffer(Event::GuestExited, decant_vmm::Error::Exited.into());
         }
+    }
+
+    /// Ends the move if the guest's disks fail or hang. Gives the length of the drain under way.
+    fn check_disks(&mut self) -> Duration {
+        let Some(disks) = self.disks.as_ref().filter(|_| self.step == Step::Precopy) else {
+            return Duration::ZERO;
+        };
+        let Waits { current, longest, total } = match disks.check() {
+            Ok(waits) => waits,
+            Err(error) => {
+                self.fail(error);
+                return Duration::ZERO;
+            }
+        };
+        self.this.figures(|figures| {
+            figures.disk_wait_us = total.as_micros() as u64;
+            figures.longest_disk_wait_us = longest.as_micros() as u64;
+        });
+        if current > DISK_TIMEOUT {
+            let hung = self.vmm_stop_reason().map(|reason| Error::VmmHung(current, reason));
+            self.fail(hung.unwrap_or(Error::DiskHung(current)));
+        }
+        current
+    }
+
+    fn disk_wait_cause(&self) -> StallCause {
+        if self.vmm_stop_reason().is_some() { StallCause::Vmm } else { StallCause::Disks }
+    }
+
+    fn vmm_stop_reason(&self) -> Option<String> {
+        self.guest.as_ref()?.vmm.stop_reason()
+    }
+
+    /// Slowing the guest gains nothing while its pages cannot be sent.
+    fn lift_throttle_if_blocked(&mut self, without_progress: Duration) {
+        let flow = &self.dialer.flow;
+        self.held_since = flow.is_held().then(|| self.held_since.unwrap_or_else(Instant::now));
+        let held = self.held_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let blocked = without_progress.max(held);
+        self.throttle.set_lifted(blocked > LIFT_THROTTLE_AFTER + 2 * flow.min_rtt());
     }
 
     fn advance(&mut self) {
@@ -289,10 +356,14 @@ impl Driver {
     fn apply(&mut self, event: Event) {
         let (step, action) = self.step.on(event);
         self.step = step;
+        if step.is_over() {
+            // First, since whatever follows may wait for the VMM.
+            self.throttle.end();
+        }
         self.this.record(record::Step::Source(step), self.guest.as_ref());
         let acted = match (action, self.guest.clone()) {
             (Some(Action::Pause), Some(guest)) => self.pause(&guest),
-            (Some(Action::Resume), Some(guest)) => guest.resume(&self.this),
+            (Some(Action::Resume), Some(guest)) => self.resume(guest),
             // This waits for `finish`, to let the outcome be known first.
             (Some(Action::Kill), _) | (None, _) | (_, None) => Ok(()),
         };
@@ -306,7 +377,8 @@ impl Driver {
     fn pause(&mut self, guest: &Guest) -> Result<(), Error> {
         self.this.set_phase(Phase::Handover);
         self.this.mark(Milestone::Paused);
-        self.paused_at = Some(Instant::now());
+        let _watch = show_stall_until_dropped(self.this.clone());
+        (self.paused_at, self.may_be_paused) = (Some(Instant::now()), true);
         // No sooner, since whatever the guest writes from here on lengthens the pause.
         self.throttle.end();
         guest.vmm.pause()?;
@@ -322,6 +394,23 @@ impl Driver {
         Ok(())
     }
 
+    /// A VMM that does not answer cannot keep the move from ending: the outcome is then told first.
+    fn resume(&mut self, guest: Guest) -> Result<(), Error> {
+        if !self.may_be_paused {
+            return if guest.vmm.is_alive() {
+                Ok(())
+            } else {
+                Err(decant_vmm::Error::Exited.into())
+            };
+        }
+        let (this, (done, resuming)) = (self.this.clone(), crossbeam_channel::bounded(1));
+        crate::spawn("resume", move || _ = done.send(guest.resume(&this)));
+        resuming.recv_timeout(silence::STALL).unwrap_or_else(|_| {
+            self.resuming = Some(resuming);
+            Ok(())
+        })
+    }
+
     fn tell(&self) {
         if let Some(control) = &self.control {
             control.tell(ToDestination::Step(self.step, None));
@@ -329,12 +418,12 @@ impl Driver {
     }
 
     fn finish(mut self) {
-        self.throttle.end();
         self.conclude();
         // Once precopy's threads have stopped, no scan can hide a write from the next attempt.
         if let Some(outbox) = &self.outbox {
             outbox.close();
         }
+        self.disks.iter().for_each(|disks| disks.close());
         if let Some(precopy) = self.precopy.take() {
             precopy.join().expect("precopy panicked");
         }
@@ -349,6 +438,8 @@ impl Driver {
         match (self.step, &self.guest) {
             (Step::Completed | Step::Lost, Some(guest)) => guest.vmm.kill(),
             (Step::Stayed, Some(guest)) => {
+                // Resuming fails only if the VMM exits, which the agent finds out by itself.
+                _ = self.resuming.take().map(|resuming| resuming.recv());
                 guest.restore();
                 self.this.set_custody(Custody::Running);
             }
@@ -400,6 +491,17 @@ impl Driver {
     fn outbox(&self) -> &Arc<Outbox> {
         self.outbox.as_ref().expect("an attempt that has not been committed has its outbox")
     }
+}
+
+/// Shows a stall on the VMM in the status, for a driver that is about to wait for the VMM.
+fn show_stall_until_dropped(this: Move) -> Sender<()> {
+    let (began, (watch, dropped)) = (Instant::now(), crossbeam_channel::bounded(0));
+    crate::spawn("stall", move || {
+        while dropped.recv_timeout(10 * TICK) == Err(RecvTimeoutError::Timeout) {
+            this.show_stall(began.elapsed(), Some(StallCause::Vmm));
+        }
+    });
+    watch
 }
 
 /// Waits for the move's turn on the link, with its guest untracked. Says if it is still wanted.

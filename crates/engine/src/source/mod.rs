@@ -14,6 +14,7 @@
 mod deltas;
 mod dialer;
 mod dirty_log;
+mod disk_barrier;
 mod driver;
 pub mod held;
 mod outbox;
@@ -36,6 +37,7 @@ use decant_api::agent::Outgoing;
 use decant_protocol::handover::source::Step;
 
 use self::dirty_log::DirtyLog;
+use self::disk_barrier::DiskBarrier;
 use self::driver::Driver;
 use self::outbox::Outbox;
 use self::reader::Reader;
@@ -46,13 +48,15 @@ pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move,
     // First, so that a successor undoes the tracking even if there is no record yet.
     let step = record::Step::Source(Step::Precopy);
     guest.witness(outgoing.attempt.epoch, step);
-    let outbox =
-        Outbox::new(Reader::new(&guest, host.settings.zero_pages)?, DirtyLog::new(&guest)?);
+    let disks = Arc::new(DiskBarrier::new(guest.vmm.clone()));
+    let reader = Reader::new(&guest, host.settings.zero_pages)?;
+    let outbox = Outbox::new(reader, DirtyLog::new(&guest, disks.clone())?);
     let record =
         Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
     let this = host.admit(record, step, &guest).inspect_err(|_| guest.restore())?;
     this.mark(Milestone::Started);
-    let driver = Driver::new(host, this.clone(), Step::Precopy, Some(guest), Some(outbox));
+    let driver =
+        Driver::new(host, this.clone(), Step::Precopy, Some(guest), Some(outbox), Some(disks));
     this.span().in_scope(|| crate::spawn("source", move || driver.run()));
     Ok(this)
 }
@@ -68,6 +72,6 @@ pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
         let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
         outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
     });
-    let driver = Driver::new(host, this.clone(), step, guest, outbox);
+    let driver = Driver::new(host, this.clone(), step, guest, outbox, None);
     this.span().in_scope(|| driver.restart());
 }

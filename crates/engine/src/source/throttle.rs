@@ -1,4 +1,4 @@
-//! The leaving guest's throttle. Precopy sets it, the driver ends it, and the figures show it.
+//! The leaving guest's throttle. Precopy sets it, the driver lifts and ends it, and the figures show it.
 
 use std::sync::Arc;
 
@@ -9,38 +9,60 @@ use crate::{Error, Move};
 
 pub struct Throttle {
     this: Move,
+    /// Never held over a call to the VMM, so that nothing can delay [`end`](Self::end).
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     /// `None` once the throttle has been ended.
     vmm: Option<Arc<dyn Vmm>>,
     active: Option<decant_vmm::Throttle>,
+    /// What precopy asks for.
+    percent: u8,
+    is_lifted: bool,
 }
 
 impl Throttle {
     pub fn new(this: Move, vmm: Option<Arc<dyn Vmm>>) -> Self {
-        Self { this, state: Mutex::new(State { vmm, active: None }) }
+        Self { this, state: Mutex::new(State { vmm, ..State::default() }) }
     }
 
     /// Keeps the guest stopped for `percent` of the time. After [`end`](Self::end) it does nothing.
     pub fn set(&self, percent: u8) -> Result<(), Error> {
-        let State { vmm: Some(vmm), active } = &mut *self.state.lock() else { return Ok(()) };
-        match (&active, percent) {
-            (_, 0) => *active = None,
-            (Some(active), _) => active.set(percent),
-            (None, _) => *active = Some(vmm.throttle(percent)?),
-        }
-        self.this.figures(|figures| {
-            figures.throttle_percent = percent;
-            figures.peak_throttle_percent = figures.peak_throttle_percent.max(percent);
+        let unstarted = {
+            let state = self.state.lock();
+            state.vmm.clone().filter(|_| percent > 0 && state.active.is_none())
+        };
+        let started = unstarted.map(|vmm| vmm.throttle(0)).transpose().inspect_err(|error| {
+            self.this.figures(|figures| figures.throttle_refusal = Some(error.to_string()));
+        })?;
+        self.change(|state| {
+            if state.vmm.is_some() {
+                (state.active, state.percent) = (started.or(state.active.take()), percent);
+            }
         });
         Ok(())
     }
 
+    /// While it is lifted the guest runs at full speed, whatever precopy asks for.
+    pub fn set_lifted(&self, is_lifted: bool) {
+        self.change(|state| state.is_lifted = is_lifted);
+    }
+
     /// Lets the guest run at full speed for the rest of this move.
     pub fn end(&self) {
-        *self.state.lock() = State { vmm: None, active: None };
-        self.this.figures(|figures| figures.throttle_percent = 0);
+        self.change(|state| *state = State::default());
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        change(&mut state);
+        let percent = if state.is_lifted { 0 } else { state.percent };
+        state.active.iter().for_each(|active| active.set(percent));
+        self.this.figures(|figures| {
+            figures.throttle_percent = percent;
+            figures.peak_throttle_percent = figures.peak_throttle_percent.max(percent);
+        });
     }
 }

@@ -3,6 +3,7 @@
 
 mod crowds;
 mod deltas;
+mod disks;
 mod floods;
 mod guest;
 mod handover;

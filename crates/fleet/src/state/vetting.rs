@@ -108,7 +108,7 @@ fn vet_migration(view: &mut Migration, reporter: &String) -> Result<(), Flaw> {
     }
     let message = view.failure.as_mut().map(|failure| &mut failure.message);
     let texts = message.into_iter().chain(&mut view.hindrance).chain(&mut view.figures.switchover);
-    texts.for_each(make_printable);
+    texts.chain(&mut view.figures.throttle_refusal).for_each(make_printable);
     view.timeline.truncate(MAX_ITEMS);
     view.figures.rounds.truncate(MAX_ITEMS);
     view.streams.truncate(MAX_STREAMS);

@@ -110,6 +110,7 @@ fn migration(phase: Phase) -> Migration {
         failure: None,
         hindrance: None,
         stalled_s: None,
+        stall_cause: None,
         timeline: Vec::new(),
         figures: Default::default(),
         streams: Vec::new(),

@@ -89,8 +89,12 @@ impl Vmm for Client {
     }
 
     fn await_device_writes(&self) -> Result<(), Error> {
-        // The protocol allows no writes but those that tracking sees.
         Ok(())
+    }
+
+    /// The protocol allows no writes but those that tracking sees.
+    fn has_untracked_writes(&self) -> bool {
+        false
     }
 
     fn kill(&self) {

@@ -231,7 +231,7 @@ impl Vmm for Qemu {
     /// not. FUSE and CIFS may read that way whatever a disk's `cache` says, so every disk counts.
     /// QEMU has no command to wait for its disks, but does so before any transaction.
     fn await_device_writes(&self) -> Result<(), Error> {
-        if self.has_disks.get() == Some(&false) {
+        if !self.has_untracked_writes() {
             return Ok(());
         }
         self.talk("wait for its disks", |monitor| {
@@ -244,6 +244,10 @@ impl Vmm for Qemu {
             }
             monitor.call("transaction", json!({ "actions": [] })).map(drop)
         })
+    }
+
+    fn has_untracked_writes(&self) -> bool {
+        self.has_disks.get() != Some(&false)
     }
 
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {

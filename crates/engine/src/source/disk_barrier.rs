@@ -1,0 +1,211 @@
+//! Orders reads of guest RAM after the disk reads that were in flight when it was write-protected.
+//!
+//! A direct read pins its buffer when it is submitted, which dirties the page, and fills the buffer
+//! later, which does not. So protect a chunk, [`request`](DiskBarrier::request) a ticket, and read
+//! the chunk only when that ticket has passed: a drain that *began* after the request has *ended*.
+//!
+//! Only the barrier's own thread calls the VMM, so a hung disk blocks no other thread, and one drain
+//! serves every ticket that was requested before it began.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_vmm::Vmm;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::Error;
+
+/// One move's barrier. Dropping it ends its thread, once any call to the VMM has returned.
+pub struct DiskBarrier(Arc<Shared>);
+
+/// The number of the drain that its holder waits for. A later ticket covers every earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// How long the drains have taken. One that is under way counts towards all three.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waits {
+    pub current: Duration,
+    pub longest: Duration,
+    pub total: Duration,
+}
+
+struct Shared {
+    vmm: Arc<dyn Vmm>,
+    state: Mutex<State>,
+    /// For the barrier's thread.
+    requested: Condvar,
+    /// For the holders of tickets.
+    drained: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest ticket that was given out, and the latest that has passed.
+    requested: Ticket,
+    passed: Ticket,
+    /// When drain `passed + 1` began, while it lasts.
+    draining_since: Option<Instant>,
+    /// Of the drains that have ended.
+    waits: Waits,
+    failure: Option<decant_vmm::Error>,
+    is_closed: bool,
+}
+
+impl DiskBarrier {
+    pub fn new(vmm: Arc<dyn Vmm>) -> Self {
+        let (requested, drained) = Default::default();
+        Self(Arc::new(Shared { vmm, state: Mutex::default(), requested, drained }))
+    }
+
+    /// Never blocks. The ticket of a VMM that has no disks has passed already.
+    pub fn request(&self) -> Ticket {
+        if !self.0.vmm.has_untracked_writes() {
+            return Ticket::default();
+        }
+        let mut state = self.0.state.lock();
+        if state.requested == Ticket::default() {
+            let shared = self.0.clone();
+            crate::spawn("disks", move || shared.serve());
+        }
+        // A drain that is under way began too early for this caller.
+        state.requested = Ticket(state.passed.0 + 1 + u64::from(state.draining_since.is_some()));
+        self.0.requested.notify_one();
+        state.requested
+    }
+
+    /// Whether the pages that were protected before `ticket` was requested may be read.
+    pub fn is_passed(&self, ticket: Ticket) -> bool {
+        ticket == Ticket::default() || ticket <= self.0.state.lock().passed
+    }
+
+    /// Says whether `ticket` passed within `timeout`. Fails if it never will.
+    pub fn wait(&self, ticket: Ticket, timeout: Duration) -> Result<bool, Error> {
+        let mut state = self.0.state.lock();
+        let is_waiting = |state: &mut State| state.passed < ticket && !state.is_closed;
+        self.0.drained.wait_while_for(&mut state, is_waiting, timeout);
+        match (ticket <= state.passed, state.is_closed) {
+            (false, true) => Err(state.failure.clone().map_or(Error::Cancelled, Error::from)),
+            (is_passed, _) => Ok(is_passed),
+        }
+    }
+
+    /// For the driver, which alone decides when a drain has taken too long. Fails if one has failed.
+    pub fn check(&self) -> Result<Waits, Error> {
+        let state = self.0.state.lock();
+        state.failure.clone().map_or(Ok(state.waits_until_now()), |error| Err(error.into()))
+    }
+
+    /// Fails every wait for a ticket that has not passed, now and later.
+    pub fn close(&self) {
+        self.0.state.lock().is_closed = true;
+        self.0.requested.notify_one();
+        self.0.drained.notify_all();
+    }
+}
+
+impl Drop for DiskBarrier {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Shared {
+    fn serve(&self) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            if state.requested <= state.passed {
+                self.requested.wait(&mut state);
+                continue;
+            }
+            state.draining_since = Some(Instant::now());
+            let drained = MutexGuard::unlocked(&mut state, || self.vmm.await_device_writes());
+            state.waits = Waits { current: Duration::ZERO, ..state.waits_until_now() };
+            state.draining_since = None;
+            match drained {
+                Ok(()) => state.passed.0 += 1,
+                Err(error) => (state.failure, state.is_closed) = (Some(error), true),
+            }
+            self.drained.notify_all();
+        }
+    }
+}
+
+impl State {
+    fn waits_until_now(&self) -> Waits {
+        let current = self.draining_since.map_or(Duration::ZERO, |since| since.elapsed());
+        Waits {
+            current,
+            longest: self.waits.longest.max(current),
+            total: self.waits.total + current,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crossbeam_channel::{Receiver, Sender, bounded};
+    use decant_vmm::{Attachment, Error as VmmError};
+
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    /// Announces each drain, and ends it with the outcome that the test sends.
+    struct Disks {
+        began: Sender<()>,
+        outcomes: Receiver<Result<(), VmmError>>,
+    }
+
+    impl Vmm for Disks {
+        fn await_device_writes(&self) -> Result<(), VmmError> {
+            self.began.send(()).unwrap();
+            self.outcomes.recv().unwrap()
+        }
+        fn attachment(&self) -> Attachment<'_> {
+            unreachable!()
+        }
+        fn pause(&self) -> Result<(), VmmError> {
+            unreachable!()
+        }
+        fn save(&self) -> Result<Vec<u8>, VmmError> {
+            unreachable!()
+        }
+        fn load(&self, _: &[u8]) -> Result<(), VmmError> {
+            unreachable!()
+        }
+        fn resume(&self) -> Result<(), VmmError> {
+            unreachable!()
+        }
+        fn has_run(&self) -> Result<bool, VmmError> {
+            unreachable!()
+        }
+        fn throttle(&self, _: u8) -> Result<decant_vmm::Throttle, VmmError> {
+            unreachable!()
+        }
+        fn kill(&self) {}
+        fn is_alive(&self) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn tickets_taken_during_a_drain_share_the_next_and_a_failure_passes_none() {
+        let ((began, has_begun), (end, outcomes)) = (bounded(0), bounded(0));
+        let barrier = DiskBarrier::new(Arc::new(Disks { began, outcomes }));
+        let first = barrier.request();
+        has_begun.recv().unwrap();
+        let late = [barrier.request(), barrier.request()];
+        end.send(Ok(())).unwrap();
+        has_begun.recv().unwrap();
+        assert!(barrier.is_passed(first) && !barrier.wait(late[0], Duration::ZERO).unwrap());
+        end.send(Ok(())).unwrap();
+        assert!(barrier.wait(late[0], LONG).unwrap() && barrier.is_passed(late[1]));
+
+        let last = barrier.request();
+        has_begun.recv().unwrap();
+        end.send(Err(VmmError::Exited)).unwrap();
+        assert!(matches!(barrier.wait(last, LONG), Err(Error::Vmm(VmmError::Exited))));
+        assert!(barrier.check().is_err() && !barrier.is_passed(barrier.request()));
+    }
+}
