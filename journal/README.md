@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found, and a bar that is not met.
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
+- [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).

@@ -58,6 +58,6 @@ have started.
   stream was watched by nobody, and the move hung. `postcopy_finishes_on_the_urgent_connection_alone` caught it. The watchdog now also watches blocked writers.
 - A second reader found [three faults with peers of the first release](independent-check.md).
 - The engine's tests began to fail on a loaded machine, and we blamed the flood tests. They failed without those too. With a process for each test, 266 of 268
-  runs passed, and the other two were a race in one test's tap. All the guests in one process share one mmap lock, so four tests now run at a time.
+  runs passed, and the other two were a race in one test's tap. All the guests in one process share one mmap lock, so four tests ran at a time, until [each got a process](engine-tests.md).
 
 Left: stalled streams are found one at a time, 0.3 to 0.6 s each.

@@ -19,10 +19,7 @@ use crate::peer::{Peer, hello, label};
 /// How many callers the stream port keeps before it hangs up on one.
 const LOBBY: usize = 512;
 
-/// Also waits for other tests to end: a caller has only seconds for its greeting, and thousands of
-/// threads slow everything in the process.
 fn allow_many_sockets() {
-    crate::seats::take_all();
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }

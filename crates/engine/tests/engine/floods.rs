@@ -1,8 +1,7 @@
 //! A peer that has the ticket repeats a message, while the thread that acts on it is busy.
 
-use std::process::Command;
 use std::sync::Arc;
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use decant_api::{Phase, Postcopy};
 use decant_engine::Settings;
@@ -20,19 +19,6 @@ use crate::peer::Peer;
 
 const FLOOD_BYTES: usize = 64 << 20;
 const MAX_GROWTH_KIB: u64 = 16 << 10;
-
-/// Runs the calling test again in a process of its own, so that no other test's memory counts.
-fn alone(test: impl FnOnce()) {
-    const VARIABLE: &str = "DECANT_TEST_ALONE";
-    if env::var_os(VARIABLE).is_some() {
-        return test();
-    }
-    let mut command = Command::new(env::current_exe().unwrap());
-    command.env(VARIABLE, "1").args(["--exact", thread::current().name().unwrap()]);
-    let output = command.output().unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(text.contains("ok. 1 passed"), "{text}");
-}
 
 /// Each host's driver stops for good at its first change of phase.
 fn with_stuck_drivers() -> Pair {
@@ -86,34 +72,32 @@ fn zeros(span: Span) -> Vec<u8> {
 
 #[test]
 fn a_source_cannot_fill_memory_with_device_state() {
-    alone(|| flood_the_destination_with(&ToDestination::State(vec![1; 500_000])));
+    flood_the_destination_with(&ToDestination::State(vec![1; 500_000]));
 }
 
 #[test]
 fn a_source_cannot_fill_memory_with_steps() {
-    alone(|| flood_the_destination_with(&ToDestination::Step(source::Step::Precopy, None)));
+    flood_the_destination_with(&ToDestination::Step(source::Step::Precopy, None));
 }
 
 #[test]
 fn a_source_cannot_fill_memory_with_requests_to_allocate() {
-    alone(|| flood_the_destination_with(&ToDestination::Allocate(vec![Span::new(0, PAGES)])));
+    flood_the_destination_with(&ToDestination::Allocate(vec![Span::new(0, PAGES)]));
 }
 
 #[test]
 fn a_source_cannot_fill_memory_with_pages_that_have_arrived_already() {
-    alone(|| flood_the_destination(Kind::Pages, Round::FINAL, &zeros(Span::page(0))));
+    flood_the_destination(Kind::Pages, Round::FINAL, &zeros(Span::page(0)));
 }
 
 #[test]
 fn a_destination_cannot_fill_memory_with_steps() {
-    alone(|| {
-        let pair = with_stuck_drivers();
-        let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
-        let session = 2 + usize::from(pair.attempt.goals.streams);
-        let mut peers: Vec<_> = connections.iter().take(session).collect();
-        let (_, control) = peers.remove(0);
-        let step = message::encode(&ToSource::Step(destination::Step::Receiving, None));
-        let frame = control.seal(Kind::Message, Round(0), &step);
-        assert_takes_no_memory(control, &frame);
-    });
+    let pair = with_stuck_drivers();
+    let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+    let session = 2 + usize::from(pair.attempt.goals.streams);
+    let mut peers: Vec<_> = connections.iter().take(session).collect();
+    let (_, control) = peers.remove(0);
+    let step = message::encode(&ToSource::Step(destination::Step::Receiving, None));
+    let frame = control.seal(Kind::Message, Round(0), &step);
+    assert_takes_no_memory(control, &frame);
 }

@@ -1,5 +1,12 @@
 //! Two real engines, real memory and real sockets in one process, with a tap on the wire between
 //! them that can hold any frame. Creating a userfaultfd needs root.
+//!
+//! Each test has a process of its own. In a shared one, every guest and engine would wait for one
+//! mmap lock, for longer than the engine's timeouts, and tests would meet faults that they did not ask for.
+
+// This replaces `#[test]` in every module.
+#[macro_use(test)]
+extern crate test_fork;
 
 mod crowds;
 mod deltas;
@@ -17,5 +24,4 @@ mod peer;
 mod progress;
 mod ram_file;
 mod revocation;
-mod seats;
 mod wiretap;

@@ -49,8 +49,11 @@ impl Pair {
         source: impl Fn(&mut Settings),
         destination: impl Fn(&mut Settings),
     ) -> Self {
-        abort_if_an_engine_panics();
-        crate::seats::take_one();
+        static ONCE: Once = Once::new();
+        ONCE.call_once(|| {
+            abort_if_an_engine_panics();
+            abort_if_the_test_hangs();
+        });
         let home = tempfile::tempdir_in("/dev/shm").unwrap();
         let engine = |name: &str, adjust: &dyn Fn(&mut Settings)| {
             let (listen, records) = (loopback(0), home.path().join(name));
@@ -151,16 +154,22 @@ impl Pair {
 
 /// As in an agent. Otherwise only the thread would end, and the test might pass without it.
 fn abort_if_an_engine_panics() {
-    static ONCE: Once = Once::new();
-    ONCE.call_once(|| {
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            if panic.location().is_some_and(|at| !at.file().contains("tests/")) {
-                _ = writeln!(std::io::stderr(), "an engine {panic}");
-                std::process::abort();
-            }
-        }));
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if panic.location().is_some_and(|at| !at.file().contains("tests/")) {
+            _ = writeln!(std::io::stderr(), "an engine {panic}");
+            std::process::abort();
+        }
+    }));
+}
+
+/// A test that reads a page which never comes would wait for ever.
+fn abort_if_the_test_hangs() {
+    std::thread::spawn(|| {
+        std::thread::sleep(Duration::from_secs(300));
+        _ = writeln!(std::io::stderr(), "the test has not ended after five minutes");
+        std::process::abort();
     });
 }
 
