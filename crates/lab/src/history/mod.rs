@@ -164,13 +164,13 @@ impl History {
         !self.harms(host).any(|harm| matches!(harm, Crashed | SwitchedOff | AgentDown | Frozen))
     }
 
-    /// Whether others can reach a host's agent.
+    /// Whether the controller can reach a host's agent.
     pub fn is_reachable(&self, host: &str) -> bool {
         let outages = || self.outages.iter().filter(|outage| outage.host == host);
         let is_shut_out = |block: &Outage| {
             block.harm == Harm::NoConnect
                 && block.until.is_infinite()
-                && outages().any(|it| it.closes_connections() && it.until > block.from)
+                && outages().any(|it| it.disconnects_controller() && it.until > block.from)
         };
         self.is_awake(host)
             && !self.harms(host).any(|harm| *harm == Harm::Cut)
@@ -201,9 +201,10 @@ impl History {
 }
 
 impl Outage {
-    /// Whether the host may be left with no connection, so that it needs new ones afterwards.
-    pub fn closes_connections(&self) -> bool {
-        /// An agent gives up a connection that is silent for 3 s, and TCP's backoff adds to a gap.
+    /// Whether the controller may need a new connection to the host afterwards. This says nothing
+    /// of a migration's connections, which must outlast any silence within the grace.
+    fn disconnects_controller(&self) -> bool {
+        /// It gives up a connection that is silent for 3 s, and TCP's backoff adds to a gap.
         const SURVIVABLE: Seconds = 2.0;
         match self.harm {
             Harm::Crashed | Harm::SwitchedOff | Harm::AgentDown | Harm::Reset => true,

@@ -115,7 +115,7 @@ fn wind_up(
     ending: &Ending,
     violations: &mut Vec<Violation>,
 ) -> Result<()> {
-    let deadline = clock::now() + testbed.fleet.grace_ms as f64 / 1e3 + WINDING_UP;
+    let deadline = clock::now() + testbed.fleet.grace() + WINDING_UP;
     if *ending == Ending::Unfinished {
         // Calling the drain off would end its migrations for it.
         violations.extend(verdict::overdue(&testbed.fleet, &testbed.log.read(), clock::now()));

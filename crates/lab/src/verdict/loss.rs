@@ -9,7 +9,7 @@ use std::ops::Range;
 use decant_api::{FailureKind, Fate};
 
 use super::Violation;
-use super::silence::{SILENCE_SLACK, silences};
+use super::silence::{SILENCE_SLACK, gaps, outages, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
@@ -56,10 +56,12 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
         let detail = format!("its only copy, on {}, was thrown away", last.hello.host);
         return Some(Violation::new(3, name, detail));
     }
-    let grace = fleet.grace_ms as f64 / 1e3;
+    let [arrival, departure] = &handovers;
+    let outlasts_grace = |silence: Seconds| silence > fleet.grace() - SILENCE_SLACK;
     if struck
         || starved(fleet, history, vm, last)
-        || handovers.iter().flatten().any(|it| longest_silence(history, it) > grace - SILENCE_SLACK)
+        || arrival.iter().any(|it| outlasts_grace(silence_at_destination(fleet, history, it)))
+        || departure.iter().any(|it| outlasts_grace(silence_at_source(fleet, history, it)))
     {
         return None;
     }
@@ -128,7 +130,7 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     let since = asleep
         .filter(|it| it.from < handover.span.end)
         .fold(crash.from, |since, it| since.max(it.until));
-    let limit = since + fleet.grace_ms as f64 / 1e3 + KILLING;
+    let limit = since + fleet.grace() + KILLING;
     (since.is_finite() && handover.span.end > limit).then(|| {
         Violation::new(
             4,
@@ -158,10 +160,21 @@ fn departure<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
     })
 }
 
-/// The longest time, reaching into the handover, for which its hosts could not hear each other.
-fn longest_silence(history: &History, handover: &Handover) -> Seconds {
-    let stretches = silences(history, handover.hosts);
-    let reaching =
-        stretches.iter().filter(|it| it.start < handover.span.end && it.end > handover.span.start);
-    reaching.map(|stretch| stretch.end - stretch.start).fold(0.0, f64::max)
+/// The longest silence, reaching into the handover, that could leave its source in doubt.
+fn silence_at_source(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
+    let silences = silences(history, handover.hosts, fleet.grace());
+    let reaching = silences.iter().filter(|it| it.end > handover.span.start);
+    reaching.map(|silence| silence.end - silence.start).fold(0.0, f64::max)
+}
+
+/// The longest silence that the destination's agent can have counted before its guest died.
+/// Time in which that agent was down or frozen is left out, since the source still has the pages.
+fn silence_at_destination(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
+    let Handover { hosts, span } = handover;
+    let asleep = outages(history, &[hosts[1]], &[Harm::AgentDown, Harm::Frozen]);
+    let counted = silences(history, *hosts, fleet.grace()).into_iter().map(|silence| {
+        let within = silence.start.max(span.start)..silence.end.min(span.end);
+        gaps(within, asleep.clone()).iter().sum()
+    });
+    counted.fold(0.0, f64::max)
 }

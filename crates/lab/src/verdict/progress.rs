@@ -1,7 +1,7 @@
 //! Promise 8: every move ends, and a guest that waits for a page gets it.
 //!
-//! The promise names no time. So the limits here are ones that only a hang can reach: a fixed part
-//! for timeouts, and the time to send all the fleet's memory three times over its slowest link.
+//! The promise names no time. So the limits here are ones that only a hang or a crawl can reach: a
+//! fixed part for timeouts, and the time to send far more than is needed over the slowest link.
 
 use std::ops::Range;
 
@@ -9,19 +9,25 @@ use decant_api::{Migration, Milestone};
 
 use super::Violation;
 use super::loss::KILLING;
-use super::silence::silences;
+use super::silence::{gaps, outages, silences};
 use crate::clock::Seconds;
-use crate::history::{Harm, History};
+use crate::history::{Attempt, Harm, History};
 use crate::workload::Fleet;
 
 /// Enough for two connections to time out one after the other, and to be dialled again.
 const RECOVERY: Seconds = 10.0;
 
+/// The most that a fetched page should find queued ahead of it, however large the guest.
+const QUEUED_MIB: u64 = 16;
+
+/// Above this rate it may be the cores or TCP's windows, not the link, that limit a postcopy.
+const SUSTAINED_GBIT: f64 = 1.0;
+
 /// The migrations that an agent still has under way at `now`, and should have ended.
 ///
 /// Silence is no excuse, since it ends a move after the grace.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
-    let limit = fleet.grace_ms as f64 / 1e3 + KILLING + time_to_send(fleet);
+    let limit = fleet.grace() + KILLING + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
     let violations = attempts.filter_map(|attempt| {
         let Migration { id, vm, source, destination, .. } = attempt.view();
@@ -44,39 +50,57 @@ pub fn left_waiting(fleet: &Fleet, history: &History, name: &str) -> Option<Viol
     let vm = history.vms.get(name)?;
     vm.waits.iter().find_map(|wait| {
         let copy = vm.lineage().rfind(|copy| copy.runs_at(wait.start))?;
-        let Migration { source, destination, .. } = vm.arrival(copy)?.view();
-        let harms = [Harm::Crashed, Harm::Slowed, Harm::Full];
-        let mut excuses = outages(history, &[source, destination], &harms);
-        excuses.extend(silences(history, [source, destination]));
+        let attempt = vm.arrival(copy)?;
         // A thread that was killed in a load seems to stay in it.
         let end = copy.exited.map_or(wait.end, |exited| exited.min(wait.end));
-        let waited = longest_gap(wait.start..end, excuses);
-        (waited > RECOVERY + time_to_send(fleet)).then(|| {
+        let waited = longest_gap(wait.start..end, hindrances(fleet, history, attempt));
+        (waited > RECOVERY + time_to_send(QUEUED_MIB, slowest_gbit(fleet))).then(|| {
+            let destination = &attempt.view().destination;
             let detail = format!("on {destination}, it was left waiting {waited:.0} s for a page");
             Violation::new(8, name, detail)
         })
     })
 }
 
-fn time_to_send(fleet: &Fleet) -> Seconds {
-    let mib: u64 = fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
-    let rates = fleet.hosts.iter().flat_map(|host| [Some(host.link_gbit), host.cap_gbit]).flatten();
-    3.0 * (mib << 20) as f64 * 8.0 / (rates.fold(f64::INFINITY, f64::min) * 1e9)
+/// What is wrong with how long a postcopy took, while its hosts lived and pages could pass.
+pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
+    let limit =
+        RECOVERY + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet).min(SUSTAINED_GBIT));
+    history.vms.get(name)?.attempts.iter().find_map(|attempt| {
+        let Migration { id, source, destination, .. } = attempt.view();
+        // With random loss, TCP's rate has little to do with the link's.
+        let is_lossy = |host: &String| fleet.host(host).is_some_and(|host| host.loss > 0.0);
+        let postcopy = attempt.at(Milestone::Postcopy)?..attempt.completed?;
+        let took = longest_gap(postcopy, hindrances(fleet, history, attempt));
+        (took > limit && !is_lossy(source) && !is_lossy(destination)).then(|| {
+            let detail = format!("the postcopy of {id} crawled for {took:.0} s on a working path");
+            Violation::new(8, name, detail)
+        })
+    })
 }
 
-fn outages(history: &History, hosts: &[&String], harms: &[Harm]) -> Vec<Range<Seconds>> {
-    let outages = history.outages.iter();
-    let matching = outages.filter(|it| hosts.contains(&&it.host) && harms.contains(&it.harm));
-    matching.map(|outage| outage.from..outage.until).collect()
+/// When faults kept pages from reaching the destination at the link's rate.
+fn hindrances(fleet: &Fleet, history: &History, attempt: &Attempt) -> Vec<Range<Seconds>> {
+    let hosts = [&*attempt.view().source, &*attempt.view().destination];
+    let mut spans = outages(history, &hosts, &[Harm::Crashed, Harm::Slowed, Harm::Full]);
+    spans.extend(silences(history, hosts, fleet.grace()));
+    spans
+}
+
+fn memory_mib(fleet: &Fleet) -> u64 {
+    fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum()
+}
+
+fn slowest_gbit(fleet: &Fleet) -> f64 {
+    let rates = fleet.hosts.iter().flat_map(|host| [Some(host.link_gbit), host.cap_gbit]).flatten();
+    rates.fold(f64::INFINITY, f64::min)
+}
+
+fn time_to_send(mib: u64, gbit: f64) -> Seconds {
+    (mib << 20) as f64 * 8.0 / (gbit * 1e9)
 }
 
 /// The longest part of `span` that no excuse covers.
-fn longest_gap(span: Range<Seconds>, mut excuses: Vec<Range<Seconds>>) -> Seconds {
-    excuses.sort_by(|a, b| a.start.total_cmp(&b.start));
-    let (mut since, mut longest) = (span.start, 0.0f64);
-    for excuse in excuses {
-        longest = longest.max(excuse.start.min(span.end) - since);
-        since = since.max(excuse.end);
-    }
-    longest.max(span.end - since)
+fn longest_gap(span: Range<Seconds>, excuses: Vec<Range<Seconds>>) -> Seconds {
+    gaps(span, excuses).into_iter().fold(0.0, f64::max)
 }

@@ -4,6 +4,7 @@ use decant_api::{Migration, Milestone, Postcopy};
 use decant_memory::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
+use super::progress::crawled;
 use super::{Ending, Readings, Violation, figures, violations};
 use crate::clock::Seconds;
 use crate::history::{FaultState, History, VmHistory};
@@ -109,6 +110,7 @@ impl Report {
         let Evidence { history, ending, accounts, .. } = &evidence;
         let started = history.drain_started.expect("the drain was asked for");
         let mut violations = violations(fleet, history);
+        violations.extend(fleet.vms.iter().filter_map(|vm| crawled(fleet, history, &vm.name)));
         let found_earlier = evidence.violations.iter().filter(|it| !violations.contains(it));
         violations.extend(found_earlier.cloned().collect::<Vec<_>>());
         let vms = fleet.vms.iter().zip(&evidence.readings);

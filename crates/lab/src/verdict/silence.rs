@@ -1,4 +1,6 @@
-//! When faults kept a migration's two hosts from hearing each other, or pages from passing.
+//! When faults left a migration's two hosts with no connection that could carry pages.
+//!
+//! Only faults count. A connection that an agent chose to close is no excuse for that agent.
 
 use std::ops::Range;
 
@@ -11,36 +13,66 @@ pub const SILENCE_SLACK: Seconds = 1.0;
 
 /// The silences between a source and a destination, in order. Those that nearly touch are one.
 ///
-/// A fault on one connection is no silence. Nor is a block on new connections by itself, but it
-/// prolongs a fault that closed the old ones.
-pub fn silences(history: &History, [source, destination]: [&str; 2]) -> Vec<Range<Seconds>> {
+/// A fault that spares a connection is no silence, and nor is the loss of large packets to the
+/// source. A block on new connections is one only while there are no old ones: after a reset of a
+/// host, the death of an agent, or a silence that outlasted the grace.
+pub fn silences(
+    history: &History,
+    [source, destination]: [&str; 2],
+    grace: Seconds,
+) -> Vec<Range<Seconds>> {
     let outages = history.outages.iter().filter(|it| it.host == source || it.host == destination);
-    let is_silence = |outage: &&Outage| match outage.harm {
-        Harm::AgentDown | Harm::Frozen | Harm::Cut | Harm::Reset => true,
-        Harm::DropLarge => outage.host == destination,
-        _ => false,
+    let spans = |wanted: &dyn Fn(&Outage) -> bool| -> Vec<_> {
+        outages.clone().filter(|it| wanted(it)).map(|it| it.from..it.until).collect()
     };
-    // What a source is sent is small, except when a session begins.
-    let blocks = outages.clone().filter(|it| matches!(it.harm, Harm::NoConnect | Harm::DropLarge));
-    let span = |outage: &Outage| {
-        let blocks = blocks.clone().filter(|_| outage.closes_connections());
-        let prolong = |until: Seconds, block: &Outage| {
-            if block.from < until + SILENCE_SLACK { until.max(block.until) } else { until }
-        };
-        outage.from..blocks.fold(outage.until, prolong)
-    };
-    // A reset that is mended at once must not bridge the gap between two silences.
-    let spans = outages.clone().filter(is_silence).filter_map(|outage| {
-        Some(span(outage)).filter(|span| outage.harm != Harm::Reset || span.end > outage.until)
+    let passes_nothing =
+        |it: &Outage| matches!(it.harm, Harm::AgentDown | Harm::Frozen | Harm::Cut);
+    let silent = merge(spans(&|it| {
+        passes_nothing(it) || (it.harm == Harm::DropLarge && it.host == destination)
+    }));
+    let undialable = merge(spans(&|it| passes_nothing(it) || it.harm == Harm::NoConnect));
+
+    let past_the_grace = silent.iter().filter(|it| it.end - it.start > grace - SILENCE_SLACK);
+    let mut closings = spans(&|it| matches!(it.harm, Harm::AgentDown | Harm::Reset));
+    closings.extend(past_the_grace.cloned());
+    let disconnected = closings.iter().filter_map(|closed| {
+        let is_next = |it: &&Range<_>| it.start < closed.end + SILENCE_SLACK && it.end > closed.end;
+        undialable.iter().find(is_next).map(|block| closed.start..block.end)
     });
-    let mut stretches: Vec<Range<Seconds>> = Vec::new();
+    merge(disconnected.chain(silent).collect())
+}
+
+/// Sorts spans, and joins those that overlap or nearly touch.
+fn merge(mut spans: Vec<Range<Seconds>>) -> Vec<Range<Seconds>> {
+    spans.sort_by(|a, b| a.start.total_cmp(&b.start));
+    let mut merged: Vec<Range<Seconds>> = Vec::new();
     for span in spans {
-        match stretches.last_mut() {
+        match merged.last_mut() {
             Some(last) if span.start < last.end + SILENCE_SLACK => {
                 last.end = last.end.max(span.end)
             }
-            _ => stretches.push(span),
+            _ => merged.push(span),
         }
     }
-    stretches
+    merged
+}
+
+/// When those hosts suffered any of those harms.
+pub fn outages(history: &History, hosts: &[&str], harms: &[Harm]) -> Vec<Range<Seconds>> {
+    let outages = history.outages.iter();
+    let matching = outages.filter(|it| hosts.contains(&&*it.host) && harms.contains(&it.harm));
+    matching.map(|outage| outage.from..outage.until).collect()
+}
+
+/// The lengths of the parts of `span` that lie outside all of `covered`.
+pub fn gaps(span: Range<Seconds>, mut covered: Vec<Range<Seconds>>) -> Vec<Seconds> {
+    covered.sort_by(|a, b| a.start.total_cmp(&b.start));
+    let (mut since, mut gaps) = (span.start, Vec::new());
+    for cover in covered {
+        gaps.push(cover.start.min(span.end) - since);
+        since = since.max(cover.end);
+    }
+    gaps.push(span.end - since);
+    gaps.retain(|&gap| gap > 0.0);
+    gaps
 }

@@ -161,7 +161,7 @@ fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
     assert!(
         lost()
             .harmed("a", Harm::Cut, 25.0, 45.0)
-            .harmed("b", Harm::Frozen, 44.0, 60.0)
+            .harmed("a", Harm::Frozen, 44.0, 60.0)
             .broken()
             .is_empty()
     );
@@ -185,9 +185,69 @@ fn a_block_on_new_connections_is_silence_only_once_the_old_ones_are_closed() {
     assert_eq!(blocked().harmed("a", Harm::Reset, 40.0, 40.1).broken(), [4]);
     assert!(blocked().harmed("a", Harm::Reset, 25.0, 25.1).broken().is_empty());
     assert!(blocked().harmed("a", Harm::AgentDown, 25.0, 25.1).broken().is_empty());
-    assert!(blocked().harmed("a", Harm::Cut, 25.0, 30.0).broken().is_empty());
+    assert_eq!(blocked().harmed("a", Harm::Cut, 25.0, 30.0).broken(), [4]);
+    assert_eq!(blocked().harmed("a", Harm::Frozen, 25.0, 47.0).broken(), [4]);
     let mended = lost().harmed("a", Harm::Reset, 22.0, 22.1);
     assert_eq!(mended.harmed("b", Harm::NoConnect, 24.0, 60.0).broken(), [4]);
+}
+
+#[test]
+fn a_block_that_follows_a_cut_is_silence_if_the_connections_were_reset_in_the_cut() {
+    let lost = || {
+        let cut = Story::until(25.0).harmed("a", Harm::Cut, 25.0, 35.0);
+        cut.harmed("b", Harm::NoConnect, 34.0, 60.0).dies(DESTINATION, 56.0)
+    };
+    assert_eq!(lost().broken(), [4]);
+    assert!(lost().harmed("a", Harm::Reset, 26.0, 26.1).broken().is_empty());
+}
+
+/// The faults of `fault-mtu-and-cut`, `fault-mtu-and-restart` and `fault-cut-within-grace`.
+#[test]
+fn faults_that_leave_a_working_path_within_the_grace_are_no_excuse_together() {
+    let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
+    let wrong_mtu = || lost().harmed("a", Harm::DropLarge, 22.2, 82.2);
+    assert_eq!(wrong_mtu().harmed("b", Harm::Cut, 26.0, 30.0).broken(), [4]);
+    assert_eq!(wrong_mtu().harmed("a", Harm::AgentDown, 26.0, 26.5).broken(), [4]);
+    let blocked = lost().harmed("b", Harm::NoConnect, 22.3, 82.3);
+    assert_eq!(blocked.harmed("b", Harm::Cut, 22.6, 44.6).broken(), [4]);
+}
+
+#[test]
+fn a_guest_may_be_killed_only_once_its_agent_has_waited_out_the_grace() {
+    let killed = |at| Story::until(25.0).dies(DESTINATION, at);
+    assert!(killed(55.0).harmed("a", Harm::Cut, 25.0, FOREVER).broken().is_empty());
+    assert_eq!(killed(35.0).harmed("a", Harm::Cut, 25.0, FOREVER).broken(), [4]);
+    assert_eq!(killed(35.0).harmed("b", Harm::DropLarge, 1.0, FOREVER).broken(), [4]);
+    for asleep in [Harm::Frozen, Harm::AgentDown] {
+        let woken = |killed_at| killed(killed_at).harmed("b", asleep.clone(), 25.0, 65.0);
+        assert_eq!(woken(66.0).broken(), [4]);
+        assert!(woken(95.0).harmed("b", Harm::NoConnect, 60.0, FOREVER).broken().is_empty());
+    }
+}
+
+#[test]
+fn a_postcopy_may_not_crawl_while_pages_could_pass() {
+    let completes = |at| {
+        let mut story = Story::until(30.0);
+        let attempt = &mut story.vm().attempts[0];
+        attempt.marks.push((Milestone::Postcopy, 22.0));
+        attempt.completed = Some(at);
+        story
+    };
+    let crawls = |story: Story| progress::crawled(&story.fleet, &story.history, "vm").is_some();
+    assert!(!crawls(completes(30.0)));
+    assert!(crawls(completes(50.0)));
+    assert!(crawls(completes(50.0).harmed("a", Harm::DropLarge, 22.0, 50.0)));
+    assert!(!crawls(completes(50.0).harmed("a", Harm::Cut, 25.0, 45.0)));
+    assert!(!crawls(completes(50.0).harmed("a", Harm::Slowed, 22.0, FOREVER)));
+}
+
+#[test]
+fn the_limit_on_a_wait_for_one_page_does_not_grow_with_the_guest() {
+    let mut story = Story::until(25.0);
+    story.fleet.vms[0].guest.memory_mib = 1 << 20;
+    story.vm().waits.push(25.0..40.0);
+    assert_eq!(story.broken(), [8]);
 }
 
 #[test]

@@ -119,6 +119,11 @@ struct VmEntry {
 }
 
 impl Fleet {
+    /// How long a host waits for a silent peer after the commit.
+    pub fn grace(&self) -> f64 {
+        self.grace_ms as f64 / 1e3
+    }
+
     /// Reads a fleet file and the guest files that it names.
     pub fn read(path: &Path) -> Result<Self, Invalid> {
         let directory = path.parent().unwrap_or(path);
