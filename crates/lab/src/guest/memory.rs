@@ -23,13 +23,23 @@ const CHUNK_PAGES: u64 = (HUGE_PAGE_BYTES / PAGE_BYTES) as u64;
 /// Pages this far apart share a lock. Only one copy runs at a time, so the locks can be its own.
 const MAX_LOCKS: u64 = 32 * CHUNK_PAGES;
 const MAX_FLAWS_TOLD: u64 = 8;
+/// The bit of a page's version that a toggle inverts, so that the next toggle restores the stamp.
+const TOGGLED: u32 = 1 << 31;
 
 /// What an operation does after checking its page.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Operation {
     Read,
-    Write { lines: usize },
+    Write {
+        lines: usize,
+    },
     Zero,
+    /// Inverts the same lines each time, so that two in a row restore every byte of the page.
+    Toggle {
+        lines: usize,
+    },
+    /// Stores the bytes that the page already holds.
+    Rewrite,
 }
 
 pub struct Memory {
@@ -117,13 +127,27 @@ impl Memory {
         let _exclusive = (operation != Operation::Read).then(|| lock.write());
         let found = self.ledger.get(number);
         self.verify(number, page, &self.seen);
-        let version = found.version.wrapping_add(1);
-        let checksum = match operation {
+        let (next, words) = (found.version.wrapping_add(1), self.random_words());
+        let (version, checksum) = match operation {
             Operation::Read => return found.checksum,
-            Operation::Write { lines } => self.write(number, lines, version, page, random),
+            Operation::Write { lines } => {
+                let changed = wrapping_lines(random.random_range(0..LINES), lines);
+                changed.iter().for_each(|bytes| page.scribble(bytes.clone(), words, random));
+                (next, self.store(number, next, page, changed))
+            }
             Operation::Zero => {
                 self.ram.zero(offset(number)..offset(number + 1));
-                0
+                (next, 0)
+            }
+            Operation::Toggle { lines } => {
+                let first = draw::hash([self.seed(), number, 2]) as usize % LINES;
+                let (changed, version) = (wrapping_lines(first, lines), found.version ^ TOGGLED);
+                changed.iter().for_each(|bytes| page.invert(bytes.clone(), words));
+                (version, self.store(number, version, page, changed))
+            }
+            Operation::Rewrite => {
+                self.ram.write(offset(number), &page.bytes);
+                (found.version, found.checksum)
             }
         };
         let written_ms = wrapping_ms(clock::now());
@@ -170,23 +194,11 @@ impl Memory {
         false
     }
 
-    /// Changes some lines of `page`, which is a copy of that page, and stores only those.
-    fn write(
-        &self,
-        number: u64,
-        lines: usize,
-        version: u32,
-        page: &mut Page,
-        random: &mut Generator,
-    ) -> u64 {
-        let start = random.random_range(0..LINES) * LINE_BYTES;
-        let end = start + lines * LINE_BYTES;
-        let (head, wrapped) = (start..end.min(PAGE_BYTES), 0..end.saturating_sub(PAGE_BYTES));
-        page.scribble(head.clone(), self.random_words(), random);
-        page.scribble(wrapped.clone(), self.random_words(), random);
+    /// Stamps `page`, which is a copy of that page, and stores only the stamp and what has changed.
+    fn store(&self, number: u64, version: u32, page: &mut Page, changed: [Range<usize>; 2]) -> u64 {
         let stamp = Stamp::of(self.seed(), number);
         let checksum = page.stamp(stamp, version);
-        for bytes in [head, wrapped, stamp.bytes()] {
+        for bytes in changed.into_iter().chain([stamp.bytes()]) {
             self.ram.write(offset(number) + bytes.start, &page.bytes[bytes]);
         }
         checksum
@@ -231,4 +243,47 @@ pub fn wrapping_ms(moment: Seconds) -> u32 {
 
 fn offset(page: u64) -> usize {
     page as usize * PAGE_BYTES
+}
+
+/// The bytes of consecutive lines: up to the page's end, and then from its start.
+fn wrapping_lines(first: usize, lines: usize) -> [Range<usize>; 2] {
+    let (start, end) = (first * LINE_BYTES, (first + lines) * LINE_BYTES);
+    [start..end.min(PAGE_BYTES), 0..end.saturating_sub(PAGE_BYTES)]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn two_toggles_restore_a_page_and_a_rewrite_keeps_it_and_a_missed_toggle_is_seen() {
+        let (guest, directory) = (Guest::idle(1), tempfile::tempdir().unwrap());
+        let (file, (socket, _lab)) = (tempfile::tempfile().unwrap(), UnixStream::pair().unwrap());
+        file.set_len(1 << 20).unwrap();
+        let ledger = Ledger::open(directory.path(), guest.pages()).unwrap();
+        let equipment = (ledger, Meters::open(directory.path(), &guest).unwrap());
+        let memory = Memory::new(&guest, file, equipment, Uplink(socket.into()).into()).unwrap();
+        memory.fill();
+        let after = |operation| {
+            let mut page = Page::zeroed();
+            memory.operate(0, operation, &mut page, &mut draw::generator([1]));
+            memory.file.read_exact_at(&mut page.bytes, 0).unwrap();
+            page.bytes
+        };
+        let first = after(Operation::Read);
+        for lines in [1, 16, 64] {
+            let toggled = after(Operation::Toggle { lines });
+            assert!(toggled != first && after(Operation::Rewrite) == toggled);
+            assert!(after(Operation::Toggle { lines }) == first);
+        }
+        let toggled = after(Operation::Toggle { lines: 1 });
+        after(Operation::Toggle { lines: 1 });
+        assert_eq!(memory.meters.failed_checks(), 0);
+        memory.file.write_all_at(&toggled, 0).unwrap();
+        after(Operation::Read);
+        assert_eq!(memory.meters.failed_checks(), 1);
+    }
 }

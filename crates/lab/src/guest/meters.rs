@@ -39,7 +39,7 @@ pub(super) enum Counter {
 pub struct Work {
     /// Finished.
     pub done: f64,
-    /// Finished, and changed a page.
+    /// Finished, and stored to a page.
     pub written: f64,
     /// Dropped, or finished more than 10 ms after they were due.
     pub lost: f64,

@@ -62,6 +62,13 @@ impl Page {
         }
     }
 
+    /// Inverts the first `words` words of whole lines.
+    pub fn invert(&mut self, bytes: Range<usize>, words: usize) {
+        for line in self.bytes[bytes].as_chunks_mut::<LINE_BYTES>().0 {
+            line[..words * 8].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+    }
+
     /// Stamps the page and returns its checksum.
     pub fn stamp(&mut self, stamp: Stamp, version: u32) -> u64 {
         self.bytes[stamp.bytes()].fill(0);

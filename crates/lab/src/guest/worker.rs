@@ -204,11 +204,12 @@ impl Core<'_> {
     fn step(&mut self, member: &Member, age: Seconds, progress: &mut Progress) -> Seconds {
         let (group, meters) = (&member.group, &self.shared.memory.meters);
         let page = member.picker.next(&mut progress.cursor, age);
+        let (lines, zero_end) = (group.write_bytes / LINE_BYTES, group.write + group.zero);
         let operation = match progress.cursor.random.random::<f64>() {
-            draw if draw < group.write => {
-                Operation::Write { lines: group.write_bytes / LINE_BYTES }
-            }
-            draw if draw < group.write + group.zero => Operation::Zero,
+            draw if draw < group.write => Operation::Write { lines },
+            draw if draw < zero_end => Operation::Zero,
+            draw if draw < zero_end + group.toggle => Operation::Toggle { lines },
+            draw if draw < zero_end + group.toggle + group.rewrite => Operation::Rewrite,
             _ => Operation::Read,
         };
         let finished = self.operate(page, operation, progress);

@@ -61,6 +61,10 @@ pub struct Group {
     pub write: f64,
     #[serde(default)]
     pub zero: f64,
+    #[serde(default)]
+    pub toggle: f64,
+    #[serde(default)]
+    pub rewrite: f64,
     #[serde(default = "number::<_, 4096>")]
     pub write_bytes: usize,
     #[serde(default)]
@@ -155,7 +159,12 @@ impl Group {
         at_least_zero("rate", self.rate)?;
         share("write", self.write)?;
         share("zero", self.zero)?;
-        require(self.write + self.zero <= 1.0 + 1e-9, "`write` and `zero` add up to more than 1")?;
+        share("toggle", self.toggle)?;
+        share("rewrite", self.rewrite)?;
+        require(
+            self.write + self.zero + self.toggle + self.rewrite <= 1.0 + 1e-9,
+            "`write`, `zero`, `toggle` and `rewrite` add up to more than 1",
+        )?;
         require(
             self.write_bytes.is_multiple_of(64) && (64..=PAGE_BYTES).contains(&self.write_bytes),
             "`write_bytes` must be a multiple of 64, from 64 to 4096",

@@ -46,7 +46,8 @@ fn defaults_are_as_documented() {
     assert_eq!(parse("guest", guest).unwrap(), fleet);
     let group = "region = [0, 1]; scatter = false; window = 0; move_every_s = 0; move_by = 1; \
                  pattern = 'uniform'; skew = 1; stride = 1; run = 1; threads = 1; write = 0; \
-                 zero = 0; write_bytes = 4096; since = 'boot'; start_s = 0; stop_s = 0";
+                 zero = 0; toggle = 0; rewrite = 0; write_bytes = 4096; \
+                 since = 'boot'; start_s = 0; stop_s = 0";
     assert_eq!(parse("group", group).unwrap(), fleet);
 }
 
@@ -130,6 +131,9 @@ fn every_mistake_is_named() {
         ("group", "run = 0", "run"),
         ("group", "threads = 0", "threads"),
         ("group", "write = 0.7; zero = 0.4", "more than 1"),
+        ("group", "write = 0.5; toggle = 0.3; rewrite = 0.3", "more than 1"),
+        ("group", "toggle = -1", "toggle"),
+        ("group", "rewrite = -1", "rewrite"),
         ("group", "write_bytes = 100", "write_bytes"),
         ("group", "write_bytes = 4160", "write_bytes"),
         ("group", "start_s = -1", "start_s"),
