@@ -9,7 +9,8 @@ use crate::draw::{self, Generator};
 use crate::guest::Step;
 use crate::workload::Kind::*;
 use crate::workload::{
-    Channel, Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger, Vm,
+    Channel, Connection, Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger,
+    Vm,
 };
 
 /// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
@@ -66,7 +67,15 @@ pub fn throttled_fleet(seed: u64, run: u64) -> Fleet {
     for _ in 0..dice.pick([1, 1, 2]) {
         let (kind, target, after_s) = (dice.kind(when), dice.end(), dice.milliseconds(300));
         let for_s = dice.duration(kind, &target);
-        fleet.faults.push(Fault { kind, target, when, vm: vm.clone(), after_s, for_s });
+        fleet.faults.push(Fault {
+            kind,
+            target,
+            direction: None,
+            when,
+            vm: vm.clone(),
+            after_s,
+            for_s,
+        });
     }
     fleet
 }
@@ -152,13 +161,25 @@ impl Dice {
         let kind = self.kind(when);
         let target = match when {
             Trigger::Drain => Target::Host(hosts[self.0.random_range(0..hosts.len())].clone()),
-            _ if kind.suits_a_connection() && has_connections && self.chance(0.6) => {
+            _ if kind.suits_a_connection()
+                && kind != DropLarge
+                && has_connections
+                && self.chance(0.6) =>
+            {
                 self.connection(streams)
             }
             _ => self.end(),
         };
         let for_s = self.duration(kind, &target);
-        let fault = Fault { kind, target, when, vm: Some(vm.name.clone()), after_s, for_s };
+        let fault = Fault {
+            kind,
+            target,
+            direction: None,
+            when,
+            vm: Some(vm.name.clone()),
+            after_s,
+            for_s,
+        };
         if matches!(kind, Crash | Rollback | AgentCrash) && self.chance(0.25) {
             // A host that loses power closes no connection, and a peer may miss an agent's last
             // words.
@@ -182,6 +203,7 @@ impl Dice {
         let block = Fault {
             kind: NoConnect,
             target: self.end(),
+            direction: None,
             when,
             vm: Some(vm.into()),
             after_s,
@@ -216,8 +238,9 @@ impl Dice {
     }
 
     fn connection(&mut self, streams: u8) -> Target {
-        let stream = Target::Stream(self.0.random_range(0..streams).into());
-        self.pick([stream, Target::Channel(Channel::Urgent), Target::Channel(Channel::Control)])
+        let stream = Connection::Stream(self.0.random_range(0..streams).into());
+        let [urgent, control] = [Channel::Urgent, Channel::Control].map(Connection::Channel);
+        Target::Connection(self.pick([stream, urgent, control]))
     }
 
     /// Half are aimed at a step of the handover. With no delay the guest waits there for them.
@@ -257,7 +280,7 @@ impl Dice {
     /// A silence is either well within the grace or well past it. One connection may stay cut for
     /// good, since no move may depend on it.
     fn duration(&mut self, kind: Kind, target: &Target) -> Option<Seconds> {
-        let is_connection = matches!(target, Target::Stream(_) | Target::Channel(_));
+        let is_connection = !target.is_host();
         match kind {
             Reset | Corrupt | GuestExit | Hurry => None,
             Cancel if self.chance(0.5) => None,
@@ -294,8 +317,8 @@ mod tests {
         for kind in [NoConnect, DropLarge, Cancel] {
             assert!(alone(&|fault| fault.kind == kind), "{kind:?}");
         }
-        let channels = [Channel::Urgent, Channel::Control].map(Target::Channel);
-        for target in channels.into_iter().chain([Target::Stream(0)]) {
+        let channels = [Channel::Urgent, Channel::Control].map(Connection::Channel);
+        for target in channels.into_iter().chain([Connection::Stream(0)]).map(Target::Connection) {
             assert!(alone(&|fault| fault.target == target), "{target:?}");
             for kind in [Reset, Cut] {
                 let mut pairs = runs.iter().flat_map(|faults| faults.windows(2));

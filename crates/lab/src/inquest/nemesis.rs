@@ -147,7 +147,7 @@ impl Inquest<'_> {
                 blow.heal
             }
             Fault::Freeze => host.freeze()?.heal,
-            Fault::Cut => host.with_link(|link| link.cut(None))?,
+            Fault::Cut => host.with_link(|link| link.cut())?,
             Fault::Reset => host.with_link(|link| link.reset(None)).map(|_| nothing())?,
             Fault::Mute => mute(host, random.random())?,
             Fault::Crash => host.power_off(Harm::Crashed, None)?.heal,

@@ -1,11 +1,10 @@
 //! Fires a workload's faults. Each has a thread that waits for its event, strikes, and heals.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use decant_api::{Migration, MigrationId, Milestone};
 use rustix::process::Signal;
 
@@ -13,8 +12,8 @@ use super::{progress, signal};
 use crate::clock::{self, Seconds};
 use crate::guest::wire::Event;
 use crate::history::{Attempt, FaultState, Harm, History, VmHistory};
-use crate::testbed::{Blow, Heal, Host, Link, Records, Testbed};
-use crate::workload::{Channel, Fault, Kind, Target, Trigger};
+use crate::testbed::{Blow, Flows, Heal, Host, Link, Records, Testbed};
+use crate::workload::{Channel, Connection, Fault, Kind, Target, Trigger};
 
 /// How long the agents may take to report a migration that a guest has already felt.
 const NEWS: Seconds = 1.0;
@@ -90,9 +89,12 @@ impl<'a> Striker<'a> {
         let is_late_cancel = self.fault.kind == Kind::Cancel && self.fault.after_s > 0.0;
         let migration = if is_late_cancel { self.migration(fired) } else { migration };
         let blow = match self.aim(migration.as_ref()) {
-            Some((host, stream)) => {
+            Some((host, flows)) => {
                 let records = records.into_iter().find(|(of, _)| of.name == host.name);
-                self.strike(host, stream, migration.as_ref(), records.map(|(_, records)| records))
+                match flows {
+                    Some(flows) => self.strike_flows(host, &flows),
+                    None => self.strike(host, migration.as_ref(), records.map(|(_, it)| it)),
+                }
             }
             None => Ok(instant(false)),
         };
@@ -149,34 +151,61 @@ impl<'a> Striker<'a> {
         latest(&self.testbed.log.read()).map(|attempt| attempt.view().clone())
     }
 
-    /// The host to strike and, for a single connection, its port there.
-    fn aim(&self, migration: Option<&Migration>) -> Option<(&'a Host, Option<u16>)> {
-        let port = |pick: &dyn Fn(&Migration) -> Option<SocketAddr>| {
+    /// The host to strike and, unless it is the whole host, which of its connections.
+    fn aim(&self, migration: Option<&Migration>) -> Option<(&'a Host, Option<Flows>)> {
+        let port = |connection: &Connection| {
             let (id, history) = (migration?.id, self.testbed.log.read());
             let attempt = self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
-            Some(pick(attempt.source.as_ref()?)?.port())
+            let Migration { streams, channels, .. } = attempt.source.as_ref()?;
+            let address = match *connection {
+                Connection::Stream(index) => streams.get(index).copied(),
+                Connection::Channel(Channel::Urgent) => channels.urgent,
+                Connection::Channel(Channel::Control) => channels.control,
+            };
+            Some(address?.port())
         };
-        let (host, port) = match &self.fault.target {
+        let (host, flows) = match &self.fault.target {
             Target::Host(name) => (name, None),
             Target::Source => (&migration?.source, None),
             Target::Destination => (&migration?.destination, None),
-            Target::Stream(index) => {
-                (&migration?.source, Some(port(&|it| it.streams.get(*index).copied())?))
-            }
-            Target::Channel(Channel::Urgent) => {
-                (&migration?.source, Some(port(&|it| it.channels.urgent)?))
-            }
-            Target::Channel(Channel::Control) => {
-                (&migration?.source, Some(port(&|it| it.channels.control)?))
+            Target::Connection(it) => (&migration?.source, Some(Flows::One(port(it)?))),
+            Target::AllBut(spared) => {
+                let peer = self.testbed.host(&migration?.destination).address.ip();
+                let ports = spared.iter().map(port).collect::<Option<_>>()?;
+                (&migration?.source, Some(Flows::AllBut(peer, ports)))
             }
         };
-        Some((self.testbed.host(host), port))
+        Some((self.testbed.host(host), flows))
+    }
+
+    /// Harm to some connections is no outage of their host, and so excuses nothing.
+    fn strike_flows(&self, host: &'a Host, flows: &Flows) -> Result<Blow<'a>> {
+        let Fault { kind, direction, .. } = *self.fault;
+        let heal = match (kind, flows) {
+            (Kind::Cut, _) => host.with_link(|link| link.cut_flows(flows, direction)),
+            (Kind::DropLarge, _) => host.with_link(|link| link.drop_large_on(flows, direction)),
+            (Kind::Slow(gbit), &Flows::One(port)) => {
+                host.with_link(|link| link.slow(Some(port), gbit))
+            }
+            (Kind::Reset, &Flows::One(port)) => return reset(host, Some(port)).map(instant),
+            (Kind::Corrupt, &Flows::One(port)) => {
+                return self.corrupt(host, Some(port)).map(instant);
+            }
+            _ => bail!("that kind cannot strike those connections"),
+        }?;
+        let heal = move || host.with_link(|_| heal());
+        for &port in flows.ports() {
+            if host.with_link(|link| link.is_open(port))? {
+                return Ok(Blow { acted: true, heal: Box::new(heal) });
+            }
+        }
+        // With no connection left to spare, it would be a silence that the checker knows nothing of.
+        heal().map(|()| instant(false))
     }
 
     fn strike(
         &self,
         host: &'a Host,
-        stream: Option<u16>,
         migration: Option<&Migration>,
         records: Option<Records>,
     ) -> Result<Blow<'a>> {
@@ -186,12 +215,12 @@ impl<'a> Striker<'a> {
             Kind::Freeze => host.freeze(),
             Kind::FullTmpfs => Ok(Blow { acted: true, heal: host.fill_tmpfs()? }),
             Kind::GuestExit => Ok(instant(self.kill_guest(host)?)),
-            Kind::Reset => Ok(instant(reset(host, stream)?)),
-            Kind::Corrupt => Ok(instant(self.corrupt(host, stream)?)),
-            Kind::Cut => on_link(host, stream, Harm::Cut, |link| link.cut(stream)),
-            Kind::Slow(gbit) => on_link(host, stream, Harm::Slowed, |link| link.slow(stream, gbit)),
-            Kind::NoConnect => on_link(host, None, Harm::NoConnect, Link::block_new_connections),
-            Kind::DropLarge => on_link(host, None, Harm::DropLarge, Link::drop_large),
+            Kind::Reset => Ok(instant(reset(host, None)?)),
+            Kind::Corrupt => Ok(instant(self.corrupt(host, None)?)),
+            Kind::Cut => on_link(host, Harm::Cut, Link::cut),
+            Kind::Slow(gbit) => on_link(host, Harm::Slowed, |link| link.slow(None, gbit)),
+            Kind::NoConnect => on_link(host, Harm::NoConnect, Link::block_new_connections),
+            Kind::DropLarge => on_link(host, Harm::DropLarge, Link::drop_large),
             Kind::Hurry => Ok(instant(migration.is_some_and(|it| self.steer(it.id)))),
             Kind::Cancel => {
                 let (testbed, source) = (self.testbed, migration.map(|it| it.source.clone()));
@@ -286,19 +315,13 @@ fn repeat_drain(testbed: &Testbed, host: &str) -> Result<()> {
     Ok(())
 }
 
-/// Harm to a single connection is no outage of its host, and so excuses nothing.
 fn on_link<'a>(
     host: &'a Host,
-    stream: Option<u16>,
     harm: Harm,
     strike: impl FnOnce(&'a Link) -> Result<Heal<'a>>,
 ) -> Result<Blow<'a>> {
-    let Some(port) = stream else {
-        let end_outage = host.suffer(harm);
-        let heal = host.with_link(strike)?;
-        let heal = move || host.with_link(|_| heal()).and_then(|()| end_outage());
-        return Ok(Blow { acted: true, heal: Box::new(heal) });
-    };
-    let (heal, acted) = host.with_link(|link| anyhow::Ok((strike(link)?, link.is_open(port)?)))?;
-    Ok(Blow { acted, heal: Box::new(move || host.with_link(|_| heal())) })
+    let end_outage = host.suffer(harm);
+    let heal = host.with_link(strike)?;
+    let heal = move || host.with_link(|_| heal()).and_then(|()| end_outage());
+    Ok(Blow { acted: true, heal: Box::new(heal) })
 }

@@ -23,7 +23,7 @@ use crate::sandbox::DIRECTORY;
 use crate::workload;
 
 const API_PORT: u16 = 7400;
-const STREAM_PORT: u16 = 7401;
+pub(super) const STREAM_PORT: u16 = 7401;
 
 /// One host.
 pub struct Host {

@@ -9,8 +9,9 @@
 //! Faults act on packets, so TCP meets them as it would on a real path. Without delay, jitter,
 //! loss or a flipped bit, no packet leaves the kernel.
 
+use std::fmt::Display;
 use std::fs;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -18,12 +19,52 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
 use super::detour::{Detour, Flip, Impairment};
+use super::host::STREAM_PORT;
 use super::netns::{Netns, ip, nft, tc, tool};
+use crate::workload::Direction;
 
 /// The router's address, which is the controller's too.
 pub const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 231, 0, 1);
 const ROUTER_MAC: &str = "02:00:00:00:00:01";
 const HOST_MAC: &str = "02:00:00:00:00:02";
+
+const LARGE: &str = "meta length > 4000";
+/// Packets with data: TCP pushes the last of each write, and a bare ACK has at most 80 bytes.
+const DATA: [&str; 2] = ["tcp flags & psh == psh", "meta length > 80"];
+
+/// Some of the connections that a host has dialled, by their ports on that host.
+pub enum Flows {
+    /// This one.
+    One(u16),
+    /// All that go to that host's port for migrations, now or later, but these.
+    AllBut(IpAddr, Vec<u16>),
+}
+
+impl Flows {
+    /// The ports that are named.
+    pub fn ports(&self) -> &[u16] {
+        match self {
+            Self::One(port) => std::slice::from_ref(port),
+            Self::AllBut(_, ports) => ports,
+        }
+    }
+
+    /// An expression of `nft` for their packets in one direction.
+    fn matcher(&self, direction: Direction) -> String {
+        let (near, far) =
+            if direction == Direction::ToDestination { ('s', 'd') } else { ('d', 's') };
+        match self {
+            Self::One(port) => format!("tcp {near}port {port}"),
+            Self::AllBut(peer, ports) => {
+                let spared = ports.iter().map(|port| format!(" tcp {near}port != {port}"));
+                format!(
+                    "ip {far}addr {peer} tcp {far}port {STREAM_PORT}{}",
+                    String::from_iter(spared)
+                )
+            }
+        }
+    }
+}
 
 /// Undoes a fault.
 pub type Heal<'a> = Box<dyn FnOnce() -> Result<()> + 'a>;
@@ -104,20 +145,30 @@ impl Link {
     }
 
     /// Drops every packet, both ways.
-    pub fn cut(&self, stream: Option<u16>) -> Result<Heal<'_>> {
-        let port = |side| stream.map(|port| format!("tcp {side} {port}")).unwrap_or_default();
-        self.drop_both_ways(&port("sport"), &port("dport"))
+    pub fn cut(&self) -> Result<Heal<'_>> {
+        self.drop_matching([""], [""])
+    }
+
+    /// Drops every packet of those connections, or else their data in one direction. TCP's bare
+    /// ACKs then pass, so that the other direction goes on working.
+    pub fn cut_flows(&self, flows: &Flows, direction: Option<Direction>) -> Result<Heal<'_>> {
+        self.drop_on_flows(flows, direction, if direction.is_some() { &DATA } else { &[""] })
     }
 
     /// Drops the first packet of every new connection, both ways.
     pub fn block_new_connections(&self) -> Result<Heal<'_>> {
         let syn = "tcp flags & (syn | ack) == syn";
-        self.drop_both_ways(syn, syn)
+        self.drop_matching([syn], [syn])
     }
 
     /// Drops the packets to the host that have over 4,000 bytes, and tells nobody.
     pub fn drop_large(&self) -> Result<Heal<'_>> {
-        drop_packets(&self.drop_to_host("meta length > 4000"))
+        self.drop_matching([], [LARGE])
+    }
+
+    /// Drops such packets of those connections, in one direction or both.
+    pub fn drop_large_on(&self, flows: &Flows, direction: Option<Direction>) -> Result<Heal<'_>> {
+        self.drop_on_flows(flows, direction, &[LARGE])
     }
 
     /// Limits the rate of the whole link, or of what one connection sends.
@@ -140,24 +191,32 @@ impl Link {
         Ok((flip, self.divert(stream)?))
     }
 
-    /// Drops what matches these expressions of `nft`.
-    fn drop_both_ways(&self, from_host: &str, to_host: &str) -> Result<Heal<'_>> {
-        let (address, leaving) = (self.address, self.drop_to_host(to_host));
-        drop_packets(&format!(
-            "chain entering {{
-                 type filter hook prerouting priority 0; ip saddr {address} {from_host} drop
-             }}
-             {leaving}"
-        ))
+    fn drop_on_flows(
+        &self,
+        flows: &Flows,
+        only: Option<Direction>,
+        packets: &[&str],
+    ) -> Result<Heal<'_>> {
+        let matchers = |direction| {
+            let struck = packets.iter().filter(move |_| only.is_none_or(|only| only == direction));
+            struck.map(move |packets| format!("{} {packets}", flows.matcher(direction)))
+        };
+        self.drop_matching(matchers(Direction::ToDestination), matchers(Direction::ToSource))
     }
 
-    fn drop_to_host(&self, packets: &str) -> String {
-        let address = self.address;
-        format!(
-            "chain leaving {{
-                 type filter hook postrouting priority 0; ip daddr {address} {packets} drop
-             }}"
-        )
+    /// Drops what matches any of these expressions of `nft`.
+    fn drop_matching<T: Display>(
+        &self,
+        from_host: impl IntoIterator<Item = T>,
+        to_host: impl IntoIterator<Item = T>,
+    ) -> Result<Heal<'_>> {
+        let rule = |side, packets| format!("ip {side} {} {packets} drop;", self.address);
+        let entering: String = from_host.into_iter().map(|it| rule("saddr", it)).collect();
+        let leaving: String = to_host.into_iter().map(|it| rule("daddr", it)).collect();
+        drop_packets(&format!(
+            "chain entering {{ type filter hook prerouting priority 0; {entering} }}
+             chain leaving {{ type filter hook postrouting priority 0; {leaving} }}"
+        ))
     }
 
     /// The connection's packets queue on a device of their own, then rejoin the link's queue.

@@ -29,7 +29,7 @@ pub use control::{Control, Store};
 pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
-pub use link::{Heal, Link};
+pub use link::{Flows, Heal, Link};
 pub(crate) use netns::ip;
 pub use options::Options;
 pub use trust::Trust;

@@ -15,6 +15,8 @@ pub struct Fault {
     pub kind: Kind,
     /// What it happens to.
     pub target: Target,
+    /// The one direction of those connections that it strikes, if not both.
+    pub direction: Option<Direction>,
     /// The event that sets it off, the first time that it happens.
     pub when: Trigger,
     /// The VM that the event is about. Only [`Trigger::Drain`] needs none.
@@ -46,7 +48,7 @@ pub enum Kind {
     Reset,
     /// Lets no new connection to or from a host be made.
     NoConnect,
-    /// Drops the large packets that go to a host, as a mismatch of MTUs does.
+    /// Drops large packets, to a host or on connections, as a mismatch of MTUs does.
     DropLarge,
     /// Limits the rate, to that many Gbit/s.
     Slow(f64),
@@ -69,10 +71,31 @@ pub enum Target {
     Source,
     /// Its destination.
     Destination,
-    /// One of its bulk streams, in order of connection.
+    /// One of its connections.
+    Connection(Connection),
+    /// Every migration connection from its source to its destination but these, including those
+    /// that are dialled later.
+    AllBut(Vec<Connection>),
+}
+
+/// One of a migration's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(untagged, expecting = "expected a stream's number, \"urgent\" or \"control\"")]
+pub enum Connection {
+    /// A bulk stream, in order of connection.
     Stream(usize),
-    /// The connection that carries one of its channels when the fault fires.
+    /// The one that carries a channel when the fault fires.
     Channel(Channel),
+}
+
+/// One direction of a migration's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Direction {
+    /// Pages and pings.
+    ToDestination,
+    /// Acknowledgements, fetches and pongs.
+    ToSource,
 }
 
 /// What a migration's connections carry, apart from bulk pages.
@@ -107,7 +130,29 @@ pub enum Trigger {
 impl Kind {
     /// Whether it can be aimed at a single connection.
     pub fn suits_a_connection(self) -> bool {
-        matches!(self, Self::Cut | Self::Reset | Self::Slow(_) | Self::Corrupt)
+        self.drops_packets() || matches!(self, Self::Reset | Self::Slow(_) | Self::Corrupt)
+    }
+
+    /// Whether it can be aimed at one direction, or at all connections but some.
+    pub fn drops_packets(self) -> bool {
+        matches!(self, Self::Cut | Self::DropLarge)
+    }
+}
+
+impl Target {
+    /// Whether it is a whole host, and not some of a migration's connections.
+    pub fn is_host(&self) -> bool {
+        !matches!(self, Self::Connection(_) | Self::AllBut(_))
+    }
+}
+
+impl fmt::Display for Connection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stream(index) => write!(f, "stream {index}"),
+            Self::Channel(Channel::Urgent) => f.write_str("the urgent connection"),
+            Self::Channel(Channel::Control) => f.write_str("the control connection"),
+        }
     }
 }
 
@@ -133,7 +178,8 @@ impl fmt::Display for Fault {
             Kind::Cut => f.write_str("cut of"),
             Kind::Reset => f.write_str("reset of"),
             Kind::NoConnect => f.write_str("block on new connections of"),
-            Kind::DropLarge => f.write_str("loss of large packets to"),
+            Kind::DropLarge if self.target.is_host() => f.write_str("loss of large packets to"),
+            Kind::DropLarge => f.write_str("loss of large packets on"),
             Kind::Slow(gbit) => write!(f, "limit of {gbit} Gbit/s on"),
             Kind::Corrupt => f.write_str("flipped bit from"),
             Kind::FullTmpfs => f.write_str("full tmpfs on"),
@@ -145,10 +191,17 @@ impl fmt::Display for Fault {
             Target::Host(name) => write!(f, " host {name}"),
             Target::Source => f.write_str(" the source"),
             Target::Destination => f.write_str(" the destination"),
-            Target::Stream(index) => write!(f, " stream {index}"),
-            Target::Channel(Channel::Urgent) => f.write_str(" the urgent connection"),
-            Target::Channel(Channel::Control) => f.write_str(" the control connection"),
+            Target::Connection(connection) => write!(f, " {connection}"),
+            Target::AllBut(spared) => {
+                let spared: Vec<_> = spared.iter().map(Connection::to_string).collect();
+                write!(f, " all connections but {}", spared.join(", "))
+            }
         }?;
+        f.write_str(match self.direction {
+            Some(Direction::ToDestination) => ", towards the destination",
+            Some(Direction::ToSource) => ", towards the source",
+            None => "",
+        })?;
         if let Some(for_s) = self.for_s {
             write!(f, " for {for_s} s")?;
         }
@@ -174,6 +227,8 @@ pub(super) struct Entry {
     host: Option<String>,
     stream: Option<usize>,
     channel: Option<Channel>,
+    except: Option<Vec<Connection>>,
+    direction: Option<Direction>,
     #[serde(default)]
     for_s: f64,
     gbit: Option<f64>,
@@ -217,11 +272,16 @@ impl Entry {
         }?;
         let kind = self.kind()?;
         let target = if kind == Kind::Cancel { self.no_target() } else { self.target(fleet) }?;
-        let is_connection = matches!(target, Target::Stream(_) | Target::Channel(_));
         require(
-            kind.suits_a_connection() || !is_connection,
-            "this kind needs a `host`, not a `stream` or a `channel`",
+            kind.suits_a_connection() || target.is_host(),
+            "this kind needs a `host`, not a `stream`, a `channel` or `except`",
         )?;
+        let direction = self.direction;
+        require(
+            kind.drops_packets() || (direction.is_none() && self.except.is_none()),
+            "`direction` and `except` are only for \"cut\" and \"drop-large\"",
+        )?;
+        require(direction.is_none() || !target.is_host(), "`direction` is not for a `host`")?;
         let for_s = (self.for_s > 0.0).then_some(self.for_s);
         match kind {
             Kind::AgentCrash => above_zero("for_s", self.for_s),
@@ -235,7 +295,7 @@ impl Entry {
             When::Pause => Trigger::Step(Step::Pause),
             When::Postcopy => Trigger::Postcopy,
         };
-        Ok(Fault { kind, target, when, vm: self.vm, after_s: self.after_s, for_s })
+        Ok(Fault { kind, target, direction, when, vm: self.vm, after_s: self.after_s, for_s })
     }
 
     fn kind(&self) -> Result<Kind, Invalid> {
@@ -264,19 +324,34 @@ impl Entry {
     }
 
     fn target(&self, fleet: &Fleet) -> Result<Target, Invalid> {
-        let target = match (self.host.as_deref(), self.stream, self.channel) {
-            (Some("source"), None, None) => Target::Source,
-            (Some("destination"), None, None) => Target::Destination,
-            (Some(name), None, None) => {
+        let streams = usize::from(fleet.streams);
+        let known = |connection| match connection {
+            Connection::Stream(index) if index >= streams => {
+                Err(Invalid::new(format_args!("a stream's number must be below {streams}")))
+            }
+            _ => Ok(connection),
+        };
+        let target = match (self.host.as_deref(), self.stream, self.channel, &self.except) {
+            (Some("source"), None, None, None) => Target::Source,
+            (Some("destination"), None, None, None) => Target::Destination,
+            (Some(name), None, None, None) => {
                 return fleet.known_host(name).map(|()| Target::Host(name.into()));
             }
-            (None, Some(index), None) => {
-                let streams = usize::from(fleet.streams);
-                require(index < streams, format_args!("`stream` must be below {streams}"))?;
-                Target::Stream(index)
+            (None, Some(index), None, None) => {
+                Target::Connection(known(Connection::Stream(index))?)
             }
-            (None, None, Some(channel)) => Target::Channel(channel),
-            _ => return Err(Invalid::new("give exactly one of `host`, `stream` and `channel`")),
+            (None, None, Some(channel), None) => Target::Connection(Connection::Channel(channel)),
+            (None, None, None, Some(spared)) => {
+                require(
+                    !spared.is_empty(),
+                    "`except` must spare a connection; or strike a `host`",
+                )?;
+                Target::AllBut(spared.iter().copied().map(known).collect::<Result<_, _>>()?)
+            }
+            _ => {
+                let keys = "`host`, `stream`, `channel` and `except`";
+                return Err(Invalid::new(format_args!("give exactly one of {keys}")));
+            }
         };
         require(self.when != When::Drain, "no migration raises \"drain\", so name a host")?;
         Ok(target)

@@ -4,7 +4,7 @@ mod fault;
 mod fleet;
 mod guest;
 
-pub use fault::{Channel, Fault, Kind, Target, Trigger};
+pub use fault::{Channel, Connection, Direction, Fault, Kind, Target, Trigger};
 pub use fleet::{Fleet, Host, Outcome, Vm};
 pub use guest::{Group, Guest, Pattern, Since};
 

@@ -75,13 +75,23 @@ fn a_fault_names_its_event_and_target() {
     let keys = "kind = 'slow'; gbit = 1; when = 'pause'; vm = 'one'; stream = 15; for_s = 2";
     let fault = Fault {
         kind: Kind::Slow(1.0),
-        target: Target::Stream(15),
+        target: Target::Connection(Connection::Stream(15)),
+        direction: None,
         when: Trigger::Step(Step::Pause),
         vm: Some("one".into()),
         after_s: 0.0,
         for_s: Some(2.0),
     };
     assert_eq!(parse("fault", keys).unwrap().faults, [fault]);
+}
+
+#[test]
+fn a_fault_can_spare_some_connections_and_one_direction() {
+    let keys =
+        "kind = 'cut'; when = 'copy'; vm = 'one'; except = ['urgent', 3]; direction = 'to-source'";
+    let Fault { target, direction, .. } = parse("fault", keys).unwrap().faults.remove(0);
+    let spared = vec![Connection::Channel(Channel::Urgent), Connection::Stream(3)];
+    assert_eq!((target, direction), (Target::AllBut(spared), Some(Direction::ToSource)));
 }
 
 #[test]
@@ -150,7 +160,13 @@ fn every_mistake_is_named() {
         ("fault", "kind = 'cut'; stream = 16; when = 'copy'; vm = 'one'", "below 16"),
         ("fault", "kind = 'freeze'; stream = 0; when = 'copy'; vm = 'one'", "needs a `host`"),
         ("fault", "kind = 'no-connect'; channel = 'urgent'; when = 'copy'; vm = 'one'", "`host`"),
-        ("fault", "kind = 'drop-large'; stream = 0; when = 'copy'; vm = 'one'", "needs a `host`"),
+        ("fault", "kind = 'reset'; except = [0]; when = 'copy'; vm = 'one'", "only for"),
+        ("fault", "kind = 'cut'; except = []; when = 'copy'; vm = 'one'", "must spare"),
+        ("fault", "kind = 'cut'; except = [16]; when = 'copy'; vm = 'one'", "below 16"),
+        ("fault", "kind = 'cut'; except = ['bulk']", "a stream's number"),
+        ("fault", "kind = 'cut'; except = [0]; stream = 1", "exactly one"),
+        ("fault", "kind = 'cut'; host = 'a'; direction = 'to-source'", "not for a `host`"),
+        ("fault", "kind = 'cancel'; vm = 'one'; direction = 'to-source'", "only for"),
         ("fault", "kind = 'cut'; channel = 'bulk'; when = 'copy'; vm = 'one'", "bulk"),
         ("fault", "kind = 'cut'; channel = 'urgent'; stream = 0", "exactly one"),
         ("fault", "kind = 'cut'; channel = 'control'", "name a host"),

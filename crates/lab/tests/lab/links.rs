@@ -7,7 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use decant_lab::clock;
-use decant_lab::testbed::Testbed;
+use decant_lab::testbed::{Flows, Testbed};
+use decant_lab::workload::Direction;
 
 use crate::support::{boot, fleet, sandboxed};
 
@@ -139,7 +140,8 @@ fn a_cut_stream_holds_its_data_until_it_heals() {
         let testbed = hosts("", "");
         let ((mut a, mut b, stream), (other_a, other_b, _)) =
             (connect(&testbed), connect(&testbed));
-        let heal = testbed.host("a").with_link(|link| link.cut(stream)).unwrap();
+        let flows = Flows::One(stream.unwrap());
+        let heal = testbed.host("a").with_link(|link| link.cut_flows(&flows, None)).unwrap();
         a.write_all(b"x").and(b.write_all(b"y")).unwrap();
         transfer(&other_a, &other_b, 1);
         for mut end in [&a, &b] {
@@ -149,6 +151,58 @@ fn a_cut_stream_holds_its_data_until_it_heals() {
         }
         heal().unwrap();
         assert_eq!((a.read(&mut [0]).unwrap(), b.read(&mut [0]).unwrap()), (1, 1));
+    });
+}
+
+/// Whether that many bytes arrive within 300 ms.
+fn passes(mut from: &TcpStream, mut to: &TcpStream, bytes: usize) -> bool {
+    from.write_all(&vec![0; bytes]).unwrap();
+    to.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    let has_passed = to.read_exact(&mut vec![0; bytes]).is_ok();
+    to.set_read_timeout(None).unwrap();
+    has_passed
+}
+
+#[test]
+fn a_cut_of_one_direction_leaves_the_other_at_full_speed() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        for direction in [Direction::ToDestination, Direction::ToSource] {
+            let (a, b, stream) = connect(&testbed);
+            let (from, mut to) = if direction == Direction::ToSource { (b, a) } else { (a, b) };
+            let (flows, direction) = (Flows::One(stream.unwrap()), Some(direction));
+            let heal = testbed.host("a").with_link(|link| link.cut_flows(&flows, direction));
+            assert!(!passes(&from, &to, 1));
+            transfer(&to, &from, 16 << 20);
+            heal.unwrap()().unwrap();
+            to.read_exact(&mut [0]).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_fault_on_all_connections_but_one_strikes_later_ones_too() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let (a, b) = (testbed.host("a"), testbed.host("b"));
+        // An agent has the port for migrations, so the test takes its place.
+        assert!(b.kill_agent().unwrap().acted);
+        let listener = b.enter(|| Ok(TcpListener::bind((b.address.ip(), 7401))?)).unwrap();
+        let dial = || {
+            let near = a.enter(|| Ok(TcpStream::connect(listener.local_addr()?)?)).unwrap();
+            (near, listener.accept().unwrap().0)
+        };
+        let (spared, old, (other_a, other_b, _)) = (dial(), dial(), connect(&testbed));
+        let flows = Flows::AllBut(b.address.ip(), vec![spared.0.local_addr().unwrap().port()]);
+        let towards_b = Some(Direction::ToDestination);
+        let _heal = a.with_link(|link| link.drop_large_on(&flows, towards_b)).unwrap();
+        for (near, far) in [old, dial()] {
+            transfer(&near, &far, 3900);
+            transfer(&far, &near, 1 << 20);
+            assert!(!passes(&near, &far, 4001));
+        }
+        transfer(&spared.0, &spared.1, 1 << 20);
+        transfer(&other_a, &other_b, 1 << 20);
     });
 }
 

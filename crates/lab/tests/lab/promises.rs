@@ -6,7 +6,7 @@ use decant_lab::run::{Manner, run};
 use decant_lab::verdict::Report;
 use decant_lab::workload::Kind::{AgentCrash, Cancel, Crash, Cut, Freeze, FullTmpfs, Reset};
 use decant_lab::workload::Target::{Destination, Source};
-use decant_lab::workload::{Channel, Fault, Fleet, Kind, Outcome, Target, Trigger};
+use decant_lab::workload::{Channel, Connection, Fault, Fleet, Kind, Outcome, Target, Trigger};
 
 use crate::support::{BUSY, fleet, options, sandboxed, two_hosts};
 
@@ -30,7 +30,15 @@ fn run_ok(fleet: Fleet) -> Report {
 fn strike(fault: (Kind, Target, Trigger), for_s: Option<f64>, expected: (Outcome, usize)) {
     sandboxed(|| {
         let (kind, target, when) = fault;
-        let fault = Fault { kind, target, when, vm: Some("vm".into()), after_s: 0.0, for_s };
+        let fault = Fault {
+            kind,
+            target,
+            direction: None,
+            when,
+            vm: Some("vm".into()),
+            after_s: 0.0,
+            for_s,
+        };
         let report = run_ok(Fleet { faults: vec![fault], ..slow_fleet() });
         let vm = &report.vms[0];
         assert_eq!((vm.outcome, vm.moves), expected, "{report}");
@@ -99,7 +107,15 @@ fn moves_when_both_agents_come_back_after_the_grace() {
     sandboxed(|| {
         let crash = |target, after_s, for_s| {
             let (when, vm) = (Trigger::Postcopy, Some("vm".into()));
-            Fault { kind: AgentCrash, target, when, vm, after_s, for_s: Some(for_s) }
+            Fault {
+                kind: AgentCrash,
+                target,
+                direction: None,
+                when,
+                vm,
+                after_s,
+                for_s: Some(for_s),
+            }
         };
         let faults = vec![crash(Destination, 0.0, 13.0), crash(Source, 10.0, 1.0)];
         let report = run_ok(Fleet { faults, ..slow_fleet() });
@@ -114,12 +130,20 @@ fn moves_when_the_link_is_cut_for_a_while_in_postcopy() {
 
 #[test]
 fn moves_when_the_control_connection_is_reset_in_postcopy() {
-    strike((Reset, Target::Channel(Channel::Control), Trigger::Postcopy), None, MOVED);
+    strike(
+        (Reset, Target::Connection(Connection::Channel(Channel::Control)), Trigger::Postcopy),
+        None,
+        MOVED,
+    );
 }
 
 #[test]
 fn moves_when_the_urgent_connection_is_reset_in_postcopy() {
-    strike((Reset, Target::Channel(Channel::Urgent), Trigger::Postcopy), None, MOVED);
+    strike(
+        (Reset, Target::Connection(Connection::Channel(Channel::Urgent)), Trigger::Postcopy),
+        None,
+        MOVED,
+    );
 }
 
 #[test]
@@ -166,8 +190,15 @@ fn moves_when_the_destinations_tmpfs_is_full_for_a_while_after_the_commit() {
         let guest = format!("guest = {{ memory_mib = 256, zero_share = 0.95, group = [{sweep}] }}");
         let fleet = fleet(&two_hosts(0.05, &format!("postcopy = 'force'\n{guest}")));
         let (vm, for_s) = (Some("vm".into()), Some(6.0));
-        let fault =
-            Fault { kind: FullTmpfs, target: Destination, when: RESUME, vm, after_s: 0.0, for_s };
+        let fault = Fault {
+            kind: FullTmpfs,
+            target: Destination,
+            direction: None,
+            when: RESUME,
+            vm,
+            after_s: 0.0,
+            for_s,
+        };
         let report = run_ok(Fleet { faults: vec![fault], ..fleet });
         assert_eq!(report.vms[0].outcome, Outcome::Moved, "{report}");
         assert!(report.vms[0].postcopy_s > Some(5.0), "it never had to wait: {report}");
@@ -179,8 +210,15 @@ fn moves_when_the_destinations_tmpfs_is_full_for_a_while_after_the_commit() {
 fn a_stall_in_precopy_shows_in_the_report() {
     sandboxed(|| {
         let (vm, for_s) = (Some("vm".into()), Some(1.5));
-        let fault =
-            Fault { kind: Freeze, target: Source, when: Trigger::Copy, vm, after_s: 0.0, for_s };
+        let fault = Fault {
+            kind: Freeze,
+            target: Source,
+            direction: None,
+            when: Trigger::Copy,
+            vm,
+            after_s: 0.0,
+            for_s,
+        };
         let report = run_ok(Fleet { faults: vec![fault], ..slow_fleet() });
         let vm = &report.vms[0];
         assert!(vm.stall_ms > Some(1200.0) && vm.worst_second == Some(0.0), "{report}");
