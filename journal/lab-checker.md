@@ -58,3 +58,25 @@ To see whether that silence means anything, we ran the 40 fixed runs against eac
 | Guest's userfaultfd closed | 2 | none; in a rerun, a VM that could not be moved again |
 
 The last two need a rare coincidence, so each has a test of its own that forces it.
+
+## Excuses that the promises do not make
+
+"The excuses are narrow" was wrong. An audit of a9b7608 lost nine VMs with both hosts alive, and the checker reported none. We had written down what the
+engine *did* (it closed its connections after a silence) as if a fault had done it. The rule now is that only a fault can be an excuse.
+
+| the checker used to | now |
+| --- | --- |
+| Assume that any silence of over 2 s closes every connection, so that a block on new ones prolonged it. | Only a reset of the host, a dead agent or a silence past the grace does. |
+| Count the loss of large packets to the source as a block on new connections. | It never counts: pages go the other way. |
+| Count a silence whole, even the part after the guest was killed, and the time in which its own agent was frozen or down. | Only what that agent can have waited counts. So a guest that is killed as its agent wakes (S1) is a violation. |
+| Allow a wait for one page 10 s plus the time to send the fleet's memory three times: 42 s for 256 MiB at 0.2 Gbit/s, which is past the grace. | 10 s plus the time to send 16 MiB. |
+| Time a move only if the drain missed its deadline. | Every postcopy is timed, so a crawl that ends when its fault heals is seen. |
+
+Two allowances stay. A silence within 1 s of the grace counts as past it, since a host last heard its peer a little before the fault and TCP retransmits
+a little after it. And no wait is timed while a host's link is slowed, since the queues ahead of a page drain at that rate.
+
+**A cut of one direction drops data and lets bare ACKs through.** Dropping every packet one way would stall the other direction too, within one
+congestion window. The fault is meant to leave a peer that is heard perfectly and hears nothing.
+
+**A toggle needs no history.** To change a page back, the guest could keep earlier contents in the ledger, at 4 KiB a page. It inverts fixed lines and one bit of the
+version instead, so the second toggle undoes the first.
