@@ -52,3 +52,21 @@ Our first fix left two holes, which a second reading found. A liar could add an 
 And a destination could blame the guest for writing too fast, which barred the VM from every host for a minute.
 
 The first tester had tried the highest term and found that it "held". It does keep working. But the terms stop rising, and only the deadline is left to fence a deposed leader.
+
+## The rate of reports
+
+Vetting bounded the size of a report, and we took that for a bound on the store. An audit (A6) sent reports that were each within the bounds, without a break:
+1,000 invented outcomes in each. Commands hung behind the queue of writes, the controller grew to 2 GiB in a minute, and etcd ran out of space.
+
+| option | why not, or why |
+| --- | --- |
+| Store only the outcomes of moves that were ordered, or that both parties list | After a takeover, a move whose other host is dead is neither, and its outcome has to stay [final](final-answers.md). It also leaves the roll open to the same flood. |
+| Stop reading a host while its changes are unsaved | It bounds the queue, but not the rate: etcd fills as fast as it can write. And a slow disk would make honest hosts unreachable. |
+| Charge each report for the writes made while it is handled | A new controller fixes all outcomes at the last host's first report, so an honest host would pay for the liar's. |
+| **A token bucket for each host, in bytes, charged for what it says** | 32 KB a second and a burst of 1 MiB, which bounds the queue too. A host in debt is unreachable, which is a state that everything else handles already. |
+
+The bucket does not see reports that change nothing, and a stream of those kept one of the controller's two threads busy. So the task that reads a host also has a
+limit on its CPU time. We count CPU time and not wall time, because in a big fleet honest hosts wait for the planner's lock. On the way we found that the search
+for the end of a line began again at each frame, which is quadratic in a line of 64 MiB.
+
+With the audit's liar and etcd, commands now take 50 to 60 ms where they hung for over 20 s, and after 30 s the controller has 37 MiB and the store 2 MiB (one run).

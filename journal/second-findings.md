@@ -17,6 +17,8 @@ break a guest's disk, and ways for one host or one guest to stop the others. Thi
 
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |
 | --- | --- | --- | --- |
+| A6 | One host's reports, each within the bounds, stopped the controller and filled etcd. | [A quota](lying-hosts.md#the-rate-of-reports) on each host's writes to the store, and on the CPU time for reading its reports. | `fleet/src/state/lying_host_tests.rs`: `a_host_cannot_fill_the_store_with_invented_outcomes` and `nor_with_vms_that_keep_changing` (24,000 writes each, where 5,000 are allowed). `fleet/tests/fake_agents.rs`: `a_host_that_reports_without_a_break_…` (4.03 s of CPU in 4.03 s). |
+| A12, first row; D7, second point | A completed move often had no `pause_us`, since the destination reported first. | A move is `completed` only once the source's report of the handover is in, and a watch waits for both hosts' figures. If the source did not measure the downtime, the two timelines give it. The store keeps it with the outcome. It stays `null` only if a host is gone before any controller has heard its part. | `fake_agents.rs`: `a_watch_ends_with_the_downtime_…` (`None`). `fleet/src/state/status_tests.rs`: `a_move_is_not_completed_before_its_downtime_is_known` (completed too soon) and `a_downtime_that_the_source_did_not_measure_…` (`None`). |
 
 ## One guest against the others
 

@@ -346,7 +346,8 @@ pub struct Figures {
     pub stalls: u64,
     /// Why precopy ended.
     pub switchover: Option<String>,
-    /// From the pause until the source heard that the guest runs.
+    /// The downtime: from the pause until the source heard that the guest runs. If the source did not
+    /// measure it, the controller works it out from both timelines.
     pub pause_us: Option<u64>,
     /// The brownout that a switchover would bring, as last forecast.
     #[serde(default)]

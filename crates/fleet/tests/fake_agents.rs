@@ -1,10 +1,13 @@
 //! A real controller, against agents that report what a test tells them to.
 
+use std::convert::Infallible;
+use std::future::ready;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::State;
 use axum::routing::{get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Report};
@@ -13,8 +16,9 @@ use decant_api::events::News;
 use decant_api::{Figures, Migration, Phase, ProblemKind, Vm, VmSpec, VmState};
 use decant_fleet::controller::Controller;
 use decant_http::{ControllerClient, Error, Json, Refusal, Reply, lines, serve};
-use futures_util::stream::unfold;
+use futures_util::stream::{repeat, unfold};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -170,6 +174,7 @@ async fn postcopy_during_setup_is_told_that_the_move_has_not_begun() {
 async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
     let (api, [a, b], _store) = start().await;
     let id = migrate(&api).await.unwrap().id;
+    a.report.lock().migrations[0].figures.pause_us = Some(3);
     a.report.lock().migrations[0].phase = Phase::Completed;
     eventually(async || api.migrations().await.ok()?[0].phase.is_over().then_some(())).await;
 
@@ -183,6 +188,45 @@ async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
 }
 
 #[tokio::test]
+async fn a_watch_ends_with_the_downtime_though_the_destination_reports_first() {
+    let (api, [a, b], _store) = start().await;
+    let id = migrate(&api).await.unwrap().id;
+    a.report.lock().migrations[0].phase = Phase::PostcopyActive;
+    b.report.lock().migrations[0].phase = Phase::Completed;
+    eventually(async || api.migrations().await.ok()?[0].phase.is_over().then_some(())).await;
+
+    let watch = async { api.watch_migration(id).await.unwrap().next().await.unwrap() };
+    let late_report = async {
+        sleep(TICK * 30).await;
+        let view = &mut a.report.lock().migrations[0];
+        (view.phase, view.figures.pause_us) = (Phase::Completed, Some(7));
+    };
+    assert_eq!(tokio::join!(watch, late_report).0.figures.pause_us, Some(7));
+}
+
+/// The controller shares this test's one thread, so it can do nothing else while it reads reports.
+#[tokio::test]
+async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controller() {
+    let (api, _agents, _store) = start().await;
+    let report = Report { host: "c".into(), features: vec!["x".into(); 256], ..Report::default() };
+    let delta = Delta::between(&report, &report);
+    let reports = (serde_json::to_string(&delta).unwrap() + "\n").repeat(10).leak();
+    let endless = || Body::from_stream(repeat(Ok::<_, Infallible>(&*reports)));
+    let router = Router::new().route("/v1/deltas", get(move || ready(endless())));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
+    tokio::spawn(async { serve(listener, None, router).await });
+
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (started, cpu_before) = (Instant::now(), cpu_time());
+    assert!(api.add_host("c", &host).await.unwrap().reachable);
+    sleep(Duration::from_secs(4)).await;
+    migrate(&api).await.unwrap();
+    let (used, elapsed) = (cpu_time() - cpu_before, started.elapsed());
+    assert!(used < elapsed / 2, "{used:?} of {elapsed:?}");
+}
+
+#[tokio::test]
 async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
     let (api, [a, b], _store) = start().await;
     let id = migrate(&api).await.unwrap().id;
@@ -191,6 +235,7 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
         (copy.state, copy.epoch) = (VmState::Leaving, 2);
         copy.clone()
     };
+    a.report.lock().migrations[0].phase = Phase::PostcopyActive;
     b.report.lock().vms.push(Vm { host: "b".into(), state: VmState::Arriving, ..leaving });
     b.report.lock().migrations[0].phase = Phase::Completed;
     eventually(async || api.migration(id).await.ok()?.phase.is_over().then_some(())).await;

@@ -108,7 +108,7 @@ impl Client {
 
     pub async fn watch<T>(&self, path: &[&str]) -> Result<Watch<T>, Error> {
         let body = self.send(Method::GET, path, &()).await?;
-        Ok(Watch { client: self.clone(), body, unread: Vec::new(), item: PhantomData })
+        Ok(Watch { client: self.clone(), body, unread: Vec::new(), searched: 0, item: PhantomData })
     }
 
     async fn send(
@@ -207,6 +207,8 @@ pub struct Watch<T> {
     client: Client,
     body: Incoming,
     unread: Vec<u8>,
+    /// This much of `unread` is known to have no newline.
+    searched: usize,
     item: PhantomData<fn() -> T>,
 }
 
@@ -215,11 +217,13 @@ impl<T: DeserializeOwned> Watch<T> {
     /// watch.
     pub async fn next(&mut self) -> Result<T, Error> {
         loop {
-            if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
+            if let Some(at) = self.unread[self.searched..].iter().position(|&byte| byte == b'\n') {
+                let end = std::mem::take(&mut self.searched) + at;
                 let item = self.client.parse(&self.unread[..end]);
                 self.unread.drain(..=end);
                 return item;
             }
+            self.searched = self.unread.len();
             if self.unread.len() > MAX_ANSWER_BYTES {
                 return Err(self.client.failure("a line of the watch is too long", true));
             }

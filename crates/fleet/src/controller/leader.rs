@@ -14,6 +14,7 @@ use tokio::sync::{Notify, SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Setup;
+use super::cpu_limit::limit_cpu;
 use super::link::Link;
 use crate::state::{Change, Chronicle, Fleet, Intent};
 use crate::store::{self, Tenure};
@@ -260,7 +261,8 @@ impl Leader {
         }
         let (leader, follower) = (self.clone(), link.clone());
         self.spawn(async move {
-            follower.closed.run_until_cancelled(follower.follow(&leader, from_store)).await
+            let following = limit_cpu(follower.follow(&leader, from_store));
+            follower.closed.run_until_cancelled(following).await
         });
         link
     }

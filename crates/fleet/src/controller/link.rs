@@ -110,6 +110,8 @@ impl Link {
                     timeout(SILENCE, crl_sync.run()).await??;
                     whole = false;
                     retry = FIRST_RETRY;
+                    // The next report may always be there already.
+                    tokio::task::yield_now().await;
                 }
             };
             if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await {

@@ -1,6 +1,7 @@
 //! The daemon: it drives a [`Fleet`](crate::state::Fleet) with real agents, operators and time.
 
 mod config;
+mod cpu_limit;
 mod events;
 mod hook;
 mod leader;

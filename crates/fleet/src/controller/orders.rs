@@ -64,10 +64,14 @@ impl Leader {
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
         let offer = self.ask(&attempt.destination, async |agent| agent.incoming(attempt).await);
-        offer.await.map_err(|error| (error, Fate::Stayed))?;
+        if let Err(error) = offer.await {
+            self.update(|fleet| fleet.charge_refusal(&attempt.destination, &error.to_string()));
+            return Err((error, Fate::Stayed));
+        }
 
         let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
         let Err(error) = start.await else { return Ok(()) };
+        self.update(|fleet| fleet.charge_refusal(&attempt.source, &error.to_string()));
         let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
         let certain =
             cancel.await.is_ok() || !matches!(error, Error::Unanswered { sent: true, .. });

@@ -6,6 +6,7 @@ use decant_api::agent::Report;
 use decant_api::{Goals, MigrationId, Postcopy, Vm, VmSpec, VmState};
 
 use super::intent::{HostIntent, Turn};
+use super::quota::WriteQuota;
 use super::setbacks::Setbacks;
 use crate::planner::{self, Motion, Patch, Service};
 
@@ -33,6 +34,7 @@ pub(super) struct Host {
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
+    pub quota: WriteQuota,
 }
 
 impl Host {
@@ -51,6 +53,7 @@ impl Host {
             expected,
             unconfirmed,
             departing,
+            quota: WriteQuota::default(),
         }
     }
 

@@ -27,6 +27,9 @@ pub struct Outcome {
     pub hosts: [String; 2],
     /// None if it completed.
     pub failure: Option<Failure>,
+    /// The downtime, as it was known when the migration ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pause_us: Option<u64>,
 }
 
 /// What is wanted of one host.

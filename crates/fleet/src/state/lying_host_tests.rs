@@ -138,3 +138,74 @@ fn a_hosts_words_reach_operators_short_and_without_control_characters() {
     let reason = script.fleet.vms().remove(0).reason.unwrap();
     assert!(reason.len() < 5000 && !reason.contains('\x1b'));
 }
+
+/// Has `c` send a whole report every 100 ms for two minutes, and returns the changes that follow.
+fn flood(script: &mut Script, mut fill: impl FnMut(&mut Report, u64)) -> Vec<Change> {
+    script.add("c");
+    script.fleet.cordon("c").unwrap();
+    for round in 0..1200 {
+        let mut report = script.report("c", None, None);
+        fill(&mut report, round);
+        script.fleet.handle_report(report);
+        script.now_ms += 100;
+        script.step();
+    }
+    script.fleet.take_changes().0
+}
+
+/// Moves that never were, each failed with the longest message.
+fn invented_failures(ids: std::ops::Range<u64>) -> Vec<Migration> {
+    let invent = |id| {
+        let attempt = Attempt { id: MigrationId(id), ..forged(1) };
+        let mut view = failed(&attempt, Fate::Stayed).unwrap();
+        view.failure.as_mut().unwrap().message = "x".repeat(1000);
+        view
+    };
+    ids.map(invent).collect()
+}
+
+#[test]
+fn a_host_cannot_fill_the_store_with_invented_outcomes() {
+    let mut script = Script::new();
+    let changes = flood(&mut script, |report, round| {
+        report.migrations = invented_failures(round * 20..(round + 1) * 20);
+    });
+    let outcomes = changes.iter().filter(|it| matches!(it, Change::Outcome(_, Some(_)))).count();
+    // Two minutes allow under 5 MB.
+    assert!(outcomes < 5000, "{outcomes} outcomes");
+
+    // The honest hosts are unharmed, and the host is heard again once it has calmed down.
+    script.drain("a");
+    assert_eq!(script.expect_move().destination, "b");
+    script.now_ms += 2000;
+    script.step();
+    script.reboots("c");
+    assert_eq!(script.fleet.silence("c"), None);
+}
+
+#[test]
+fn nor_with_vms_that_keep_changing() {
+    let changes = flood(&mut Script::new(), |report, round| {
+        let vm = |number| {
+            let (spec, reason) = (VmSpec::new(&format!("vm{number}"), 1, "vmm"), "x".repeat(1000));
+            Vm { spec, host: "c".into(), epoch: round, state: Failed, reason: Some(reason) }
+        };
+        report.vms = (0..20).map(vm).collect();
+    });
+    assert!(changes.len() < 5000, "{} changes", changes.len());
+}
+
+#[test]
+fn only_the_host_that_invented_outcomes_pays_for_them() {
+    let mut script = Script::new();
+    script.add("c");
+    // A new controller fixes no outcome until the last host has been heard, and that one is honest.
+    let mut script = script.with_a_new_controller();
+    let migrations = invented_failures(0..2000);
+    script.fleet.handle_report(Report { migrations, ..script.report("c", None, None) });
+    for host in ["a", "b", "a", "b", "c"] {
+        script.reboots(host);
+    }
+    assert_eq!(script.fleet.reachable().collect::<Vec<_>>(), ["a", "b"]);
+    assert!(script.fleet.silence("c").unwrap().contains("faster than"));
+}

@@ -5,6 +5,7 @@
 //! new `Fleet` carries on from any moment.
 
 mod chronicle;
+mod downtime;
 mod drain;
 mod host;
 mod intent;
@@ -14,6 +15,7 @@ mod lying_host_tests;
 mod moves;
 mod orders;
 mod overview;
+mod quota;
 mod repairs;
 mod requests;
 mod roll;
@@ -125,7 +127,7 @@ impl Fleet {
 
     fn accept(&mut self, delta: &mut Delta, whole: bool) -> bool {
         let Some(host) = self.hosts.get(&delta.report.host) else { return false };
-        if let Err(flaw) = vetting::vet(delta, host, whole) {
+        if let Err(flaw) = vetting::vet(delta, host, whole, self.now_ms) {
             self.handle_silence(&delta.report.host, format!("its report was rejected: {flaw}"));
             return false;
         }
@@ -143,6 +145,11 @@ impl Fleet {
         migrations_gone.retain(|id| host.listed.remove(id));
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
+            // The outcome may be fixed only at another host's report, which must not pay for it.
+            if self.moves.may_settle(&view) {
+                let message = view.failure.as_ref().map_or("", |it| &it.message);
+                self.charge(&name, 2, &[&view.source, &view.destination, message]);
+            }
             self.needs_step |= self.moves.observe(&name, view);
         }
         for id in migrations_gone {
@@ -314,6 +321,13 @@ impl Fleet {
             host.last_change =
                 self.changes.record(Change::Host(name.into(), Some(host.intent.clone())));
             self.needs_step = true;
+        }
+    }
+
+    /// Counts writes to the store against the quota of the host that caused them.
+    fn charge(&mut self, host: &str, records: usize, texts: &[&str]) {
+        if let Some(host) = self.hosts.get_mut(host) {
+            host.quota.charge(self.now_ms, records, texts);
         }
     }
 

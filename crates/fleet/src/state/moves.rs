@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use decant_api::{Failure, FailureKind, Fate, Figures, Migration, MigrationId, Milestone, Phase};
 
+use super::downtime;
 use super::intent::{Change, Changes, Outcome};
 use crate::planner::rates_differ;
 
@@ -76,6 +77,7 @@ impl Move {
                 }
             }
         }
+        merged.figures.pause_us = self.pause_us();
         merged.timeline.retain(|mark| phase.is_over() || mark.milestone != Milestone::Ended);
         // The two hosts' clocks may differ, but milestones come in one order.
         merged.timeline.sort_by_key(|mark| mark.milestone as u8);
@@ -93,9 +95,6 @@ impl Move {
         }
         let phase = |view: &Option<Migration>| view.as_ref().map(|view| view.phase);
         let phases = [phase(&self.source), phase(&self.destination)];
-        if phases.contains(&Some(Phase::Completed)) {
-            return ended(None);
-        }
         let unfinished = phases.into_iter().flatten().filter(|phase| !phase.is_over());
         let going = match unfinished.max_by_key(|&phase| phase as u8) {
             // A destination cannot tell that its source is waiting for the link.
@@ -110,12 +109,25 @@ impl Move {
                 phases[0],
                 Some(Phase::Setup | Phase::Queued | Phase::Active | Phase::Handover)
             );
+        if phases.contains(&Some(Phase::Completed)) {
+            let unreported = self.ordering && phases.contains(&None);
+            // The other host's next report is on its way, and brings the downtime.
+            let is_early = self.pause_us().is_none() && (uncommitted || undecided || unreported);
+            return if is_early { (going, None) } else { ended(None) };
+        }
         match self.failure() {
             _ if self.ordering => (going, None),
             Some(_) if uncommitted => (going, None),
             Some(failure) if failure.fate == Fate::Stayed || !undecided => ended(Some(failure)),
             _ => (going, None),
         }
+    }
+
+    /// The downtime: the source's measurement if there is one.
+    fn pause_us(&self) -> Option<u64> {
+        let measured = self.source.as_ref().and_then(|view| view.figures.pause_us);
+        let estimate = || downtime::estimate_us(self.source.as_ref()?, self.destination.as_ref()?);
+        measured.or_else(|| self.settled.as_ref()?.pause_us).or_else(estimate)
     }
 
     /// The final fate of its VM, if it has failed.
@@ -305,13 +317,21 @@ impl Moves {
         }
     }
 
+    /// Whether a view may give its attempt a final outcome, which the store has yet to get.
+    pub fn may_settle(&self, view: &Migration) -> bool {
+        let is_settled = self.inherited.contains_key(&view.id)
+            || self.all.get(&view.id).is_some_and(|record| record.settled.is_some());
+        !is_settled && (view.phase.is_over() || view.failure.is_some())
+    }
+
     /// Fixes every outcome that has become final, and queues it for the store.
     pub fn settle(&mut self, answers: impl Fn(&str) -> bool, changes: &mut Changes) {
         self.unsettled.retain(|id| {
             let record = self.all.get_mut(id).expect("an unsettled attempt has a record");
             let (phase, failure) = record.outcome(&answers);
             if phase.is_over() && failure.as_ref().is_none_or(|it| it.fate != Fate::InDoubt) {
-                record.settled = Some(Outcome { hosts: record.hosts(), failure });
+                let (hosts, pause_us) = (record.hosts(), record.pause_us());
+                record.settled = Some(Outcome { hosts, failure, pause_us });
                 changes.record(Change::Outcome(*id, record.settled.clone()));
             }
             record.settled.is_none()

@@ -65,6 +65,11 @@ impl Fleet {
         }
     }
 
+    /// Counts a host's refusal of a move against its write quota, since the store will keep it.
+    pub fn charge_refusal(&mut self, host: &str, message: &str) {
+        self.charge(host, 2, &[message]);
+    }
+
     /// Closes a boot, on the same terms as an order.
     pub fn booted(&mut self, boot: &Boot) {
         self.needs_step = true;

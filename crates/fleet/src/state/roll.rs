@@ -35,6 +35,7 @@ impl Fleet {
                 || self.roll.values().filter(|vm| vm.host == copy.host).count() < MAX_VMS
         };
         if self.roll.get(name).map_or_else(has_room, supersedes) {
+            self.charge(&copy.host, 1, &[name, vmm, copy.reason.as_deref().unwrap_or_default()]);
             self.changes.record(Change::Vm(name.clone(), Some(entry.clone().into())));
             self.roll.insert(name.clone(), entry);
         }

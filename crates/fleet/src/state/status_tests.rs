@@ -3,7 +3,7 @@
 use decant_api::agent::{Attempt, Release};
 use decant_api::controller::Drain;
 use decant_api::events::News;
-use decant_api::{Failure, FailureKind, Phase, VmState, word};
+use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmState, word};
 
 use super::script::{Script, failed, going};
 use super::*;
@@ -153,4 +153,54 @@ fn a_drain_is_blocked_by_the_true_cause_and_not_by_what_the_failed_move_left() {
     assert_eq!(script.progress("a"), Drain::Draining);
     script.says("b", None, failed(&attempt, Fate::Stayed));
     assert!(script.obstacle().contains("zero pages"));
+}
+
+/// A view whose milestones are at these milliseconds, by its host's clock.
+fn timed(attempt: &Attempt, phase: Phase, marks: &[(Milestone, u64)]) -> Option<Migration> {
+    let timeline = marks.iter().map(|&(milestone, ms)| Mark { milestone, at_us: ms * 1000 });
+    Some(Migration { timeline: timeline.collect(), ..going(attempt, phase) })
+}
+
+/// The guest was paused for 30 ms. The source never measured that, as when its agent restarts.
+fn unmeasured(attempt: &Attempt, skew_ms: i64) -> [Option<Migration>; 2] {
+    use Milestone::{Committed, Paused, Resumed, Started};
+    let at = |ms: u64| (5_000_000 + ms).strict_add_signed(skew_ms);
+    let source = [(Started, 5_000_010), (Paused, 5_000_500), (Committed, 5_000_505)];
+    let destination = [(Started, at(0)), (Committed, at(528)), (Resumed, at(530))];
+    [timed(attempt, Phase::PostcopyPaused, &source), timed(attempt, Phase::Completed, &destination)]
+}
+
+fn downtime_ms(script: &Script, attempt: &Attempt) -> Option<u64> {
+    let migration = script.fleet.migration(attempt.id).unwrap();
+    assert_eq!(migration.phase, Phase::Completed);
+    migration.figures.pause_us.map(|us| us / 1000)
+}
+
+#[test]
+fn a_move_is_not_completed_before_its_downtime_is_known() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    assert!(!script.fleet.migration(attempt.id).unwrap().phase.is_over());
+    let mut view = going(&attempt, Phase::Completed);
+    view.figures.pause_us = Some(4000);
+    script.says("a", None, Some(view));
+    assert_eq!(downtime_ms(&script, &attempt), Some(4));
+
+    // It outlives the source's records and the controller.
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    assert_eq!(downtime_ms(&script, &attempt), Some(4));
+}
+
+#[test]
+fn a_downtime_that_the_source_did_not_measure_comes_from_the_timelines() {
+    // A clock that is an hour off costs at most the delay of one message.
+    for (skew_ms, expected_ms) in [(0, 30), (3_600_000, 40), (-3_600_000, 7)] {
+        let (mut script, attempt) = Script::draining();
+        let [source, destination] = unmeasured(&attempt, skew_ms);
+        script.says("a", Some((VmState::Leaving, 2)), source);
+        script.says("b", Some((Running, 2)), destination);
+        assert_eq!(downtime_ms(&script, &attempt), Some(expected_ms));
+    }
 }

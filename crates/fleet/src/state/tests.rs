@@ -20,7 +20,9 @@ fn drained_waits_for_the_last_page() {
     script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
     assert_eq!(script.progress("a"), Drain::Draining);
     assert_eq!(script.fleet.vms()[0].host, "b");
-    script.says("a", None, Some(going(&attempt, Phase::Completed)));
+    let mut done = going(&attempt, Phase::Completed);
+    done.figures.pause_us = Some(1000);
+    script.says("a", None, Some(done));
     assert_eq!(script.progress("a"), Drain::Drained);
 }
 
@@ -321,6 +323,7 @@ fn a_move_that_falls_between_two_looks_is_told_once_and_an_old_one_never() {
         news.retain(|it| matches!(it, decant_api::events::News::Migration(_)));
         news.len()
     };
+    script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
     script.says("b", Some((Running, 2)), Some(done.clone()));
     assert_eq!(ends(&script), 1);
     script.says("a", None, Some(done.clone()));

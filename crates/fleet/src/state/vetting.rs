@@ -36,10 +36,15 @@ pub(super) enum Flaw {
     UnknownState(String),
     #[error("it lists a migration from `{0}` to `{1}`, and is not one of two hosts in it")]
     NoParty(String, String),
+    #[error("its VMs and migrations change faster than any host's can; check its agent")]
+    TooFast,
 }
 
 /// Checks and trims what `host` has sent. `whole` says that it replaces the host's earlier reports.
-pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
+pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool, now_ms: u64) -> Result<(), Flaw> {
+    if host.quota.is_exceeded(now_ms) {
+        return Err(Flaw::TooFast);
+    }
     check_counts(delta, host, whole)?;
     let Report {
         host: reporter,

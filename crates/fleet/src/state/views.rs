@@ -62,13 +62,17 @@ impl Fleet {
         self.moves.get(id).map(|record| self.merged(record)).ok_or(Error::NoSuchMigration(id))
     }
 
-    /// Whether a migration has completed, and its destination's figures are yet to be reported.
+    /// Whether one host says that a migration has completed, and the other answers but has yet to
+    /// report its final figures.
     pub fn awaits_figures(&self, id: MigrationId) -> bool {
-        self.moves.get(id).is_some_and(|record| {
-            record.source.as_ref().is_some_and(|view| view.phase == Phase::Completed)
-                && record.destination.as_ref().is_some_and(|view| !view.phase.is_over())
-                && self.answers(&record.attempt.destination)
-        })
+        let Some(Move { attempt, source: Some(source), destination: Some(destination), .. }) =
+            self.moves.get(id)
+        else {
+            return false;
+        };
+        let lags = |view: &Migration, host| !view.phase.is_over() && self.answers(host);
+        source.phase == Phase::Completed && lags(destination, &attempt.destination)
+            || destination.phase == Phase::Completed && lags(source, &attempt.source)
     }
 
     /// How many hosts a rollout has out of service.

@@ -31,6 +31,9 @@ use crate::state::{self, Fleet};
 
 /// How long a request to move a VM waits for the hosts of its last move to tidy up.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a watch waits for the second host's figures. A source that is cut off from its
+/// destination may not learn of the end for much longer.
+const FIGURES_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
@@ -258,11 +261,14 @@ async fn watch_migration(
     leader.read(|fleet| fleet.migration(id))?;
     Ok(lines(stream::unfold((leader, None), move |(leader, last)| async move {
         let changed = |fleet: &Fleet| {
-            let now = fleet.migration(id).ok();
-            (now.is_none() || now != last && !fleet.awaits_figures(id)).then_some(now)
+            Some(fleet.migration(id).ok()).filter(|now| now.is_none() || *now != last)
         };
         let mut next = leader.until(Duration::ZERO, changed).await.ok()??;
         if next.phase.is_over() {
+            let figures =
+                leader.until(Duration::ZERO, |fleet| (!fleet.awaits_figures(id)).then_some(()));
+            let _ = tokio::time::timeout(FIGURES_TIMEOUT, figures).await;
+            next = leader.read(|fleet| fleet.migration(id)).unwrap_or(next);
             next = leader.once_durable(next).await.ok()?;
         }
         Some((next.clone(), (leader, Some(next))))
