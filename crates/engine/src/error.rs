@@ -63,12 +63,15 @@ pub enum Error {
     Silent(Duration, Option<Box<Error>>),
     /// The peer answers pings, but pages have not got through for too long.
     #[error(
-        "no page reached the destination for {0:.0?}, though small messages did; check the MTU \
-         of the path"
+        "no page reached the destination for {0:.0?}, though small messages did; either the path \
+         drops large packets (check its MTU), or a host is too busy to copy pages"
     )]
     Stalled(Duration),
+    /// The source answers, but has not sent its commit.
+    #[error("the source did not hand the guest over within {0:.0?} of pausing it")]
+    NotCommitted(Duration),
     /// The peer answers, but the pause has gone on for too long.
-    #[error("the destination was not ready after a pause of {0:.0?}")]
+    #[error("the handover had not finished after a pause of {0:.0?}")]
     PauseTooLong(Duration),
     /// The peer ended the attempt.
     #[error("the other host gave up: {}", .0.text)]
@@ -108,9 +111,11 @@ impl Error {
             Self::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
                 FailureKind::Incompatible
             }
-            Self::Refused(_) | Self::Connection(_) | Self::Silent(..) | Self::Stalled(_) => {
-                FailureKind::PeerLost
-            }
+            Self::Refused(_)
+            | Self::Connection(_)
+            | Self::Silent(..)
+            | Self::Stalled(_)
+            | Self::NotCommitted(_) => FailureKind::PeerLost,
             Self::NotConverging { .. } => FailureKind::NotConverging,
             Self::Vmm(decant_vmm::Error::Exited) => FailureKind::GuestExited,
             _ => FailureKind::Host,

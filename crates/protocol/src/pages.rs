@@ -186,6 +186,10 @@ impl<'a> Pages<'a> {
             return Err(invalid("it speaks of too many pages"));
         }
         let delta_pages = pages_of(|run| run.fill == Fill::Delta) as usize;
+        // A delta of a few bytes makes the destination hash a whole page.
+        if delta_pages > MAX_DATA_PAGES as usize {
+            return Err(invalid("it has too many deltas"));
+        }
         let (data, deltas) = <[Delta]>::ref_from_suffix_with_elems(data, delta_pages)
             .map_err(|_| invalid("its deltas do not fit in it"))?;
         let block_bytes: u64 = deltas.iter().map(|delta| delta.block_bytes() as u64).sum();

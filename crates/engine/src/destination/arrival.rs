@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
-use decant_protocol::{CHUNK_PAGES, Page, Span};
+use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
@@ -38,7 +38,10 @@ type Queue = (Sender<Chore>, Receiver<Chore>);
 pub struct Arrival {
     pub this: Move,
     pub stage: Stage<GuestMemory>,
+    /// Hears anything from the source.
     pub ear: Ear,
+    /// Hears pages, also those that were final already: a source may not know which are.
+    pub pages_ear: Ear,
     pub session: Mutex<Option<Arc<Session>>>,
     pub link: Link,
     pub waits: Mutex<Waits>,
@@ -65,6 +68,7 @@ impl Arrival {
             this,
             stage,
             ear: Ear::default(),
+            pages_ear: Ear::default(),
             session,
             link,
             waits,
@@ -120,6 +124,10 @@ impl Arrival {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
         let placed = self.with_room(is_full, || self.stage.place(pages, hasher))?;
         self.stage.memory().ram.check()?;
+        self.pages_ear.hear();
+        if pages.round() == Round::FINAL && placed.kept.is_empty() {
+            self.end_waits();
+        }
         // Any input wakes the driver, which then looks for itself.
         if self.stage.is_whole() && self.inbox.is_empty() {
             self.report(Input::Whole);
@@ -180,6 +188,12 @@ impl Arrival {
         Ok(answered)
     }
 
+    /// Publishing a page wakes its thread, whatever becomes of the answer to that thread's fetch.
+    fn end_waits(&self) {
+        let is_final = |page| !self.stage.memory().finals.runs(Span::page(page)).is_empty();
+        self.waits.lock().end_where(is_final, Instant::now());
+    }
+
     /// Repeats `work` while the tmpfs is full. The driver decides for how long.
     fn with_room<T, E>(
         &self,
@@ -212,7 +226,10 @@ impl Arrival {
             };
             match chore.expect("the arrival holds both ends") {
                 Chore::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
-                Chore::Publish(page) => self.stage.publish_rest(page)?,
+                Chore::Publish(page) => {
+                    self.stage.publish_rest(page)?;
+                    self.end_waits();
+                }
             }
         }
         Ok(())

@@ -47,8 +47,6 @@ pub struct Driver {
     inbox: Inbox,
     inputs: crossbeam_channel::Receiver<Input>,
     silence: Silence,
-    /// How many pages were missing at the last check.
-    missing: u32,
     heard_at: Option<Instant>,
     is_stalled: bool,
     /// From the handover on, whoever sends to this host should keep its queue short.
@@ -84,7 +82,6 @@ impl Driver {
             inbox,
             inputs,
             silence: Silence::new(),
-            missing: 0,
             heard_at: None,
             is_stalled: false,
             hurry: (step == Step::Running).then(|| host.link.arrival()),
@@ -174,7 +171,7 @@ impl Driver {
             if let Err(error) = ram.check().and_then(|()| view.reveal_all()) {
                 return self.suffer(Event::Failed, error.into());
             }
-            arrival.waits.lock().end_all(Instant::now());
+            arrival.waits.lock().end_where(|_| true, Instant::now());
         }
         let latency = arrival.waits.lock().latency();
         self.this.figures(|figures| figures.fault_latency = latency);
@@ -200,11 +197,15 @@ impl Driver {
             session.check_urgent();
         }
         let heard = self.arrival.as_ref().is_some_and(|arrival| arrival.ear.take());
-        let missing = self.arrival.as_ref().map_or(0, |arrival| arrival.stage.missing());
-        let has_new_pages = std::mem::replace(&mut self.missing, missing) != missing;
-        // A source of the first release may leave one postcopy waiting until another has ended.
-        let expects_pages = committed && session.is_some_and(|session| session.can_fail_over);
-        let progress = has_new_pages || (heard && !expects_pages) || (committed && self.is_whole());
+        let has_pages = self.arrival.as_ref().is_some_and(|arrival| arrival.pages_ear.take());
+        let are_pings_progress = match self.step {
+            // A source that is in doubt pings for ever, and will never send its commit again.
+            Step::Loaded => false,
+            // A source of the first release may leave one postcopy waiting until another has ended.
+            Step::Running => session.is_some_and(|session| !session.can_fail_over),
+            _ => true,
+        };
+        let progress = has_pages || (heard && are_pings_progress) || (committed && self.is_whole());
         let silence = self.silence.update(progress);
         self.is_stalled = self.this.show_silence(silence);
         if heard {
@@ -212,6 +213,7 @@ impl Driver {
         }
         if silence::limit(&self.this.attempt().goals, committed).is_some_and(|it| silence > it) {
             let cause = match self.heard_at.is_some_and(|at| at.elapsed() < silence / 2) {
+                true if self.step == Step::Loaded => Error::NotCommitted(silence),
                 true => Error::Stalled(silence),
                 false => Error::Silent(silence, None),
             };

@@ -38,10 +38,11 @@ impl Waits {
         })
     }
 
-    /// The guest has all its pages, so nothing waits any longer.
-    pub fn end_all(&mut self, now: Instant) {
-        let pages: Vec<_> = self.open.keys().copied().collect();
-        pages.into_iter().for_each(|page| self.end(page, now));
+    /// Ends the wait for each page that `has_come`.
+    pub fn end_where(&mut self, has_come: impl Fn(Page) -> bool, now: Instant) {
+        for (_, since) in self.open.extract_if(|&page, _| has_come(page)) {
+            self.ended_us += now.duration_since(since).as_micros() as u64;
+        }
     }
 }
 
@@ -61,7 +62,7 @@ mod tests {
         waits.begin(2, at(15));
         waits.end(2, at(20));
         waits.end(2, at(30));
-        waits.end_all(at(90));
+        waits.end_where(|_| true, at(90));
         assert_eq!(waits.latency(), Some(Latency { p50_us: 20, p99_us: 90, max_us: 90 }));
     }
 }

@@ -59,8 +59,8 @@ enum Urgent {
     #[default]
     Missing,
     Open(Sender, FetchTimer),
-    /// The source has been asked to replace it.
-    Stalled,
+    /// The source has been told. It is used again if a ping comes on it, or until it is replaced.
+    Stalled(Sender),
 }
 
 /// The message that tells a source where `this` stands.
@@ -109,6 +109,7 @@ impl Session {
             replaced.close();
         }
         drop(lanes);
+        arrival.ear.hear();
         Ok(session)
     }
 
@@ -183,7 +184,11 @@ impl Session {
         }
         tracing::warn!("the urgent connection has stalled");
         if self.can_fail_over {
-            self.reroute(|lanes| lanes.urgent = Urgent::Stalled);
+            self.reroute(|lanes| {
+                if let Urgent::Open(sender, _) = &lanes.urgent {
+                    lanes.urgent = Urgent::Stalled(sender.clone());
+                }
+            });
             self.tell(&ToSource::UrgentStalled);
         } else {
             self.close();
@@ -233,22 +238,25 @@ impl Session {
         if let (Step::Loaded | Step::Running, Some(arrival)) = (step, arrival) {
             sender.tell(&ToSource::Finals(arrival.stage.memory().finals.words()));
         }
-        self.reroute(|lanes| lanes.control = Some(sender.clone()));
+        // If the list got stuck, the source has named another control connection by now.
+        self.reroute(|lanes| _ = lanes.control.get_or_insert_with(|| sender.clone()));
         *opened = true;
     }
 
     fn move_control(&self, sender: &Sender) {
-        self.reroute(|lanes| {
-            if let Some(old) =
-                lanes.control.replace(sender.clone()).filter(|it| !it.is_same(sender))
-            {
-                old.close();
-            }
-        });
+        self.reroute(|lanes| lanes.control = Some(sender.clone()));
         // The old connection may have lost these.
         self.tell_step();
-        if matches!(self.lanes.lock().urgent, Urgent::Stalled) {
+        if matches!(self.lanes.lock().urgent, Urgent::Stalled(_)) {
             self.tell(&ToSource::UrgentStalled);
+        }
+    }
+
+    /// A ping that arrives on the urgent connection was queued behind its answers, so they passed.
+    fn recover_urgent(&self, sender: &Sender) {
+        let urgent = &mut self.lanes.lock().urgent;
+        if matches!(urgent, Urgent::Stalled(stalled) if stalled.is_same(sender)) {
+            *urgent = Urgent::Open(sender.clone(), FetchTimer::default());
         }
     }
 
@@ -278,6 +286,7 @@ impl Session {
         }
         match (message, arrival) {
             (ToDestination::Ping, _) => {
+                self.recover_urgent(sender);
                 sender.tell(&ToSource::Pong { has_arrivals: self.link.has_arrivals() })
             }
             (ToDestination::MoveControl, _) => self.move_control(sender),
@@ -359,7 +368,8 @@ impl Lanes {
     fn remove(&mut self, sender: &Sender) {
         self.open.retain(|_, other| !other.is_same(sender));
         self.control.take_if(|control| control.is_same(sender));
-        if matches!(&self.urgent, Urgent::Open(urgent, _) if urgent.is_same(sender)) {
+        if matches!(&self.urgent, Urgent::Open(urgent, _) | Urgent::Stalled(urgent) if urgent.is_same(sender))
+        {
             self.urgent = Urgent::Missing;
         }
     }

@@ -17,7 +17,18 @@ use crate::link::SocketQueues;
 
 sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+sockopt_impl!(MaxRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
+
+/// New in Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+
+/// TCP doubles its RTO during a cut, so a connection may stay silent for as long again after it.
+/// This is the lowest cap that Linux allows.
+const MAX_RTO_MS: usize = 1000;
+
+/// With that cap `tcp_retries2` would end a connection after 15 s. This is its usual 15 minutes.
+const USER_TIMEOUT_MS: u32 = 15 * 60 * 1000;
 
 /// How long to wait for the socket.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +85,9 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
+        if setsockopt(&stream, MaxRto, &MAX_RTO_MS).is_ok() {
+            sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
+        }
         Ok(Self { stream, low_water: 1.into(), frame_bytes: 0.into() })
     }
 

@@ -3,22 +3,41 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use decant_protocol::BatchId;
+use decant_protocol::backlog::Batch;
 use decant_protocol::frame::Malformed;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{Reason, ToDestination, ToSource};
-use decant_protocol::{PageSet, StreamId};
 use parking_lot::Mutex;
 
 use super::deltas::Encoder;
-use super::pool::Control;
 use crate::link::Flow;
 use crate::net::{self, Connection};
 use crate::silence::{self, Ear};
 use crate::{Error, Host, Move};
+
+/// Work for a connection's writer.
+pub enum Job {
+    Send(BatchId, Batch),
+    /// Give verdicts until there are none left to give.
+    Scan,
+    Tell(ToDestination),
+    Stop,
+}
+
+/// Sends messages on a control connection, without waiting for the network.
+pub struct Control(pub crossbeam_channel::Sender<Job>);
+
+impl Control {
+    /// If the connection has failed, the session finds that out by itself.
+    pub fn tell(&self, message: ToDestination) {
+        _ = self.0.send(Job::Tell(message));
+    }
+}
 
 /// What the source's other threads tell the driver.
 pub enum Input {
@@ -45,12 +64,11 @@ pub struct Dialer {
     pub deltas: Encoder,
     /// Hears acknowledgements, and other messages only while none is due.
     pub progress: Ear,
-    last_pong: Mutex<Option<Instant>>,
+    heard_at: Mutex<Option<Instant>>,
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
     inbox: crossbeam_channel::Sender<Input>,
     next_session: AtomicU64,
-    next_stream: AtomicU32,
 }
 
 /// The control connection of a new session, and what the destination first said on it.
@@ -60,7 +78,8 @@ pub struct Opening {
     pub features: BTreeSet<String>,
     pub peer: Peer,
     pub reason: Option<Reason>,
-    pub finals: PageSet,
+    /// How long the handshake took.
+    pub setup: Duration,
 }
 
 impl Dialer {
@@ -74,12 +93,11 @@ impl Dialer {
             this,
             host,
             progress: Ear::default(),
-            last_pong: None.into(),
+            heard_at: None.into(),
             acknowledged_bytes: 0.into(),
             address,
             inbox,
             next_session: first.into(),
-            next_stream: 0.into(),
         }
     }
 
@@ -92,13 +110,13 @@ impl Dialer {
         self.inbox.len() >= crate::MAX_INBOX
     }
 
-    pub fn on_pong(&self) {
-        *self.last_pong.lock() = Some(Instant::now());
+    pub fn on_heard(&self) {
+        *self.heard_at.lock() = Some(Instant::now());
     }
 
-    /// Whether the destination has answered a ping that recently.
+    /// Whether the destination has answered a ping or a handshake that recently.
     pub fn was_heard_within(&self, time: Duration) -> bool {
-        self.last_pong.lock().is_some_and(|at| at.elapsed() < time)
+        self.heard_at.lock().is_some_and(|at| at.elapsed() < time)
     }
 
     pub fn on_acknowledged(&self, bytes: usize) {
@@ -111,14 +129,10 @@ impl Dialer {
         self.acknowledged_bytes.load(Ordering::Relaxed)
     }
 
-    /// A number that none of this attempt's connections has had.
-    pub fn next_stream(&self) -> StreamId {
-        StreamId(self.next_stream.fetch_add(1, Ordering::Relaxed))
-    }
-
     /// Opens a session. Once the destination has accepted it, the one before is over.
     pub fn open_session(&self) -> Result<Opening, Error> {
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
+        let began = Instant::now();
         let (control, features) = self.dial(session, Lane::Control)?;
         let mut control = control.with_patience(Some(silence::CONNECTION));
         control.receiver.allow_large_messages();
@@ -127,14 +141,7 @@ impl Dialer {
         let ToSource::Step(peer, reason) = control.receiver.message()? else {
             return Err(unexpected().into());
         };
-        let mut finals = PageSet::empty(self.this.pages());
-        if matches!(peer, Peer::Loaded | Peer::Running) {
-            let ToSource::Finals(words) = control.receiver.message()? else {
-                return Err(unexpected().into());
-            };
-            finals = PageSet::from_words(self.this.pages(), words).ok_or_else(unexpected)?;
-        }
-        Ok(Opening { session, control, features, peer, reason, finals })
+        Ok(Opening { session, control, features, peer, reason, setup: began.elapsed() })
     }
 
     /// Tells the destination the outcome, if it can be reached at the first try.
@@ -172,6 +179,7 @@ impl Dialer {
         )?;
         self.host.close_if_revoked(&connection, &self.this);
         let features = format.agree(&reply?)?;
+        self.on_heard();
         let local = connection.sender.local_address().map_err(net::Error::from)?;
         self.this.add_connection(lane, local);
         Ok((connection, features))

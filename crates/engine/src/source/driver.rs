@@ -11,10 +11,9 @@ use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::{MAX_STATE_BYTES, ToDestination};
 
-use super::dialer::{Dialer, Input};
+use super::dialer::{Control, Dialer, Input};
 use super::disk_barrier::{DiskBarrier, Waits};
 use super::outbox::Outbox;
-use super::pool::Control;
 use super::throttle::Throttle;
 use super::transfer_rate::TransferRate;
 use super::{held, precopy, session};
@@ -361,6 +360,10 @@ impl Driver {
             self.throttle.end();
         }
         self.this.record(record::Step::Source(step), self.guest.as_ref());
+        if let Some(outbox) = self.outbox.as_ref().filter(|_| action == Some(Action::Resume)) {
+            // No page that the resumed guest writes may reach the destination as final.
+            outbox.close();
+        }
         let acted = match (action, self.guest.clone()) {
             (Some(Action::Pause), Some(guest)) => self.pause(&guest),
             (Some(Action::Resume), Some(guest)) => self.resume(guest),
@@ -428,9 +431,10 @@ impl Driver {
             precopy.join().expect("precopy panicked");
         }
         self.dialer.flow.set_urgent(false);
-        // Hearing of a source in doubt would make the destination kill its guest.
+        // A held copy goes on serving its pages. Without a copy there are none to wait for.
         if (self.step, self.guest.is_some()) != (Step::InDoubt, true) {
-            let farewell = ToDestination::Step(self.step, self.this.standing().1);
+            let step = if self.step == Step::InDoubt { Step::Lost } else { self.step };
+            let farewell = ToDestination::Step(step, self.this.standing().1);
             let (dialer, control) = (self.dialer.clone(), self.control.take());
             crate::spawn("farewell", move || dialer.part(control, farewell));
         }

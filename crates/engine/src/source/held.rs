@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::ToDestination;
@@ -36,7 +35,8 @@ pub fn serve(host: &Arc<Host>, this: Move, guest: Guest) {
         let mut control = None;
         while !this.is_released() && guest.vmm.is_alive() {
             match inputs.recv_timeout(TICK) {
-                Ok(Input::Heard(peer, _)) if peer != Peer::Running => break,
+                // A destination that says `Loaded` may be resuming the guest at this moment.
+                Ok(Input::Heard(peer, _)) if peer.is_over() => break,
                 Ok(Input::Disconnected(Error::Refused(refusal))) if refusal != Refusal::Session => {
                     break;
                 }
@@ -48,6 +48,7 @@ pub fn serve(host: &Arc<Host>, this: Move, guest: Guest) {
         }
         outbox.close();
         dialer.flow.set_urgent(false);
-        dialer.part(control, ToDestination::Step(Step::InDoubt, this.standing().1));
+        // To a guest that still waits for pages, this copy is now lost.
+        dialer.part(control, ToDestination::Step(Step::Lost, this.standing().1));
     });
 }

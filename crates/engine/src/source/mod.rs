@@ -28,7 +28,6 @@ mod session;
 mod streams;
 mod throttle;
 mod transfer_rate;
-mod watchdog;
 
 use std::sync::Arc;
 

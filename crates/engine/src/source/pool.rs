@@ -1,300 +1,457 @@
-//! One session's open connections: which is the control connection, and which gets the next batch.
+//! One session's connections: which can be trusted, which carries what, and when to dial another.
+//! No I/O: events and the time go in, and [`Action`]s come out.
 //!
-//! With the `failover` feature any connection can do the work of any other, so a move goes on for
-//! as long as one of them works. Each has a writer thread, which takes its [`Job`]s from here.
+//! - A connection *stalls* when its oldest batch or its ping times out. Its batches are
+//!   retransmitted elsewhere, and it gets no more until it answers a ping. That ping queues behind
+//!   the stuck frames, so the pong shows that they got through.
+//! - A replacement is dialled meanwhile. It is *on probation*, with one batch at a time, until a
+//!   batch of its own is acknowledged. Only then is a stalled connection closed.
+//! - When the control connection fails, every other is pinged, and one that answers takes its place.
+//!
+//! So a timeout never costs a connection, which matters when no new one can be made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Receiver;
-use decant_protocol::backlog::Batch;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::ToDestination;
 use decant_protocol::{BatchId, StreamId};
+use decant_sabotage::Sabotage;
 
-use super::watchdog::Watchdog;
-use crate::link::SocketQueues;
-use crate::net::Sender;
+/// The least is above TCP's minimum RTO, so that one lost packet stalls nothing.
+const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_BATCH_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub enum Job {
-    Send(BatchId, Batch),
-    /// Give verdicts until there are none left to give.
-    Scan,
-    Tell(ToDestination),
-    Stop,
-}
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Sends messages on a control connection, without waiting for the network.
-pub struct Control(crossbeam_channel::Sender<Job>);
+/// How often the other connections are pinged while the control connection is down.
+const FAILOVER_PING_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Control {
-    /// If the connection has failed, the session finds that out by itself.
-    pub fn tell(&self, message: ToDestination) {
-        _ = self.0.send(Job::Tell(message));
-    }
+/// No batch that is acknowledged sooner than this is a straggler.
+const MIN_STRAGGLER: Duration = Duration::from_millis(20);
+
+const MIN_REDIAL: Duration = Duration::from_millis(100);
+const MAX_REDIAL: Duration = Duration::from_millis(800);
+
+/// An urgent connection that opens but does not work costs the guest a timeout each time.
+const MAX_URGENT_REDIAL: Duration = Duration::from_secs(6);
+
+/// A longer gap between two ticks means that this host was frozen, which is not the peer's fault.
+const MAX_TICK_GAP: Duration = Duration::from_millis(200);
+
+/// What the session must do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a connection, and tell the pool how that went.
+    Dial(StreamId, Lane),
+    Ping(StreamId),
+    /// Tell the destination, on this connection, that it is the control connection.
+    MoveControl(StreamId),
+    /// Send again whatever is in flight on this connection.
+    Retransmit(StreamId),
+    Close(StreamId),
+    ControlDown,
+    ControlUp,
 }
 
 pub struct Pool {
+    /// How many bulk streams the move should have.
+    streams: usize,
     can_fail_over: bool,
-    is_closed: bool,
     open: BTreeMap<StreamId, Member>,
+    dialing: BTreeMap<StreamId, Lane>,
+    /// The connections with lower numbers are the session's first, which start out trusted.
+    first_replacement: StreamId,
+    next_id: StreamId,
+    bulk_redial: Backoff,
+    urgent_redial: Backoff,
     control: StreamId,
-    /// When the destination last said anything on the control connection.
-    pub control_heard_at: Instant,
+    control_down_since: Option<Instant>,
+    /// The latest dial showed that the destination no longer has this session.
+    is_refused: bool,
     in_flight: BTreeMap<BatchId, InFlight>,
-    watchdog: Watchdog,
+    /// How long the latest acknowledgement took, and the running median of those times.
+    latest_latency: Duration,
+    median_latency: Duration,
+    ticked_at: Instant,
+    /// No timeout counts time from before this host's last freeze.
+    thawed_at: Instant,
+    actions: VecDeque<Action>,
 }
 
-/// A batch that was written to a socket, and has not been acknowledged.
 struct InFlight {
     stream: StreamId,
     bytes: usize,
-    since: Instant,
+    sent_at: Instant,
 }
 
-/// Dropping it closes the connection, which stops both its threads.
 struct Member {
     lane: Lane,
-    sender: Sender,
-    jobs: crossbeam_channel::Sender<Job>,
-    /// When the ping that it has yet to answer was sent.
+    is_on_probation: bool,
+    is_stalled: bool,
+    /// Its batches that have been neither acknowledged nor retransmitted, oldest first.
+    batches: VecDeque<BatchId>,
+    /// When the first of `batches` became the oldest.
+    waiting_since: Instant,
     pinged_at: Option<Instant>,
-    /// Its writer has no batch, and its socket has room for one.
-    is_idle: bool,
-    /// The batch that its writer is putting into the socket, or waiting for room after.
-    writing: Option<BatchId>,
-    in_flight: usize,
-    last_batch: BatchId,
-    /// It was slow, so until then it gets work only if all the others are slow too.
+    is_pong_due: bool,
+    /// It was a straggler, so until then it gets work only if most others are slow too.
     resting_until: Instant,
-    /// When it last had a batch acknowledged, or nothing in flight.
-    moved_at: Instant,
+}
+
+/// Exponential backoff between dials.
+struct Backoff {
+    next: Instant,
+    interval: Duration,
+}
+
+impl Backoff {
+    fn new(now: Instant) -> Self {
+        Self { next: now, interval: MIN_REDIAL }
+    }
+
+    fn on_failure(&mut self, max: Duration, now: Instant) {
+        // Dials that fail together count as one.
+        if now >= self.next {
+            self.next = now + self.interval.min(max);
+            self.interval = max.min(2 * self.interval);
+        }
+    }
 }
 
 impl Member {
-    fn is_slow(&self, timeout: Duration, now: Instant) -> bool {
-        // One that is stuck earns no rest, and must not pass for the only quick one.
-        let is_stuck = self.in_flight > 0 && now > self.moved_at + timeout;
-        is_stuck || now < self.resting_until
-    }
-
-    fn give(&self, job: Job) {
-        // If its writer has failed, it is about to be removed.
-        _ = self.jobs.send(job);
-    }
-}
-
-impl Drop for Member {
-    fn drop(&mut self) {
-        self.sender.close();
-        self.give(Job::Stop);
-    }
-}
-
-/// Connections.
-impl Pool {
-    pub fn new(control: StreamId, can_fail_over: bool) -> Self {
+    fn new(lane: Lane, is_on_probation: bool, now: Instant) -> Self {
         Self {
-            can_fail_over,
-            is_closed: false,
-            open: BTreeMap::new(),
-            control,
-            control_heard_at: Instant::now(),
-            in_flight: BTreeMap::new(),
-            watchdog: Watchdog::new(),
-        }
-    }
-
-    /// Gives the jobs for its writer.
-    pub fn add(&mut self, id: StreamId, lane: Lane, sender: Sender) -> Receiver<Job> {
-        let ((give, jobs), now) = (crossbeam_channel::unbounded(), Instant::now());
-        let member = Member {
             lane,
-            sender,
-            jobs: give,
+            is_on_probation,
+            is_stalled: false,
+            batches: VecDeque::new(),
+            waiting_since: now,
             pinged_at: None,
-            is_idle: true,
-            writing: None,
-            in_flight: 0,
-            last_batch: BatchId::default(),
+            is_pong_due: false,
             resting_until: now,
-            moved_at: now,
-        };
-        if !self.is_closed {
-            self.open.insert(id, member);
         }
-        jobs
     }
 
-    pub fn remove(&mut self, id: StreamId) {
-        self.open.remove(&id);
-    }
-
-    pub fn close(&mut self) {
-        self.is_closed = true;
-        self.open.clear();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.is_closed
-    }
-
-    /// Closes the urgent connection, unless it also serves as the control connection.
-    pub fn remove_urgent(&mut self) {
-        self.open.retain(|&id, member| member.lane != Lane::Urgent || id == self.control);
+    fn is_trusted(&self) -> bool {
+        !(self.is_on_probation || self.is_stalled)
     }
 }
 
-/// The control connection.
+/// Events.
 impl Pool {
-    pub fn control_id(&self) -> StreamId {
-        self.control
+    /// A session whose `control` connection has just opened, after a handshake that took `setup`.
+    /// The other connections are numbered on from it.
+    pub fn new(
+        control: StreamId,
+        streams: u8,
+        can_fail_over: bool,
+        setup: Duration,
+        now: Instant,
+    ) -> Self {
+        Self {
+            streams: streams.into(),
+            can_fail_over,
+            open: [(control, Member::new(Lane::Control, false, now))].into(),
+            dialing: BTreeMap::new(),
+            first_replacement: StreamId(control.0 + 2 + u32::from(streams)),
+            next_id: StreamId(control.0 + 1),
+            bulk_redial: Backoff::new(now),
+            urgent_redial: Backoff::new(now),
+            control,
+            control_down_since: None,
+            is_refused: false,
+            in_flight: BTreeMap::new(),
+            latest_latency: setup,
+            median_latency: MIN_STRAGGLER / 4,
+            ticked_at: now,
+            thawed_at: now,
+            actions: VecDeque::new(),
+        }
     }
 
-    /// `None` if it has been closed.
-    pub fn control(&self) -> Option<Control> {
-        self.open.get(&self.control).map(|member| Control(member.jobs.clone()))
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
     }
 
-    /// Pings the control connection, and `all` others too if they could take its place. Says
-    /// whether any pong is due.
-    pub fn ping(&mut self, all: bool) -> bool {
-        let all = all && self.can_fail_over;
-        let mut is_due = false;
-        for (_, member) in self.open.iter_mut().filter(|(id, _)| all || **id == self.control) {
-            if member.pinged_at.is_none() {
-                member.pinged_at = Some(Instant::now());
-                member.give(Job::Tell(ToDestination::Ping));
+    /// Runs the timers. Call it at least as often as the control connection is to be pinged.
+    pub fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
+        if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
+            self.thawed_at = now;
+        }
+        let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
+        for id in Vec::from_iter(self.open.keys().copied()) {
+            let member = &self.open[&id];
+            let waited = |since: Instant| now - since.max(self.thawed_at);
+            let is_batch_late =
+                !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
+            let is_pong_late =
+                member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > PING_TIMEOUT);
+            if is_pong_late && id == self.control {
+                self.lose_control(now);
             }
-            is_due = true;
-        }
-        is_due
-    }
-
-    /// Gives the RTT, unless no ping was sent on that connection.
-    pub fn on_pong(&mut self, id: StreamId) -> Option<Duration> {
-        Some(self.open.get_mut(&id)?.pinged_at.take()?.elapsed())
-    }
-
-    /// Makes `id` the control connection and closes the old one. Gives its sender, if it is open.
-    pub fn move_control(&mut self, id: StreamId) -> Option<Sender> {
-        let member = self.open.get(&id)?;
-        member.give(Job::Tell(ToDestination::MoveControl));
-        let sender = member.sender.clone();
-        self.open.remove(&std::mem::replace(&mut self.control, id));
-        Some(sender)
-    }
-}
-
-/// Batches.
-impl Pool {
-    /// The connections that should carry pages now: the bulk streams, or failing those the urgent
-    /// connection, or failing that the control connection.
-    fn carriers(&self, avoid_streams: bool) -> impl Iterator<Item = (StreamId, &Member)> {
-        let rank = move |id: StreamId, member: &Member| match member.lane {
-            Lane::Bulk(_) if id != self.control => Some(if avoid_streams { 3 } else { 0 }),
-            _ if !self.can_fail_over => None,
-            _ => Some(if id == self.control { 2 } else { 1 }),
-        };
-        let open = || self.open.iter().map(|(&id, member)| (id, member));
-        let best = open().filter_map(|(id, member)| rank(id, member)).min();
-        open().filter(move |&(id, member)| best.is_some() && rank(id, member) == best)
-    }
-
-    pub fn has_carrier(&self) -> bool {
-        self.carriers(false).next().is_some()
-    }
-
-    /// The carriers that are not slow. If most are, it is the path that is, and waiting for the few
-    /// others would leave it idle.
-    fn best_carriers(&self, avoid_streams: bool) -> impl Iterator<Item = (StreamId, &Member)> {
-        let (timeout, now) = (self.watchdog.slow_after(), Instant::now());
-        let slow = self.carriers(avoid_streams).filter(|(_, it)| it.is_slow(timeout, now)).count();
-        let are_most_slow = 2 * slow > self.carriers(avoid_streams).count();
-        self.carriers(avoid_streams)
-            .filter(move |(_, it)| are_most_slow || !it.is_slow(timeout, now))
-    }
-
-    /// The connection that should take the next batch, if one can now.
-    pub fn idle(&self, is_retransmission: bool) -> Option<StreamId> {
-        let carriers = self.best_carriers(is_retransmission && self.watchdog.has_backed_off());
-        let idle = carriers.filter(|(_, member)| member.is_idle);
-        idle.min_by_key(|(_, member)| (member.in_flight, member.last_batch)).map(|(id, _)| id)
-    }
-
-    pub fn send(&mut self, stream: StreamId, id: BatchId, batch: Batch) {
-        let member = self.open.get_mut(&stream).expect("it was idle under this lock");
-        (member.is_idle, member.last_batch) = (false, id);
-        member.give(Job::Send(id, batch));
-    }
-
-    pub fn on_idle(&mut self, stream: StreamId) {
-        if let Some(member) = self.open.get_mut(&stream) {
-            member.is_idle = true;
-        }
-    }
-
-    /// Sets the connections that are not slow to give verdicts.
-    pub fn start_scan(&self) {
-        self.best_carriers(false).for_each(|(_, member)| member.give(Job::Scan));
-    }
-
-    /// A batch is about to be written to its socket.
-    pub fn on_writing(&mut self, stream: StreamId, id: BatchId, bytes: usize) {
-        let since = Instant::now();
-        self.in_flight.insert(id, InFlight { stream, bytes, since });
-        if let Some(member) = self.open.get_mut(&stream) {
-            if member.in_flight == 0 {
-                member.moved_at = since;
+            if is_batch_late || is_pong_late {
+                self.stall(id, now);
             }
-            member.in_flight += 1;
-            member.writing = Some(id);
+            if id == self.control {
+                self.ping(id, ping_interval, now);
+            } else if self.control_down_since.is_some() && self.can_fail_over {
+                self.ping(id, FAILOVER_PING_INTERVAL, now);
+            }
+        }
+        self.dial_what_is_missing(now);
+    }
+
+    pub fn on_dialed(&mut self, id: StreamId, now: Instant) {
+        let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
+        self.is_refused = false;
+        // A stalled connection that never delivered is worth no more than this new one.
+        if lane != Lane::Urgent
+            && let Some(failed) = self.find_stream(|it| it.is_on_probation && it.is_stalled)
+        {
+            self.close(failed, now);
+        }
+        self.open.insert(id, Member::new(lane, id >= self.first_replacement, now));
+    }
+
+    /// `is_refused` says that the destination answered, and has no place for the connection.
+    pub fn on_dial_failed(&mut self, id: StreamId, is_refused: bool, now: Instant) {
+        let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
+        self.is_refused = is_refused;
+        self.redial(lane).on_failure(MAX_REDIAL, now);
+    }
+
+    /// A connection has broken.
+    pub fn close(&mut self, id: StreamId, now: Instant) {
+        let Some(member) = self.open.remove(&id) else { return };
+        self.in_flight.retain(|_, batch| batch.stream != id);
+        self.actions.extend([Action::Close(id), Action::Retransmit(id)]);
+        if member.is_on_probation && !member.is_stalled {
+            self.redial(member.lane).on_failure(MAX_REDIAL, now);
+        }
+        if id == self.control {
+            self.lose_control(now);
         }
     }
 
-    pub fn on_written(&mut self, stream: StreamId) {
-        if let Some(member) = self.open.get_mut(&stream) {
-            member.writing = None;
+    /// The destination's fetches on the urgent connection go unanswered.
+    pub fn on_urgent_stalled(&mut self, now: Instant) {
+        let urgent = self.open.iter().rfind(|(_, member)| member.lane == Lane::Urgent);
+        if let Some(id) = urgent.map(|(&id, _)| id) {
+            self.stall(id, now);
         }
+    }
+
+    /// A batch is being written to a connection. Says whether that is still open.
+    pub fn on_sent(&mut self, stream: StreamId, id: BatchId, bytes: usize, now: Instant) -> bool {
+        let Some(member) = self.open.get_mut(&stream) else { return false };
+        if member.batches.is_empty() {
+            member.waiting_since = now;
+        }
+        member.batches.push_back(id);
+        self.in_flight.insert(id, InFlight { stream, bytes, sent_at: now });
+        true
     }
 
     /// The destination has acknowledged a batch. Gives its size, if it was in flight.
-    pub fn on_placed(&mut self, id: BatchId) -> Option<usize> {
-        let InFlight { stream, bytes, since } = self.in_flight.remove(&id)?;
-        let rest = self.watchdog.rest_after(since.elapsed());
-        if let Some(member) = self.open.get_mut(&stream) {
-            member.in_flight -= 1;
-            member.moved_at = Instant::now();
-            member.resting_until = member.resting_until.max(member.moved_at + rest);
+    pub fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
+        let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
+        let latency = now - sent_at;
+        let is_straggler = latency > self.straggler_latency() && !Sabotage::FenceRemoved.is_on();
+        // Steps of one size up and down find the median, whatever the stragglers take.
+        let step = if latency > self.median_latency { 1.1 } else { 1.0 / 1.1 };
+        (self.latest_latency, self.median_latency) = (latency, self.median_latency.mul_f64(step));
+
+        let member = self.open.get_mut(&stream).expect("a connection's batches go with it");
+        // An older batch whose acknowledgement was lost must still time out.
+        if member.batches.front() == Some(&id) {
+            member.waiting_since = now;
+        }
+        member.batches.retain(|&batch| batch != id);
+        if is_straggler {
+            // A slow stream that kept getting work would hold up the end of every round.
+            member.resting_until = member.resting_until.max(now + 20 * latency);
+        }
+        if !member.is_stalled && std::mem::take(&mut member.is_on_probation) {
+            self.end_probation(stream, now);
         }
         Some(bytes)
     }
 
-    /// Stops waiting for the batches of the connections that are `lost`.
-    pub fn forget_batches(&mut self, lost: impl Fn(StreamId) -> bool) {
-        self.in_flight.retain(|_, batch| !lost(batch.stream));
-        self.open.iter_mut().filter(|(id, _)| lost(**id)).for_each(|(_, it)| it.in_flight = 0);
+    /// Gives the RTT, if this is the control connection's pong.
+    pub fn on_pong(&mut self, id: StreamId, now: Instant) -> Option<Duration> {
+        let member = self.open.get_mut(&id).filter(|member| member.is_pong_due)?;
+        (member.is_pong_due, member.is_stalled) = (false, false);
+        let (rtt, is_trusted) = (now - member.pinged_at?, member.is_trusted());
+        if self.control_down_since.is_none() {
+            return (id == self.control).then_some(rtt);
+        }
+        // A new connection may pass small packets only, so one that has carried pages is preferred.
+        if id != self.control && (is_trusted || !self.open.values().any(Member::is_trusted)) {
+            self.control = id;
+            self.actions.push_back(Action::MoveControl(id));
+        }
+        if id == self.control {
+            self.control_down_since = None;
+            self.actions.push_back(Action::ControlUp);
+        }
+        None
     }
 
-    /// Closes the connection with the oldest batch, if that has timed out. Pings judge the control
-    /// connection instead.
-    pub fn remove_stalled(&mut self) {
-        let in_flight = self.in_flight.iter().map(|(&id, batch)| (id, batch.stream));
-        // A failover forgets what is in flight, and a writer may be blocked on a dead socket still.
-        let writing = self.open.iter().filter_map(|(&id, member)| Some((member.writing?, id)));
-        let oldest = in_flight.chain(writing).filter(|&(_, stream)| stream != self.control).min();
-        let is_stalled = self.watchdog.is_stalled(oldest.map(|(batch, _)| batch), Instant::now());
-        if let Some((_, stream)) = oldest.filter(|_| is_stalled) {
-            self.remove(stream);
+    fn lose_control(&mut self, now: Instant) {
+        if self.control_down_since.is_none() {
+            self.control_down_since = Some(now);
+            self.actions.push_back(Action::ControlDown);
         }
     }
 
-    /// What all its sockets hold together.
-    pub fn socket_queues(&self) -> SocketQueues {
-        let queues = self.open.values().map(|member| member.sender.queues());
-        queues.fold(SocketQueues::default(), |sum, it| SocketQueues {
-            qdisc: sum.qdisc + it.qdisc,
-            unacknowledged: sum.unacknowledged + it.unacknowledged,
-        })
+    fn stall(&mut self, id: StreamId, now: Instant) {
+        // A destination without failover answers no ping on a stream, so none could recover.
+        if !self.can_fail_over && id != self.control {
+            return self.close(id, now);
+        }
+        let member = self.open.get_mut(&id).expect("it is open");
+        if !std::mem::take(&mut member.batches).is_empty() {
+            self.actions.push_back(Action::Retransmit(id));
+        }
+        if std::mem::replace(&mut member.is_stalled, true) {
+            return;
+        }
+        match (member.is_on_probation, member.lane) {
+            (false, _) => {}
+            (true, Lane::Urgent) => self.urgent_redial.on_failure(MAX_URGENT_REDIAL, now),
+            (true, _) => self.bulk_redial.on_failure(MAX_REDIAL, now),
+        }
+        self.ping(id, Duration::ZERO, now);
+        // The acknowledgement may be what is missing: a late `MoveControl` on an earlier control
+        // connection sends them all there.
+        if self.can_fail_over && self.control_down_since.is_none() {
+            self.actions.push_back(Action::MoveControl(self.control));
+        }
+    }
+
+    /// A replacement works, so the connection that it replaces can go. If that one has recovered
+    /// meanwhile, the replacement goes instead.
+    fn end_probation(&mut self, id: StreamId, now: Instant) {
+        let lane = self.open[&id].lane;
+        *self.redial(lane) = Backoff::new(now);
+        let proven = self.bulk_streams().filter(|(_, it)| !it.is_on_probation).count();
+        if lane != Lane::Urgent && id != self.control && proven > self.streams {
+            let stalled = self.find_stream(|it| it.is_stalled && !it.is_on_probation);
+            self.close(stalled.unwrap_or(id), now);
+        }
+    }
+
+    fn ping(&mut self, id: StreamId, interval: Duration, now: Instant) {
+        let Some(member) = self.open.get_mut(&id) else { return };
+        if !member.is_pong_due && member.pinged_at.is_none_or(|at| now - at >= interval) {
+            (member.pinged_at, member.is_pong_due) = (Some(now), true);
+            self.actions.push_back(Action::Ping(id));
+        }
+    }
+
+    fn dial_what_is_missing(&mut self, now: Instant) {
+        let has_urgent = self.dialing.values().any(|&lane| lane == Lane::Urgent)
+            || self.open.values().any(|it| it.lane == Lane::Urgent && !it.is_stalled);
+        if !has_urgent && now >= self.urgent_redial.next {
+            self.dial(|_| Lane::Urgent);
+        }
+        if now >= self.bulk_redial.next {
+            let dialing = self.dialing.values().filter(|&&lane| lane != Lane::Urgent).count();
+            let live = self.bulk_streams().filter(|(_, it)| !it.is_stalled).count();
+            (live + dialing..self.streams).for_each(|_| self.dial(Lane::Bulk));
+        }
+    }
+
+    fn dial(&mut self, lane: fn(StreamId) -> Lane) {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        self.dialing.insert(id, lane(id));
+        self.actions.push_back(Action::Dial(id, lane(id)));
+    }
+
+    fn redial(&mut self, lane: Lane) -> &mut Backoff {
+        if lane == Lane::Urgent { &mut self.urgent_redial } else { &mut self.bulk_redial }
+    }
+}
+
+/// Questions.
+impl Pool {
+    pub fn control(&self) -> StreamId {
+        self.control
+    }
+
+    pub fn is_control_up(&self) -> bool {
+        self.control_down_since.is_none()
+    }
+
+    /// Whether a connection replaces one that failed.
+    pub fn is_replacement(&self, id: StreamId) -> bool {
+        id >= self.first_replacement
+    }
+
+    /// Whether any of the session's first connections is still being dialled.
+    pub fn is_opening(&self) -> bool {
+        self.next_id < self.first_replacement
+            || self.dialing.keys().any(|&id| !self.is_replacement(id))
+    }
+
+    /// Whether this session cannot recover. As long as it can, replacements join it, since a new
+    /// session would close connections that may yet come back.
+    pub fn needs_new_session(&self, now: Instant) -> bool {
+        let Some(down_since) = self.control_down_since else { return false };
+        match self.can_fail_over {
+            true => self.is_refused || self.open.is_empty(),
+            false => !self.open.contains_key(&self.control) || now - down_since > 2 * PING_TIMEOUT,
+        }
+    }
+
+    /// The connections that may take a batch now.
+    pub fn carriers(&self, is_retransmission: bool, now: Instant) -> Vec<StreamId> {
+        // Bulk streams, or failing those the urgent connection, or failing that the control one.
+        let rank = |id: StreamId, member: &Member| match member.lane {
+            _ if id == self.control => self.can_fail_over.then_some(2),
+            Lane::Urgent => self.can_fail_over.then_some(1),
+            Lane::Bulk(_) | Lane::Control => Some(0),
+        };
+        // The control connection has nothing after it to fall back on, so it skips its probation.
+        let is_usable = |id, it: &Member| it.is_trusted() || id == self.control && !it.is_stalled;
+        let usable = || self.open.iter().filter(|&(&id, member)| is_usable(id, member));
+        let best = usable().filter_map(|(&id, member)| rank(id, member)).min();
+        let best = || usable().filter(|&(&id, member)| best.is_some() && rank(id, member) == best);
+
+        let is_slow = |member: &Member| {
+            let is_stuck =
+                !member.batches.is_empty() && now > member.waiting_since + self.straggler_latency();
+            is_stuck || now < member.resting_until
+        };
+        // If most are slow it is the path that is, and waiting for the few others would idle it.
+        let are_most_slow = 2 * best().filter(|(_, it)| is_slow(it)).count() > best().count();
+        let quick = best().filter(|(_, member)| are_most_slow || !is_slow(member));
+        let mut carriers: Vec<_> = quick.map(|(&id, _)| id).collect();
+
+        // A batch that is late already is not risked on a connection that has yet to prove itself.
+        if !is_retransmission || carriers.is_empty() {
+            let untried = self.open.iter().filter(|&(&id, it)| {
+                let is_wanted =
+                    rank(id, it) == Some(0) || rank(id, it) == Some(1) && best().count() == 0;
+                is_wanted && it.is_on_probation && !it.is_stalled && it.batches.is_empty()
+            });
+            carriers.splice(..0, untried.map(|(&id, _)| id));
+        }
+        carriers
+    }
+
+    fn straggler_latency(&self) -> Duration {
+        MIN_STRAGGLER.max(4 * self.median_latency)
+    }
+
+    /// All connections but the urgent and the control one. A former control connection is a stream.
+    fn bulk_streams(&self) -> impl Iterator<Item = (StreamId, &Member)> {
+        let open = self.open.iter().map(|(&id, member)| (id, member));
+        open.filter(|&(id, member)| id != self.control && member.lane != Lane::Urgent)
+    }
+
+    fn find_stream(&self, matches: impl Fn(&Member) -> bool) -> Option<StreamId> {
+        self.bulk_streams().find(|(_, member)| matches(member)).map(|(id, _)| id)
     }
 }

@@ -11,9 +11,9 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
 use super::deltas::Encoder;
+use super::dialer::Control;
 use super::outbox::{Outbox, Survey};
 use super::policy::{Decision, Outlook, Policy};
-use super::pool::Control;
 use super::sampler::Sampler;
 use super::scanner;
 use super::throttle::Throttle;

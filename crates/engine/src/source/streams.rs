@@ -4,8 +4,9 @@
 //! reads, compresses and encrypts it, and writes it when the link says so. Its reader takes
 //! acknowledgements, and answers fetches itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,16 +16,16 @@ use decant_protocol::backlog::Batch;
 use decant_protocol::compression::{self, Codec};
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
+use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
-use decant_protocol::{BatchId, PAGE_BYTES, Page, Round, StreamId, delta};
+use decant_protocol::{BatchId, PAGE_BYTES, Page, PageSet, Round, StreamId, delta};
 use parking_lot::{Condvar, Mutex};
 
-use super::dialer::{Dialer, Input};
+use super::dialer::{Control, Dialer, Input, Job};
 use super::outbox::{Outbox, Work};
-use super::pool::{Job, Pool};
+use super::pool::Pool;
 use crate::haste;
-use crate::link::{self, WriterState};
+use crate::link::{self, SocketQueues, WriterState};
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::silence::TICK;
 
@@ -37,22 +38,101 @@ const MIN_FRAME_BYTES: usize = 32 << 10;
 /// How often the link is told what the sockets hold.
 const SOCKET_POLL: Duration = Duration::from_millis(2);
 
-/// What a connection's threads tell the session.
-pub enum Event {
-    Pong { from: StreamId, rtt: Duration, has_arrivals: bool },
-    Closed(StreamId, Error),
+/// The pool, and the socket and the writer of each of its connections.
+pub struct Connections {
+    pub pool: Pool,
+    /// Why the control connection broke.
+    pub control_error: Option<Error>,
+    handles: BTreeMap<StreamId, Handle>,
+    is_closed: bool,
+}
+
+/// Dropping it closes the connection, which stops both its threads.
+struct Handle {
+    sender: Sender,
+    jobs: crossbeam_channel::Sender<Job>,
+    /// Its writer has no batch, and its socket has room for one.
+    is_idle: bool,
+    last_batch: BatchId,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.sender.close();
+        _ = self.jobs.send(Job::Stop);
+    }
+}
+
+impl Connections {
+    pub fn new(pool: Pool) -> Self {
+        Self { pool, control_error: None, handles: BTreeMap::new(), is_closed: false }
+    }
+
+    /// Gives the jobs for its writer.
+    pub fn add(&mut self, id: StreamId, sender: Sender) -> Jobs<Job> {
+        let (give, jobs) = crossbeam_channel::unbounded();
+        let handle = Handle { sender, jobs: give, is_idle: true, last_batch: BatchId::default() };
+        if !self.is_closed {
+            self.handles.insert(id, handle);
+        }
+        jobs
+    }
+
+    pub fn remove(&mut self, id: StreamId) {
+        self.handles.remove(&id);
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+        self.handles.clear();
+    }
+
+    pub fn control(&self) -> Option<Control> {
+        self.handles.get(&self.pool.control()).map(|handle| Control(handle.jobs.clone()))
+    }
+
+    pub fn control_address(&self) -> Option<SocketAddr> {
+        self.handles.get(&self.pool.control())?.sender.local_address().ok()
+    }
+
+    pub fn tell(&self, id: StreamId, message: ToDestination) {
+        self.give(id, Job::Tell(message));
+    }
+
+    fn give(&self, id: StreamId, job: Job) {
+        if let Some(handle) = self.handles.get(&id) {
+            _ = handle.jobs.send(job);
+        }
+    }
+
+    /// The connection that should take the next batch, if one can now.
+    fn idle(&mut self, is_retransmission: bool) -> Option<(StreamId, &mut Handle)> {
+        let carriers = self.pool.carriers(is_retransmission, Instant::now());
+        let idle = self.handles.iter_mut().filter(|(id, it)| it.is_idle && carriers.contains(id));
+        idle.min_by_key(|(_, handle)| handle.last_batch).map(|(&id, handle)| (id, handle))
+    }
+
+    fn socket_queues(&self) -> SocketQueues {
+        let queues = self.handles.values().map(|handle| handle.sender.queues());
+        queues.fold(SocketQueues::default(), |sum, it| SocketQueues {
+            qdisc: sum.qdisc + it.qdisc,
+            unacknowledged: sum.unacknowledged + it.unacknowledged,
+        })
+    }
 }
 
 pub struct Streams<'a> {
     pub dialer: &'a Dialer,
     pub outbox: &'a Outbox,
-    pub pool: Mutex<Pool>,
+    pub connections: Mutex<Connections>,
     /// For the dispatcher: a connection of the pool may be idle.
     pub idle: Condvar,
     /// Of the pages read lately, after zero pages were left out and the rest compressed.
     pub wire_bytes_per_page: AtomicUsize,
     pub features: BTreeSet<String>,
-    pub events: crossbeam_channel::Sender<Event>,
+    /// For the session: the pool may have actions.
+    pub wake: crossbeam_channel::Sender<()>,
+    pub finals: crossbeam_channel::Sender<PageSet>,
 }
 
 /// What a connection's writer keeps from frame to frame.
@@ -66,7 +146,7 @@ struct Writer<'a> {
 
 impl Streams<'_> {
     pub fn is_over(&self) -> bool {
-        self.outbox.is_closed() || self.pool.lock().is_closed()
+        self.outbox.is_closed() || self.connections.lock().is_closed
     }
 
     /// Hands out work for as long as the session lasts.
@@ -74,14 +154,18 @@ impl Streams<'_> {
         let (flow, mut polled_at) = (&self.dialer.flow, Instant::now());
         while !self.is_over() {
             if polled_at.elapsed() >= SOCKET_POLL {
-                let queues = self.pool.lock().socket_queues();
+                let queues = self.connections.lock().socket_queues();
                 flow.on_socket_queues(queues);
                 polled_at = Instant::now();
             }
             match self.outbox.work(self.batch_pages(), TICK) {
                 Some(Work::Send { is_retransmission }) => self.launch(is_retransmission),
                 Some(Work::Scan) => {
-                    self.pool.lock().start_scan();
+                    let connections = self.connections.lock();
+                    for stream in connections.pool.carriers(true, Instant::now()) {
+                        connections.give(stream, Job::Scan);
+                    }
+                    drop(connections);
                     self.outbox.await_scan(TICK);
                 }
                 None => {}
@@ -108,21 +192,15 @@ impl Streams<'_> {
     }
 
     fn launch(&self, is_retransmission: bool) {
-        let mut pool = self.pool.lock();
-        let Some(stream) = pool.idle(is_retransmission) else {
-            self.idle.wait_for(&mut pool, TICK);
+        let mut connections = self.connections.lock();
+        let Some((stream, handle)) = connections.idle(is_retransmission) else {
+            self.idle.wait_for(&mut connections, TICK);
             return;
         };
         if let Some((id, batch)) = self.outbox.launch(stream) {
-            pool.send(stream, id, batch);
+            (handle.is_idle, handle.last_batch) = (false, id);
+            _ = handle.jobs.send(Job::Send(id, batch));
         }
-    }
-
-    /// Sends again whatever is in flight on the connections that are `lost`.
-    pub fn retransmit(&self, lost: impl Fn(StreamId) -> bool) {
-        let mut pool = self.pool.lock();
-        pool.forget_batches(&lost);
-        self.outbox.retransmit(&lost);
     }
 
     /// Runs a connection of the pool until it fails or is closed. Silence alone never closes it.
@@ -137,14 +215,19 @@ impl Streams<'_> {
                 || {
                     let Err(error) = self.read(id, lane, &mut receiver, &sender);
                     tracing::debug!(?lane, %error, "a connection ended");
-                    self.pool.lock().remove(id);
-                    _ = self.events.send(Event::Closed(id, error));
+                    let mut connections = self.connections.lock();
+                    if id == connections.pool.control() {
+                        connections.control_error = Some(error);
+                    }
+                    connections.pool.close(id, Instant::now());
+                    connections.remove(id);
+                    _ = self.wake.try_send(());
                 },
             );
             // A write that fails closes the connection, and the reader reports that.
             _ = self.write(id, &sender, jobs);
         });
-        self.retransmit(|stream| stream == id);
+        self.outbox.retransmit(|stream| stream == id);
     }
 
     fn write(&self, stream: StreamId, sender: &Sender, jobs: &Jobs<Job>) -> Result<(), Error> {
@@ -159,7 +242,9 @@ impl Streams<'_> {
             match job {
                 Job::Send(id, batch) => {
                     self.send(&mut writer, id, &batch)?;
-                    self.pool.lock().on_idle(stream);
+                    if let Some(handle) = self.connections.lock().handles.get_mut(&stream) {
+                        handle.is_idle = true;
+                    }
                     self.idle.notify_one();
                 }
                 Job::Scan => {
@@ -195,10 +280,10 @@ impl Streams<'_> {
         self.on_sealed(batch, frame.bytes());
         writer.sender.limit_unsent((self.frame_bytes() + 1).next_multiple_of(MIN_FRAME_BYTES));
         // Verdicts are small and the guest waits for them. Pings must not wait behind a frame.
-        if batch.data_pages() > 0 && writer.stream != self.pool.lock().control_id() {
+        if batch.data_pages() > 0 && writer.stream != self.connections.lock().pool.control() {
             writer.link.await_turn(frame.bytes());
         }
-        self.pool.lock().on_writing(writer.stream, id, frame.bytes());
+        self.connections.lock().pool.on_sent(writer.stream, id, frame.bytes(), Instant::now());
         frame.start();
         let is_full = !writer.sender.has_room();
         writer.link.enter(if is_full { WriterState::SocketFull } else { WriterState::Idle });
@@ -207,18 +292,18 @@ impl Streams<'_> {
             writer.sender.await_room();
             writer.link.enter(WriterState::Idle);
         }
-        self.pool.lock().on_written(writer.stream);
         Ok(())
     }
 
-    /// Says whether the pages may be sent. While they were read, a held copy may have been resumed,
+    /// Says whether the pages may be sent. While they were read, the guest may have been resumed,
     /// or the RAM file truncated.
     fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
         let Dialer { deltas, flow, .. } = self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
             && deltas.is_wanted(batch, || flow.is_link_bound());
         self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
-        !self.dialer.this.is_released() && self.outbox.reader.check().is_ok()
+        !(self.dialer.this.is_released() || self.outbox.is_closed())
+            && self.outbox.reader.check().is_ok()
     }
 
     fn read(
@@ -252,31 +337,34 @@ impl Streams<'_> {
     }
 
     fn handle(&self, from: StreamId, message: ToSource) -> Result<(), Error> {
-        let mut pool = self.pool.lock();
-        if from == pool.control_id() {
-            pool.control_heard_at = Instant::now();
-        }
+        let (pool, now) = (&mut self.connections.lock().pool, Instant::now());
         match message {
             ToSource::Pong { has_arrivals } => {
-                if let Some(rtt) = pool.on_pong(from) {
-                    _ = self.events.send(Event::Pong { from, rtt, has_arrivals });
+                match pool.on_pong(from, now) {
+                    Some(rtt) => self.dialer.flow.on_pong(rtt, has_arrivals),
+                    None => _ = self.wake.try_send(()),
                 }
-                self.dialer.on_pong();
+                self.dialer.on_heard();
                 // With no connection that could carry pages, none is ever unacknowledged.
                 let is_ack_due = self.outbox.has_unacknowledged() && !self.dialer.flow.is_held();
-                if pool.has_carrier() && !is_ack_due {
+                if !is_ack_due && !pool.carriers(false, now).is_empty() {
                     self.dialer.progress.hear();
                 }
             }
-            ToSource::Placed(batch) => self.on_placed(&mut pool, batch, &[]),
-            ToSource::Refused(batch, pages) => self.on_placed(&mut pool, batch, &pages),
+            ToSource::Placed(batch) => self.on_placed(pool, batch, &[]),
+            ToSource::Refused(batch, pages) => self.on_placed(pool, batch, &pages),
             ToSource::Step(..) if self.dialer.is_inbox_full() => {
                 return Err(Malformed::Invalid("it repeats its step without end").into());
             }
             ToSource::Step(peer, reason) => self.dialer.report(Input::Heard(peer, reason)),
-            ToSource::StreamLost(stream) => pool.remove(stream),
-            ToSource::UrgentStalled => pool.remove_urgent(),
-            ToSource::Finals(_) => return Err(Malformed::Invalid("final pages out of turn").into()),
+            ToSource::StreamLost(stream) => pool.close(stream, now),
+            ToSource::UrgentStalled => pool.on_urgent_stalled(now),
+            ToSource::Finals(words) => {
+                let finals = PageSet::from_words(self.outbox.all().end, words);
+                _ = self.finals.try_send(
+                    finals.ok_or(Malformed::Invalid("its final pages are of another guest"))?,
+                );
+            }
             ToSource::Fetch(_) => {
                 return Err(Malformed::Invalid("it asks for a page outside the guest").into());
             }
@@ -285,7 +373,8 @@ impl Streams<'_> {
     }
 
     fn on_placed(&self, pool: &mut Pool, batch: BatchId, refused: &[Page]) {
-        if let Some(bytes) = pool.on_placed(batch) {
+        if let Some(bytes) = pool.on_ack(batch, Instant::now()) {
+            self.idle.notify_one();
             self.dialer.on_acknowledged(bytes);
         }
         if self.outbox.placed(batch, refused) {

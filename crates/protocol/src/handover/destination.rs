@@ -87,6 +87,8 @@ impl Step {
             (Receiving | Loaded, Event::Restarted(_)) => (Unknown, Some(Kill)),
 
             (Running, Event::Whole) => (Completed, None),
+            // A source in doubt still has the pages, and serves them.
+            (Running, Event::Heard(Peer::InDoubt)) => (self, None),
             (Running, Event::Heard(peer)) if peer.is_over() => (Lost, Some(Kill)),
             (Running, Event::Failed | Event::Restarted(Found::Nothing)) => (Lost, Some(Kill)),
             (Running, Event::Restarted(_)) => (Running, Some(Resume)),
