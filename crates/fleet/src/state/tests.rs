@@ -359,6 +359,26 @@ fn a_held_copy_is_not_resumed_while_its_destination_could_still_wake() {
 }
 
 #[test]
+fn a_vm_is_listed_for_as_long_as_its_boot_takes_its_name() {
+    let mut script = Script::without_the_vm();
+    let start = || StartVm { spec: spec(), host: Some("b".into()) };
+    let listed = |script: &Script| {
+        Vec::from_iter(script.fleet.vms().into_iter().map(|vm| (vm.host, vm.state)))
+    };
+    // The agent dies in the launch, and its successor reports no VM.
+    let boot = script.fleet.start_vm(start()).unwrap();
+    script.says("b", None, None);
+    assert_eq!(script.fleet.start_vm(start()), Err(Error::NameTaken("vm".into())));
+    assert_eq!(listed(&script), [("b".into(), VmState::Starting)]);
+
+    script.fleet.booted(&boot);
+    assert_eq!(listed(&script), []);
+    script.fleet.start_vm(start()).unwrap();
+    script.says("b", Some((Running, 1)), None);
+    assert_eq!(listed(&script), [("b".into(), Running)]);
+}
+
+#[test]
 fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
     let mut script = Script::without_the_vm();
     let start = || StartVm { spec: spec(), host: None };

@@ -36,7 +36,18 @@ impl Fleet {
             let reason = vm.reason.clone().or(doubt);
             Vm { reason, ..vm.into_owned() }
         };
-        self.best_copies(|_| true).into_iter().map(annotate).collect()
+        let mut vms: Vec<_> = self.best_copies(|_| true).into_iter().map(annotate).collect();
+        // A VM that is ordered takes its name before any host reports it.
+        for (name, host) in &self.hosts {
+            for spec in &host.expected {
+                if let Err(index) = vms.binary_search_by_key(&&spec.name, |vm| &vm.spec.name) {
+                    let reason = Some(format!("host `{name}` has not reported it yet"));
+                    let (spec, host, state) = (spec.clone(), name.clone(), VmState::Starting);
+                    vms.insert(index, Vm { spec, host, epoch: 0, state, reason });
+                }
+            }
+        }
+        vms
     }
 
     /// Migrations under way and lately ended, oldest first.
