@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
+- [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 
 ## Speed
 

@@ -24,6 +24,13 @@ break a guest's disk, and ways for one host or one guest to stop the others. Thi
 
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |
 | --- | --- | --- | --- |
+| A7 | An escaped guest held its log's inode lock, and the agent waited for it past `SIGKILL`. | QEMU may not use its userfaultfd. The agent only reads the files that a VMM shares, and a child process trims them ([journal](neighbours.md)). | In `crates/agent/tests/neighbours`: `an_escaped_guest_cannot_stall_a_write_…` (the agent's API timed out), `the_agent_neither_waits_for_a_locked_log_…` (it never answered) and `a_destination_writes_to_no_file_…` (the move failed after a pause of 10 s). |
+| A7, found on the way | A VMM could clear `O_NONBLOCK` on the shared userfaultfd, and the agent's read then waited for ever. | The read uses `RWF_NOWAIT`. | `a_vmm_cannot_make_the_agent_wait_on_its_userfaultfd` in `crates/memory/tests/traps`: the read never returned. |
+| A8 | A VMM that had closed its userfaultfd kept the agent from starting. Each frozen VMM that had to be resumed also delayed the start by 30 s. | The VM is listed with the cause, is refused a move, and can be stopped. Resumes run in the background. | `the_agent_starts_beside_a_vmm_that_has_closed_its_userfaultfd` (the agent exited) and `…_beside_frozen_vmms_…` (no answer in 60 s). |
+| A9 | An escaped guest forged QEMU's locks on a shared base image, and other VMs stayed paused after their commit. | QEMU checks no lock on a read-only image. The agent takes the reader's locks for it. | `an_escaped_guest_cannot_lock_others_out_…`: the move never ended. |
+| A10 | QEMU inherited the agent's session keyring and stray descriptors. | The preloaded library closes the descriptors, joins a fresh keyring, and forbids the keyring calls. | `qemu_inherits_no_keyring_and_no_stray_descriptor`: QEMU found the key, and opened `/etc/passwd`. |
+| A11 | A guest that suspended itself blocked the drain. | It is moved asleep. | `a_guest_that_has_suspended_itself_is_moved_asleep_…`: "cannot move while it is paused". |
+| S5, third point | After an unanswered boot the name was taken, and no VM was listed. | The VM is listed as `starting` for as long as the order takes its name. | `a_vm_is_listed_for_as_long_as_its_boot_takes_its_name` in `crates/fleet/src/state/tests.rs`: the list was empty. |
 
 ## The lab's checks
 

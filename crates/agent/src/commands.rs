@@ -8,6 +8,7 @@ use decant_api::agent::{Attempt, MemoryStats, Outgoing, Release, Report};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest, Move};
 use decant_http::Gate;
+use decant_vmm::output::Trimmer;
 use decant_vmm::{Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -23,6 +24,9 @@ use crate::turns::Turns;
 
 /// How long a request waits for space on the tmpfs that is being freed.
 const FREEING_TIME: Duration = Duration::from_secs(10);
+
+/// How long a starting agent waits for the guests that it resumes, before it serves its API anyway.
+const RESUME_TIME: Duration = Duration::from_secs(1);
 
 pub struct Agent {
     config: Config,
@@ -50,11 +54,33 @@ impl Agent {
         loop {
             tokio::select! {
                 _ = changes.changed() => self.host.lock().refresh(),
-                _ = seconds.tick() => {
-                    self.host.lock().trim_output();
-                    self.totals.lock().catch_up();
-                }
+                _ = seconds.tick() => self.totals.lock().catch_up(),
             }
+        }
+    }
+
+    /// Resumes the copies that recovery left [`Stage::Resuming`], each on a thread of its own, since
+    /// a VMM may not answer.
+    pub async fn resume_released(self: &Arc<Self>) {
+        let entries = self.host.lock().inventory.entries.clone();
+        let released = entries.into_iter().filter(|(_, entry)| entry.stage == Stage::Resuming);
+        let resumes = released.map(|(vm, Entry { epoch, .. })| {
+            let agent = self.clone();
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = agent.release(&vm, Release { epoch, resume: true }) {
+                    tracing::warn!(vm, %error, "cannot resume a released VM");
+                }
+            })
+        });
+        _ = tokio::time::timeout(RESUME_TIME, futures_util::future::join_all(resumes)).await;
+    }
+
+    /// Frees the VMMs' old output for as long as the agent exists.
+    pub fn keep_trimming(this: &Weak<Self>) {
+        let mut trimmer = Trimmer::default();
+        while let Some(directories) = this.upgrade().map(|agent| agent.host.lock().directories()) {
+            trimmer.trim(&directories);
+            std::thread::sleep(Duration::from_secs(1));
         }
     }
 
@@ -121,11 +147,14 @@ impl Agent {
     }
 
     pub fn stop(&self, name: &str) {
+        let kill = || {
+            let guest = self.fresh_host().guest(name);
+            guest.inspect(|guest| guest.vmm.kill());
+        };
+        // Also before its turn, since the command that has the turn may be waiting for the VMM.
+        kill();
         let _turn = self.turns.take(name);
-        let guest = self.fresh_host().guest(name);
-        if let Some(guest) = guest {
-            guest.vmm.kill();
-        }
+        kill();
         self.host.lock().discard(name);
     }
 
@@ -187,6 +216,7 @@ impl Agent {
         if let Some(reason) = host.stop_reason(name) {
             return Err(Denial::Paused { vm: name.clone(), reason }.into());
         }
+        host.check_attached(name)?;
         let guest = host.guest(name).expect("a running VM has a VMM");
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);

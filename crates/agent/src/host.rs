@@ -9,11 +9,11 @@ use std::time::Duration;
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
 use decant_engine::{Custody, Engine, Guest, Move};
-use decant_vmm::{Process, Vmm, output};
+use decant_vmm::{Process, Vmm};
 use tokio::sync::watch;
 
 use crate::files::{Files, Home};
-use crate::inventory::{Entry, Inventory, Stage, footprint_mib};
+use crate::inventory::{Denial, Entry, Inventory, Stage, footprint_mib};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -172,8 +172,9 @@ impl Host {
         }
     }
 
-    pub fn trim_output(&self) {
-        self.tenants.values().for_each(|tenant| output::trim(&tenant.home.directory));
+    /// The directory of each VMM.
+    pub fn directories(&self) -> Vec<PathBuf> {
+        self.tenants.values().map(|tenant| tenant.home.directory.clone()).collect()
     }
 
     pub fn home(&self, name: &str) -> Option<&Home> {
@@ -189,13 +190,25 @@ impl Host {
         let vm = self.inventory.entries[name].show(host);
         match (vm.state, self.stop_reason(name)) {
             (VmState::Running, reason @ Some(_)) => Vm { state: VmState::Paused, reason, ..vm },
-            (_, reason) => Vm { reason: vm.reason.or(reason), ..vm },
+            (_, reason) => {
+                let unmovable = || self.check_attached(name).err().map(|it| it.to_string());
+                Vm { reason: vm.reason.or(reason).or_else(unmovable), ..vm }
+            }
         }
     }
 
     /// Why a VM's VMM has stopped the guest, if it has.
     pub fn stop_reason(&self, name: &str) -> Option<String> {
         self.tenants.get(name)?.vmm.as_ref()?.stop_reason()
+    }
+
+    /// Fails if a VM's memory is out of the agent's reach.
+    pub fn check_attached(&self, name: &str) -> Result<(), Denial> {
+        let vmm = self.tenants.get(name).and_then(|tenant| tenant.vmm.as_ref());
+        match vmm.and_then(|vmm| vmm.why_unmovable()) {
+            Some(cause) => Err(Denial::Unmovable { vm: name.into(), cause: cause.into() }),
+            None => Ok(()),
+        }
     }
 
     pub fn guest(&self, name: &str) -> Option<Guest> {

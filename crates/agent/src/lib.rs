@@ -65,7 +65,7 @@ pub enum Error {
         /// Its RAM file.
         ram: PathBuf,
     },
-    /// A VM is alive and cannot be taken over.
+    /// The agent itself lacks something that it needs to attach to a VM, such as a descriptor.
     #[error("cannot attach to VM `{vm}`: {cause}")]
     Reattach {
         /// Its name.
@@ -114,8 +114,11 @@ pub async fn run(config: &Path) -> Result<(), Error> {
 
     let agent = Arc::new(Agent::new(config, host, changes));
     tokio::spawn(agent.clone().keep_up());
-    let sampling = Arc::downgrade(&agent);
-    std::thread::spawn(move || Agent::keep_sampling(&sampling));
+    for chore in [Agent::keep_sampling, Agent::keep_trimming] {
+        let agent = Arc::downgrade(&agent);
+        std::thread::spawn(move || chore(&agent));
+    }
+    agent.resume_released().await;
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
 }
 

@@ -18,7 +18,8 @@ use crate::inventory::{Entry, Inventory, Stage};
 
 const RECORD_LOST: &str = "the record of its move was lost";
 
-/// The host as it really is, with its migrations going again and its engine open.
+/// The host as it really is, with its migrations going again and its engine open. Copies that are
+/// [`Stage::Resuming`] are left for the caller to resume.
 pub fn recover(
     config: &Config,
     files: Files,
@@ -57,7 +58,12 @@ fn reattach(host: &mut Host, entry: &Entry, home: &Home) -> Result<(), Error> {
     let name = &entry.spec.name;
     host.reserve(entry.clone(), home.clone());
     match entry.kind.reattach(&home.directory, &home.ram) {
-        Ok(vmm) => host.give_vmm(name, vmm).map_err(unusable(&home.directory)),
+        Ok(vmm) => {
+            if let Some(cause) = vmm.why_unmovable() {
+                tracing::error!(vm = name, cause, "a VM cannot be moved");
+            }
+            host.give_vmm(name, vmm).map_err(unusable(&home.directory))
+        }
         Err(decant_vmm::Error::Exited) => Ok(()),
         Err(cause) => Err(Error::Reattach { vm: name.clone(), cause }),
     }
@@ -92,7 +98,6 @@ fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) 
             host.observe(name, Stage::Failed(RECORD_LOST.into()));
         }
         (_, _, None) => host.observe(name, exited(home)),
-        (Stage::Resuming, _, Some(guest)) => resume(host, name, &guest),
         (Stage::Held(_), Some(moving), Some(guest)) => host.engine.serve_held(moving, guest),
         (_, _, Some(_)) => {}
     }
@@ -101,20 +106,10 @@ fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) 
 /// Settles a copy whose attempt began, and has no record.
 fn salvage(host: &mut Host, name: &str, guest: &Guest) {
     match guest.salvage() {
-        Custody::Running => {
-            host.observe(name, Stage::Resuming);
-            resume(host, name, guest);
-        }
+        Custody::Running => host.observe(name, Stage::Resuming),
         Custody::Held => host.observe(name, Stage::Held(RECORD_LOST.into())),
         Custody::Gone => host.discard(name),
         _ => host.observe(name, Stage::Failed(RECORD_LOST.into())),
-    }
-}
-
-fn resume(host: &mut Host, name: &str, guest: &Guest) {
-    match guest.vmm.resume() {
-        Ok(()) => host.resumed(name),
-        Err(error) => tracing::warn!(vm = name, %error, "cannot resume a released VM"),
     }
 }
 

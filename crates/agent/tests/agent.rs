@@ -1,6 +1,7 @@
 //! The agent through its API, as a process that can be killed.
 
 mod hostile;
+mod neighbours;
 mod support;
 
 use std::fs::{self, File};
@@ -139,8 +140,7 @@ async fn a_vmm_is_told_its_migration_and_epoch() {
     let attempt = plan(7, &vm, &a, &b).attempt;
     b.api.incoming(&attempt).await.unwrap();
     let told = |host: &Host| {
-        let identity = fs::read_to_string(host.files("state/vms")[0].join("process")).unwrap();
-        let pid = identity.split(' ').next().unwrap();
+        let pid = host.pid_of("vm").as_raw_pid();
         let variables = fs::read_to_string(format!("/proc/{pid}/environ")).unwrap();
         let launch = variables.split('\0').find_map(|it| it.strip_prefix("DECANT_LAUNCH="));
         let launch: serde_json::Value = serde_json::from_str(launch.unwrap()).unwrap();

@@ -1,11 +1,13 @@
 //! The userfaultfd's calls, in addresses of the process that created it.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use linux_raw_sys::{general as sys, ioctl as request};
-use rustix::io::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::mm::UserfaultfdFlags;
 
 use crate::{Error, procfs};
@@ -132,13 +134,34 @@ impl Userfault {
         const MESSAGE_BYTES: usize = size_of::<sys::uffd_msg>();
         const ADDRESS: Range<usize> = 16..24;
         let mut buffer = [0; 32 * MESSAGE_BYTES];
-        let len = match rustix::io::read(&self.0, &mut buffer) {
+        let len = match self.read_without_waiting(&mut buffer) {
             Err(Errno::AGAIN | Errno::INTR) => 0,
             other => other?,
         };
         let messages = buffer[..len].chunks_exact(MESSAGE_BYTES);
         let faults = messages.filter(|message| u32::from(message[0]) == sys::UFFD_EVENT_PAGEFAULT);
         Ok(faults.map(|fault| u64::from_ne_bytes(fault[ADDRESS].try_into().unwrap())).collect())
+    }
+
+    /// `O_NONBLOCK` is not enough: the VMM shares that flag, and can clear it.
+    fn read_without_waiting(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
+        const NO_OFFSET: u64 = u64::MAX;
+        match preadv2(&self.0, &mut [IoSliceMut::new(buffer)], NO_OFFSET, ReadWriteFlags::NOWAIT) {
+            // Before Linux 6.10.
+            Err(Errno::OPNOTSUPP) => rustix::io::read(&self.0, buffer),
+            read => read,
+        }
+    }
+
+    /// Waits up to `timeout` for a fault.
+    pub(crate) fn await_fault(&self, timeout: Duration) {
+        let mut readable = [PollFd::new(&self.0, PollFlags::IN)];
+        // The next read tells what there is to know.
+        _ = rustix::event::poll(&mut readable, Timespec::try_from(timeout).ok().as_ref());
+        // The VMM has cleared `O_NONBLOCK`, so every poll fails at once, and the caller would spin.
+        if readable[0].revents().contains(PollFlags::ERR) {
+            std::thread::sleep(timeout);
+        }
     }
 }
 

@@ -6,7 +6,6 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
-use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
 use crate::procfs::{self, FileId};
@@ -98,9 +97,7 @@ impl GuestView {
     /// Pages that the guest has begun to wait for. Waits up to `patience` for the first.
     pub fn faults(&self, patience: Duration) -> Result<Vec<Page>, Error> {
         if !patience.is_zero() {
-            let mut readable = [PollFd::new(&self.userfault, PollFlags::IN)];
-            // The read below tells what there is to know.
-            _ = rustix::event::poll(&mut readable, Timespec::try_from(patience).ok().as_ref());
+            self.userfault.await_fault(patience);
         }
         let addresses =
             self.userfault.faults().map_err(Error::trying("read the guest's faults"))?;

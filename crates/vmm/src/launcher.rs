@@ -85,7 +85,8 @@ impl Launcher {
 }
 
 impl Kind {
-    /// Attaches to a VMM that an earlier agent launched, even if it cannot answer now.
+    /// Attaches to a VMM that an earlier agent launched, whatever state it is in: see
+    /// [`Vmm::why_unmovable`].
     pub fn reattach(self, directory: &Path, ram: &Path) -> Result<Arc<dyn Vmm>, Error> {
         let found = Process::find(directory).map_err(|e| Error::failed("be found", e))?;
         let process = found.filter(Process::is_alive).ok_or(Error::Exited)?;

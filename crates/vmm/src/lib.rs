@@ -98,6 +98,11 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// Why its memory is out of the agent's reach, if it is. No move of it may then begin.
+    fn why_unmovable(&self) -> Option<&str> {
+        None
+    }
+
     /// Ends the process, and returns once no thread of the guest can run again.
     fn kill(&self);
 

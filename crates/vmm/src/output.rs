@@ -3,11 +3,12 @@
 //! The agent frees all but the end of each, every second. For QEMU each is also a small file system
 //! of its own, so that it stays bounded while no agent runs. Output that does not fit is dropped.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, unmount};
 
 pub(crate) const LOG: &str = "log";
@@ -19,18 +20,57 @@ const STAGING: &str = "staging";
 /// How much of the latest output is kept.
 pub(crate) const KEPT_BYTES: u64 = 64 << 10;
 
-/// Frees old output of the VMM in `directory`. Offsets do not change.
-pub fn trim(directory: &Path) {
-    let trim = |name| {
-        let file = File::options().write(true).open(directory.join(name))?;
-        let old = file.metadata()?.len().saturating_sub(KEPT_BYTES);
-        if old > 0 {
-            fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, old)?;
+/// Old output is freed in steps of this size, since each step costs a process.
+const STEP_BYTES: u64 = 256 << 10;
+
+/// Frees the old output of VMMs. Offsets do not change.
+///
+/// Punching a hole takes the inode's lock. A VMM that is stuck in a write holds that lock, and not
+/// even `SIGKILL` ends the wait for it. So a child process punches the hole, and nobody waits for
+/// the child.
+#[derive(Default)]
+pub struct Trimmer(BTreeMap<PathBuf, Progress>);
+
+#[derive(Default)]
+struct Progress {
+    freed_bytes: u64,
+    child: Option<Child>,
+}
+
+impl Trimmer {
+    /// Trims the VMMs in these directories, and forgets all others. Call it every second or so.
+    pub fn trim(&mut self, directories: &[PathBuf]) {
+        let files: Vec<_> =
+            directories.iter().flat_map(|it| [LOG, CONSOLE].map(|name| it.join(name))).collect();
+        self.0.retain(|file, progress| progress.is_busy() || files.contains(file));
+        for file in files {
+            let progress = self.0.entry(file.clone()).or_default();
+            if let Err(error) = progress.trim(&file) {
+                tracing::warn!(?file, %error, "cannot run `fallocate` to free a VMM's old output");
+            }
         }
-        io::Result::Ok(())
-    };
-    // Not every VMM has a console.
-    let _ = [LOG, CONSOLE].map(trim);
+    }
+}
+
+impl Progress {
+    fn is_busy(&mut self) -> bool {
+        self.child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
+        self.child.is_some()
+    }
+
+    fn trim(&mut self, file: &Path) -> io::Result<()> {
+        // Not every VMM has a console.
+        let length = file.metadata().map_or(0, |it| it.len());
+        let old = length.saturating_sub(KEPT_BYTES) / STEP_BYTES * STEP_BYTES;
+        if self.is_busy() || std::mem::replace(&mut self.freed_bytes, old) == old || old == 0 {
+            return Ok(());
+        }
+        let mut punch = Command::new("fallocate");
+        punch.args(["--punch-hole", "--length", &old.to_string()]).arg(file);
+        punch.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        self.child = Some(punch.spawn()?);
+        Ok(())
+    }
 }
 
 /// Creates the log and the console in `directory`, each limited to 2 MiB.

@@ -40,6 +40,8 @@ pub struct Process {
 pub(crate) struct Memory {
     pub userfaultfd: OwnedFd,
     pub address: u64,
+    /// Why the other two could not be found. They are then placeholders, and every use of them fails.
+    pub flaw: Option<String>,
 }
 
 impl Process {
@@ -176,7 +178,20 @@ impl Process {
         let address = address_of(&maps, &fs::metadata(ram)?)
             .ok_or_else(|| io::Error::other("it does not map its RAM file"))?;
         let userfaultfd = process::pidfd_getfd(&self.pidfd, number, PidfdGetfdFlags::empty())?;
-        Ok(Memory { userfaultfd, address })
+        Ok(Memory { userfaultfd, address, flaw: None })
+    }
+
+    /// The same, for a VMM that may have been taken over. A live one that hides its memory must not
+    /// keep the agent from starting, and can still be resumed, killed, or drained of its last pages.
+    pub(crate) fn inspect_or_disable(&self, ram: &Path) -> Result<Memory, Error> {
+        match self.inspect(ram).map_err(|error| self.blame("be inspected", error)) {
+            Err(error @ Error::Failed { .. }) => {
+                let null =
+                    File::open("/dev/null").map_err(|it| Error::failed("be inspected", it))?;
+                Ok(Memory { userfaultfd: null.into(), address: 0, flaw: Some(error.to_string()) })
+            }
+            inspected => inspected,
+        }
     }
 
     pub(crate) fn attachment<'a>(&'a self, memory: &'a Memory) -> Attachment<'a> {
@@ -184,8 +199,8 @@ impl Process {
         Attachment { pid: self.pid, process: self.as_fd(), userfaultfd, address: memory.address }
     }
 
-    /// The file at `path` as the process sees it, which differs from ours if it has a sandbox.
-    pub(crate) fn open_file(&self, path: &Path, options: &fs::OpenOptions) -> io::Result<File> {
+    /// Opens `path` for reading as the process sees it, which differs if it has a sandbox.
+    pub(crate) fn open_file(&self, path: &Path) -> io::Result<File> {
         let root = File::open(format!("/proc/{}/root", self.pid))?;
         // Open first and check after, in case the pid has been reused.
         if self.exits_within(Duration::ZERO) {
@@ -193,7 +208,7 @@ impl Process {
         }
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let file = openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
-        options.open(format!("/proc/self/fd/{}", file.as_raw_fd()))
+        File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))
     }
 
     /// Whether it has exited, after waiting up to `time` for that.

@@ -60,9 +60,13 @@ impl Sandbox {
 
     /// Gives the process a descriptor, and returns its number there. The first is 3.
     pub fn pass(&mut self, descriptor: impl Into<OwnedFd>) -> RawFd {
-        let child_fd = 3 + self.descriptors.len() as RawFd;
+        let child_fd = self.next_descriptor();
         self.descriptors.push(FdMapping { parent_fd: descriptor.into(), child_fd });
         child_fd
+    }
+
+    fn next_descriptor(&self) -> RawFd {
+        3 + self.descriptors.len() as RawFd
     }
 
     /// Puts a read-only copy of the first `bytes` of `contents` at `path`.
@@ -79,6 +83,8 @@ impl Sandbox {
     /// Starts `command` inside, still as root, and closes our copies of its descriptors.
     pub fn spawn(&mut self, mut command: Command) -> io::Result<Child> {
         command.env_clear().env("PATH", "/usr/local/bin:/usr/bin:/bin");
+        // The preloaded library closes whatever the agent's own parent left open.
+        command.env("DECANT_FIRST_STRAY_FD", self.next_descriptor().to_string());
         command.fd_mappings(std::mem::take(&mut self.descriptors)).map_err(io::Error::other)?;
         // Namespaces belong to a thread, and pass to its children. This thread then ends.
         let spawn = move || {

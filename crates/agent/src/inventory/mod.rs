@@ -82,6 +82,11 @@ pub enum Denial {
     NotRunning(String),
     #[error("`{vm}` cannot move while it is paused: {reason}")]
     Paused { vm: String, reason: String },
+    #[error(
+        "`{vm}` cannot be moved, because {cause}; its guest may have taken the VMM over, so end it \
+         with `decant vm stop {vm}`"
+    )]
+    Unmovable { vm: String, cause: String },
     #[error("`{0}` is not held on this host")]
     NotHeld(String),
     #[error("the VM needs {needed} MiB, and {free} MiB of this host's capacity are free")]

@@ -58,6 +58,8 @@ pub struct Host {
     pub name: &'static str,
     pub api: AgentClient,
     pub address: SocketAddr,
+    /// A program and its arguments, through which the agent is started.
+    pub wrapper: Vec<PathBuf>,
     root: TempDir,
     certs: PathBuf,
     agent: Option<Child>,
@@ -72,7 +74,8 @@ impl Host {
         let address = SocketAddr::from((ip, 7801));
         let api = client(name, address, certs, &Principal::controller());
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
-        let mut host = Self { name, api, address, root, certs: certs.into(), agent: None };
+        let (wrapper, certs_dir) = (Vec::new(), certs.into());
+        let mut host = Self { name, api, address, wrapper, root, certs: certs_dir, agent: None };
         fs::create_dir(host.path("memory")).unwrap();
         let mount = ["-t", "tmpfs", "-o", "huge=always,size=80M", "tmpfs"];
         assert!(
@@ -80,9 +83,14 @@ impl Host {
         );
         let authority = Authority::open_or_create(certs).unwrap();
         authority.issue(&Principal::Host(name.into()), host.path("certs")).unwrap();
-        fs::write(host.path("config"), host.config()).unwrap();
-        host.restart().await;
+        host.reconfigure("").await;
         host
+    }
+
+    /// Restarts its agent with more `settings`.
+    pub async fn reconfigure(&mut self, settings: &str) {
+        fs::write(self.path("config"), format!("{}\n{settings}", self.config())).unwrap();
+        self.restart().await;
     }
 
     fn config(&self) -> String {
@@ -109,8 +117,12 @@ impl Host {
     }
 
     pub fn agent_command(&self) -> Command {
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(["--ignored", "support::agent"]).env(CONFIG, self.path("config"));
+        let words = [&self.wrapper[..], &[std::env::current_exe().unwrap()]].concat();
+        let mut command = Command::new(&words[0]);
+        command
+            .args(&words[1..])
+            .args(["--ignored", "support::agent"])
+            .env(CONFIG, self.path("config"));
         command
     }
 
@@ -121,7 +133,11 @@ impl Host {
     pub fn kill_agent(&mut self) {
         if let Some(mut agent) = self.agent.take() {
             agent.kill().unwrap();
-            agent.wait().unwrap();
+            let deadline = Instant::now() + PATIENCE;
+            while agent.try_wait().unwrap().is_none() {
+                assert!(Instant::now() < deadline, "the agent outlives SIGKILL");
+                std::thread::sleep(Duration::from_micros(100));
+            }
         }
     }
 
@@ -145,6 +161,20 @@ impl Host {
         self.files("state/vms").iter().filter_map(|home| Process::find(home).unwrap()).collect()
     }
 
+    /// The directory of its copy of a VM.
+    pub fn home(&self, vm: &str) -> PathBuf {
+        let is_home = |home: &PathBuf| {
+            let entry = fs::read_to_string(home.join("entry")).unwrap_or_default();
+            entry.contains(&format!(r#""name":"{vm}""#))
+        };
+        self.files("state/vms").into_iter().find(is_home).unwrap()
+    }
+
+    pub fn pid_of(&self, vm: &str) -> Pid {
+        let identity = fs::read_to_string(self.home(vm).join("process")).unwrap();
+        Pid::from_raw(identity.split(' ').next().unwrap().parse().unwrap()).unwrap()
+    }
+
     pub async fn until_bare(&self) {
         let is_bare = || self.files("memory").is_empty() && self.files("state/vms").is_empty();
         until(async || is_bare().then_some(())).await;
@@ -153,8 +183,11 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
+        // First too, in case a VMM keeps the agent from exiting.
+        self.vmms().iter().for_each(Process::kill);
         self.kill_agent();
         self.vmms().iter().for_each(Process::kill);
+        self.files("state/vms").iter().for_each(|home| decant_vmm::output::release(home));
         let _ = Command::new("umount").arg("--lazy").arg(self.path("memory")).status();
     }
 }

@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_memory::{Error, GuestView, Mapping, Tracker, create_userfaultfd};
 use linux_raw_sys::{general as sys, ioctl::UFFDIO_API};
@@ -73,4 +74,18 @@ fn a_userfaultfd_whose_features_the_vmm_chose_is_refused() {
             assert!(matches!(outcome, Err(Error::WrongFeatures)), "{outcome:?}");
         }
     }
+}
+
+/// `O_NONBLOCK` belongs to the open file, which the VMM shares.
+#[test]
+fn a_vmm_cannot_make_the_agent_wait_on_its_userfaultfd() {
+    let (guest, userfaultfd) = (Guest::new(), create_userfaultfd().unwrap());
+    let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
+    let view = GuestView::new(process.as_fd(), userfaultfd.as_fd(), guest.address(), &guest.ram);
+    let view = view.unwrap();
+    view.hide_all(&guest.ram).unwrap();
+    rustix::io::ioctl_fionbio(&userfaultfd, false).unwrap();
+    let (sender, faults) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(view.faults(Duration::from_millis(1)).unwrap()));
+    assert_eq!(faults.recv_timeout(Duration::from_secs(60)), Ok(Vec::new()));
 }

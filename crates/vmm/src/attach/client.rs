@@ -44,9 +44,8 @@ impl Client {
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
         let line = Line { process, path: directory.join(SOCKET), socket: Mutex::new(None) };
         // It may be frozen, or blocked on a fault that only an attached agent can serve.
-        let memory = line.attach(REATTACH_TIME).or_else(|_| {
-            line.process.inspect(ram).map_err(|e| line.process.blame("be inspected", e))
-        })?;
+        let memory =
+            line.attach(REATTACH_TIME).or_else(|_| line.process.inspect_or_disable(ram))?;
         Ok(Self { line, memory })
     }
 
@@ -97,6 +96,10 @@ impl Vmm for Client {
         false
     }
 
+    fn why_unmovable(&self) -> Option<&str> {
+        self.memory.flaw.as_deref()
+    }
+
     fn kill(&self) {
         self.line.process.kill();
     }
@@ -118,7 +121,7 @@ impl Line {
     fn attach(&self, time: Duration) -> Result<Memory, Error> {
         self.call("attach", Message::Attach(VERSION), time, |reply, socket| match reply {
             Message::Attached(address) => {
-                Some(Memory { userfaultfd: socket.take_descriptor()?, address })
+                Some(Memory { userfaultfd: socket.take_descriptor()?, address, flaw: None })
             }
             _ => None,
         })

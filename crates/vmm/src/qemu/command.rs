@@ -141,7 +141,11 @@ impl Command {
         let mut node = Value::Null;
         for (depth, (image, format)) in chain.iter().enumerate().rev() {
             let read_only = disk.read_only || depth > 0;
-            let filename = self.pass_file(image.open(!read_only, direct)?);
+            let file = image.open(!read_only, direct)?;
+            if read_only {
+                image.lock_out_writers(&file)?;
+            }
+            let filename = self.pass_file(file);
             self.images.push((filename.clone(), image.path.display().to_string()));
             let mut layer = json!({
                 "driver": format,
@@ -151,7 +155,7 @@ impl Command {
                     "driver": if image.is_device { "host_device" } else { "file" },
                     "filename": filename,
                     "aio": if direct { "native" } else { "threads" },
-                    "locking": "on",
+                    "locking": if read_only { "off" } else { "on" },
                 },
             });
             if *format == Format::Qcow2 {

@@ -7,6 +7,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 
 use super::description::{Description, Disk, Format};
@@ -72,6 +74,26 @@ impl Checked {
         options.read(true).write(writable).custom_flags(flags.bits() as i32);
         let opened = options.open(link_to(&self.handle));
         opened.map_err(|error| io::Error::other(unusable(&self.path, error)))
+    }
+
+    /// Takes the locks by which QEMU and `qemu-img` know not to write to an image that is being
+    /// read. They last for as long as any process has `file` open.
+    ///
+    /// QEMU would take the same, but would first look for the locks of writers. Any reader can
+    /// forge those, and so stop every VM that shares the image.
+    pub fn lock_out_writers(&self, file: &File) -> io::Result<()> {
+        // A byte for each permission: see `RAW_LOCK_PERM_BASE` in QEMU's `block/file-posix.c`.
+        const READS: i64 = 100;
+        const FORBIDS_WRITE: i64 = 201;
+        const FORBIDS_RESIZE: i64 = 203;
+        for l_start in [READS, FORBIDS_WRITE, FORBIDS_RESIZE] {
+            let (l_type, l_whence) = (libc::F_RDLCK as _, libc::SEEK_SET as _);
+            let lock = libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 };
+            fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).map_err(|error| {
+                io::Error::other(format!("cannot lock `{}`: {error}", self.path.display()))
+            })?;
+        }
+        Ok(())
     }
 }
 

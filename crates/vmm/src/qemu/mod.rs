@@ -13,12 +13,14 @@ mod status;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
 use self::command::Command;
@@ -33,7 +35,8 @@ use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, output, sandbox};
 
 // Files in the VMM's directory.
 const MONITOR: &str = "qmp";
-/// Device state on its way in or out. It exists only in QEMU's sandbox.
+/// Device state on its way out. It exists only in QEMU's sandbox. The agent only reads it, since
+/// QEMU could hold the lock that a write needs.
 const STATE: &str = "state";
 /// Empty. Tells a later agent that the guest may have run here.
 const RESUMED: &str = "resumed";
@@ -79,10 +82,11 @@ impl Qemu {
             }
             started => started?,
         };
+        let memory = process.inspect(plan.ram).map_err(|it| process.blame("be inspected", it))?;
         let qemu = Self {
             may_be_saving: AtomicBool::new(false),
             monitor: Mutex::new(Some(monitor)),
-            ..Self::reattach(process, plan.directory, plan.ram)?
+            ..Self::new(process, memory, plan.directory)
         };
         qemu.talk("start", configure)?;
         sandbox::reclaim_ram(plan.ram).map_err(failed)?;
@@ -92,8 +96,13 @@ impl Qemu {
     }
 
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
-        Ok(Self {
-            memory: process.inspect(ram).map_err(|error| process.blame("be inspected", error))?,
+        let memory = process.inspect_or_disable(ram)?;
+        Ok(Self::new(process, memory, directory))
+    }
+
+    fn new(process: Process, memory: Memory, directory: &Path) -> Self {
+        Self {
+            memory,
             process,
             directory: directory.into(),
             has_disks: OnceLock::new(),
@@ -101,7 +110,7 @@ impl Qemu {
             was_throttled: AtomicBool::new(false),
             monitor: Mutex::new(None),
             stop_reason: Mutex::new(fs::read_to_string(directory.join(STOPPED)).ok()),
-        })
+        }
     }
 
     fn talk<T>(
@@ -144,16 +153,6 @@ impl Qemu {
             *known = reason;
         }
     }
-
-    fn state_channels(&self) -> serde_json::Value {
-        let path = self.directory.join(STATE);
-        let address = json!({ "transport": "file", "filename": path, "offset": 0 });
-        json!([{ "channel-type": "main", "addr": address }])
-    }
-
-    fn open_state(&self) -> io::Result<File> {
-        self.process.open_file(&self.directory.join(STATE), File::options().read(true).write(true))
-    }
 }
 
 impl Vmm for Qemu {
@@ -173,16 +172,16 @@ impl Vmm for Qemu {
             if self.was_throttled.swap(false, Ordering::Relaxed) {
                 monitor.call("stop", json!({}))?;
             }
-            monitor.migrate("migrate", json!({ "channels": self.state_channels() }))
+            monitor.migrate("migrate", json!({ "channels": channels(&self.directory.join(STATE)) }))
         })
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
         let read = || {
-            let (file, mut devices) = (self.open_state()?, Vec::new());
+            let (file, mut devices) =
+                (self.process.open_file(&self.directory.join(STATE))?, Vec::new());
             // Enough for the engine to see that it is too much.
-            (&file).take(MAX_STATE_BYTES as u64).read_to_end(&mut devices)?;
-            file.set_len(0)?;
+            file.take(MAX_STATE_BYTES as u64).read_to_end(&mut devices)?;
             io::Result::Ok(pack(&console::read(&self.directory, 0)?, &devices))
         };
         read().map_err(|error| self.process.blame("save its state", error))
@@ -192,15 +191,15 @@ impl Vmm for Qemu {
         self.talk("load the state", |monitor| {
             let (output, devices) = unpack(state).ok_or(io::Error::other("it is not QEMU's"))?;
             console::restore(&self.directory, &output)?;
-            let mut file = self.open_state()?;
-            file.write_all(devices)?;
-            let arguments = json!({ "channels": self.state_channels(), "exit-on-error": false });
+            let set = monitor.add_fd(read_only_copy(devices)?.as_fd())?;
+            let channels = channels(format!("/dev/fdset/{set}").as_ref());
+            let arguments = json!({ "channels": channels, "exit-on-error": false });
             // Only its log says which device disagreed.
             monitor.migrate("migrate-incoming", arguments).map_err(|error| {
                 let words = Process::last_words(&self.directory).unwrap_or_default();
                 io::Error::other(format!("{error}; {words}"))
             })?;
-            file.set_len(0)
+            monitor.call("remove-fd", json!({ "fdset-id": set })).map(drop)
         })
     }
 
@@ -277,6 +276,10 @@ impl Vmm for Qemu {
         self.stop_reason.lock().clone()
     }
 
+    fn why_unmovable(&self) -> Option<&str> {
+        self.memory.flaw.as_deref()
+    }
+
     fn kill(&self) {
         self.process.kill();
     }
@@ -289,6 +292,19 @@ impl Vmm for Qemu {
 fn configure(monitor: &mut Monitor) -> io::Result<()> {
     monitor.enable(&["events", "x-ignore-shared", "late-block-activate"])?;
     monitor.call("migrate-set-parameters", json!({ "max-bandwidth": 1_u64 << 40 })).map(drop)
+}
+
+/// Has QEMU's own migration use the file at `path`.
+fn channels(path: &Path) -> serde_json::Value {
+    let address = json!({ "transport": "file", "filename": path, "offset": 0 });
+    json!([{ "channel-type": "main", "addr": address }])
+}
+
+/// A file in memory. QEMU takes a descriptor only if its mode is the one that it would ask for.
+fn read_only_copy(bytes: &[u8]) -> io::Result<File> {
+    let mut file = File::from(memfd_create("state", MemfdFlags::CLOEXEC)?);
+    file.write_all(bytes)?;
+    File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))
 }
 
 /// The saved state: the console's offset, length and bytes, then QEMU's own stream.

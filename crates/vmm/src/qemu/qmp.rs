@@ -1,6 +1,7 @@
 //! QEMU's monitor protocol: a JSON object a line, with events among the replies.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::time::Duration;
 
@@ -40,10 +41,29 @@ impl Monitor {
 
     /// Carries out a command, and returns its result.
     pub fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        self.call_with(command, arguments, None)
+    }
+
+    /// Gives QEMU an open file, and returns the number of its set: QEMU opens it as `/dev/fdset/N`.
+    pub(super) fn add_fd(&mut self, file: BorrowedFd<'_>) -> io::Result<u64> {
+        let set = self.call_with("add-fd", json!({}), Some(file))?["fdset-id"].as_u64();
+        set.ok_or_else(|| io::Error::other("`add-fd` returned no set"))
+    }
+
+    fn call_with(
+        &mut self,
+        command: &str,
+        arguments: Value,
+        file: Option<BorrowedFd<'_>>,
+    ) -> io::Result<Value> {
         // QEMU may send us its late reply to an earlier connection, even an earlier agent's.
         let id = rand::random::<u64>() >> 1;
         let request = json!({ "execute": command, "arguments": arguments, "id": id });
-        self.socket.get_mut().write_all(request.to_string().as_bytes())?;
+        let (socket, request) = (self.socket.get_mut(), request.to_string());
+        match file {
+            Some(file) => socket.write_with(request.as_bytes(), file)?,
+            None => socket.write_all(request.as_bytes())?,
+        }
         let mut reply = self.receive_until(|message| message["id"] == id)?;
         match reply["error"]["desc"].as_str() {
             Some(reason) => Err(io::Error::other(reason)),

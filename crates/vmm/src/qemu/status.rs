@@ -9,7 +9,8 @@ use super::Monitor;
 /// QEMU's run states, by what decant does about them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
-    /// The guest runs, or waits for decant to start it or to finish a migration.
+    /// The guest runs, or waits for decant to start it or to finish a migration. Or it has suspended
+    /// itself to RAM: QEMU carries that state through a migration, and `cont` leaves it asleep.
     Normal,
     /// A disk request failed. `cont` retries the request.
     IoError,
@@ -22,16 +23,14 @@ pub enum Status {
 impl Status {
     pub fn query(monitor: &mut Monitor) -> io::Result<Self> {
         Ok(match monitor.call("query-status", json!({}))?["status"].as_str().unwrap_or_default() {
-            "running" | "prelaunch" | "inmigrate" | "finish-migrate" | "postmigrate" => {
-                Self::Normal
-            }
+            "running" | "suspended" | "prelaunch" | "inmigrate" | "finish-migrate"
+            | "postmigrate" => Self::Normal,
             "io-error" => Self::IoError,
             "guest-panicked" => Self::Halted("guest-panicked: the guest's kernel has panicked"),
             "internal-error" => {
                 Self::Halted("internal-error: KVM cannot run the guest any further")
             }
             "shutdown" => Self::Halted("shutdown: the guest has powered itself off"),
-            "suspended" => Self::Halted("suspended: the guest has suspended itself"),
             "watchdog" => Self::Halted("watchdog: the guest's watchdog has expired"),
             _ => Self::Paused,
         })

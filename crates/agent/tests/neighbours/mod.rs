@@ -1,0 +1,172 @@
+//! Nothing that one guest or its VMM does stops the agent or another guest. These run a real QEMU.
+
+mod site;
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use decant_api::VmState;
+use decant_vmm::Monitor;
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use self::site::{EVIL, Site};
+use crate::states;
+use crate::support::{Host, until};
+
+/// Longer than the agent's interval between two trims of a log.
+const TRIM_TIME: Duration = Duration::from_millis(1500);
+
+#[tokio::test]
+async fn an_escaped_guest_cannot_stall_a_write_to_hold_a_files_lock() {
+    let mut site = Site::start("").await;
+    let (victim, _) = (site.boot("victim").await, site.boot(EVIL).await);
+    let result = site.escape("hold-log").await;
+    tokio::time::sleep(TRIM_TIME).await;
+    site.migrate(&victim).await;
+    site.a.restart().await;
+    assert_eq!(result, "Operation not permitted");
+}
+
+#[tokio::test]
+async fn the_agent_neither_waits_for_a_locked_log_nor_is_kept_from_exiting() {
+    let mut site = Site::start("").await;
+    let (victim, _) = (site.boot("victim").await, site.boot("stuck").await);
+    site.a.kill_agent();
+    let mut holders = Vec::new();
+    for file in ["log", "console"].map(|name| site.a.home("stuck").join(name)) {
+        fs::write(&file, vec![b'x'; 1 << 20]).unwrap();
+        holders.push(site.hold(&file).await);
+    }
+    for _ in 0..2 {
+        site.a.restart().await;
+        tokio::time::sleep(TRIM_TIME).await;
+    }
+    site.migrate(&victim).await;
+    site.a.api.stop_vm("stuck").await.unwrap();
+    site.a.until_bare().await;
+}
+
+#[tokio::test]
+async fn a_destination_writes_to_no_file_that_its_qemu_can_lock() {
+    let site = Site::start("").await;
+    let vm = site.boot("vm").await;
+    fs::write(site.a.home("vm").join("console"), "before the move").unwrap();
+    let outgoing = site.offer(&vm).await;
+    let (home, pid) = (site.b.home("vm"), site.b.pid_of("vm").as_raw_pid());
+    let _console = site.hold(&home.join("console")).await;
+    let _state = site.hold(format!("/proc/{pid}/root{}/state", home.display()).as_ref()).await;
+    site.send(&outgoing).await;
+    assert_eq!(site.b.api.console("vm", 0).await.unwrap().text, "before the move");
+}
+
+#[tokio::test]
+async fn the_agent_starts_beside_a_vmm_that_has_closed_its_userfaultfd() {
+    let mut site = Site::start("").await;
+    let (victim, evil) = (site.boot("victim").await, site.boot(EVIL).await);
+    assert_eq!(site.escape("close-userfaultfd").await, "done");
+    let listed = site.a.restart().await.vms.remove(0);
+    assert_eq!((&*listed.spec.name, listed.state), (EVIL, VmState::Running));
+    assert!(listed.reason.unwrap().contains("it holds no userfaultfd"));
+
+    let refusal = site.a.api.outgoing(&site.offer(&evil).await).await.unwrap_err().to_string();
+    assert!(refusal.contains("no userfaultfd") && refusal.contains("decant vm stop"), "{refusal}");
+    site.migrate(&victim).await;
+    site.a.api.stop_vm(EVIL).await.unwrap();
+    site.a.until_bare().await;
+}
+
+/// Each would keep a waiting agent for 30 s, and a test waits 60 s at most.
+#[tokio::test]
+async fn the_agent_starts_beside_frozen_vmms_that_it_has_to_resume() {
+    const NAMES: [&str; 3] = ["one", "two", "three"];
+    let mut site = Site::start("").await;
+    for name in NAMES {
+        site.boot(name).await;
+    }
+    site.a.kill_agent();
+    for name in NAMES {
+        let path = site.a.home(name).join("entry");
+        let entry = fs::read_to_string(&path).unwrap();
+        fs::write(path, entry.replace(r#""stage":"running""#, r#""stage":"resuming""#)).unwrap();
+        kill_process(site.a.pid_of(name), Signal::STOP).unwrap();
+    }
+    assert_eq!(states(&site.a.restart().await), [VmState::Held; 3]);
+    site.a.api.stop_vm("one").await.unwrap();
+    for name in &NAMES[1..] {
+        kill_process(site.a.pid_of(name), Signal::CONT).unwrap();
+    }
+    site.a.report_when(|report| states(report) == [VmState::Running; 2]).await;
+}
+
+#[tokio::test]
+async fn an_escaped_guest_cannot_lock_others_out_of_the_images_that_they_share() {
+    let site = Site::start("").await;
+    site.run("truncate -s 1M base shared");
+    let boot = async |name| {
+        site.run(&format!("qemu-img create -u -f qcow2 -F raw -b base {name} 1M"));
+        let (backing, cache) = (json!([{ "path": site.path("base") }]), "writeback");
+        let disks = json!([
+            { "path": site.path(name), "format": "qcow2", "cache": cache, "backing": backing },
+            { "path": site.path("shared"), "cache": cache, "read_only": true },
+        ]);
+        site.boot_with(name, disks).await
+    };
+    let (victim, _) = (boot("victim").await, boot(EVIL).await);
+    assert_eq!(site.escape("lock-images").await, "done");
+    site.migrate(&victim).await;
+    boot("latecomer").await;
+
+    // The victim's locks alone still keep a writer out.
+    for name in [EVIL, "latecomer"] {
+        site.a.api.stop_vm(name).await.unwrap();
+    }
+    site.a.until_bare().await;
+    for image in ["base", "shared"].map(|name| site.path(name)) {
+        let mut resize = Command::new("qemu-img");
+        let output = resize.args(["resize", "-f", "raw"]).arg(image).arg("2M").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("Failed to get"), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn qemu_inherits_no_keyring_and_no_stray_descriptor() {
+    let mut site = Site::start("").await;
+    site.a.wrapper = vec![site.path("escape"), "endow".into()];
+    site.a.restart().await;
+    site.boot(EVIL).await;
+    let mut results = Vec::new();
+    for order in ["find-key", "use-stray-descriptor", "allow-core-dump"] {
+        results.push(site.escape(order).await);
+    }
+    let refused = "Operation not permitted";
+    assert_eq!(results, [refused, "Bad file descriptor", refused]);
+}
+
+/// Has QEMU carry out a command. The agent is killed first, since it has QEMU's only monitor.
+fn ask_qemu(host: &mut Host, vm: &str, command: &str) -> serde_json::Value {
+    host.kill_agent();
+    let monitor = Monitor::connect(&host.home(vm).join("qmp"), Duration::from_secs(60));
+    monitor.unwrap().call(command, json!({})).unwrap()
+}
+
+#[tokio::test]
+async fn a_guest_that_has_suspended_itself_is_moved_asleep_and_can_wake_there() {
+    let mut site = Site::start("").await;
+    // mov dx, 0x604; mov ax, 0x2400; out dx, ax; hlt: ACPI's S3, as `systemctl suspend` asks for.
+    let mut sector = vec![0xba, 0x04, 0x06, 0xb8, 0x00, 0x24, 0xef, 0xf4];
+    sector.resize(510, 0);
+    fs::write(site.path("sleeper"), [sector, vec![0x55, 0xaa]].concat()).unwrap();
+    let vm = site.boot("sleeper").await;
+    let is_asleep =
+        |host: &mut Host| ask_qemu(host, "sleeper", "query-status")["status"] == "suspended";
+    let a = std::cell::RefCell::new(&mut site.a);
+    until(async || is_asleep(&mut a.borrow_mut()).then_some(())).await;
+    site.a.restart().await;
+    site.migrate(&vm).await;
+
+    assert!(is_asleep(&mut site.b));
+    // QEMU refuses this for a guest that is not suspended, or that cannot wake.
+    ask_qemu(&mut site.b, "sleeper", "system_wakeup");
+}
