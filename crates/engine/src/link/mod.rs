@@ -27,14 +27,13 @@ mod turns;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 pub use self::path::SocketQueues;
-pub use self::scheduler::Writer as WriterState;
-use self::scheduler::{FlowId, Scheduler, Turn};
+use self::scheduler::{FlowId, Scheduler, Turn, Writer};
 use self::turns::Turns;
 
 #[derive(Clone)]
@@ -52,13 +51,7 @@ pub struct Flow {
     id: FlowId,
     /// Answers to faults that the scheduler has yet to hear of. A fault must not wait for its lock.
     urgent_bytes: AtomicUsize,
-}
-
-/// One writer thread's place in its flow.
-pub struct Writer<'a> {
-    flow: &'a Flow,
-    state: WriterState,
-    wake: Arc<Condvar>,
+    are_sockets_full: AtomicBool,
 }
 
 /// Marks a guest as in postcopy on this host, until it is dropped. Its sources then pace.
@@ -73,7 +66,7 @@ impl Link {
     /// `cap` is a limit for this flow alone, which holds until it is urgent.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
         let id = self.0.turns.lock().open(to, cap, Instant::now());
-        Flow { link: self.clone(), id, urgent_bytes: 0.into() }
+        Flow { link: self.clone(), id, urgent_bytes: 0.into(), are_sockets_full: false.into() }
     }
 
     pub fn arrival(&self) -> ArrivalGuard {
@@ -88,10 +81,40 @@ impl Link {
 }
 
 impl Flow {
-    pub fn writer(&self) -> Writer<'_> {
-        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
-        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
-        Writer { flow: self, state: WriterState::Idle, wake: Arc::default() }
+    /// Waits until a frame of `bytes` may be written. Any number of threads may call it.
+    pub fn await_turn(&self, bytes: usize) {
+        let (id, mut turns) = (self.id, self.link.0.turns.lock());
+        let own = WAKE.with(Arc::clone);
+        if !turns.request(id, Writer::Idle, || own.clone(), bytes, Instant::now()) {
+            loop {
+                turns.grant(Instant::now(), wake);
+                match turns.poll(id, |it| Arc::ptr_eq(it, &own)) {
+                    Turn::Now => break,
+                    Turn::At(time) => _ = own.wait_until(&mut turns, time),
+                    Turn::Blocked => own.wait(&mut turns),
+                }
+            }
+        }
+        turns.scheduler.on_writer(id, Writer::Writing, Writer::Idle, Instant::now());
+    }
+
+    /// Whether it has pages to send, and at least half its usable streams have no room.
+    pub fn set_sockets_full(&self, are_full: bool) {
+        let state = |are_full| if are_full { Writer::SocketFull } else { Writer::Idle };
+        self.change(|scheduler, now| {
+            let were_full = self.are_sockets_full.swap(are_full, Ordering::Relaxed);
+            scheduler.on_writer(self.id, state(were_full), state(are_full), now);
+        });
+    }
+
+    /// Whether only a hot guest's hot pages are left. Converging flows go before the others.
+    pub fn set_converging(&self, is_converging: bool) {
+        self.change(|scheduler, _| scheduler.set_converging(self.id, is_converging));
+    }
+
+    /// Precopy is over, and the flow is urgent. A brief postcopy is not paced at first.
+    pub fn begin_handover(&self, is_brief: bool) {
+        self.change(|scheduler, now| scheduler.begin_handover(self.id, is_brief, now));
     }
 
     /// Says whether it should start to send. If not, it is queued, and should ask again soon.
@@ -200,38 +223,17 @@ impl Drop for Flow {
     }
 }
 
-impl Writer<'_> {
-    pub fn enter(&mut self, state: WriterState) {
-        let (id, from) = (self.flow.id, std::mem::replace(&mut self.state, state));
-        self.flow.change(|scheduler, now| scheduler.on_writer(id, from, state, now));
-    }
-
-    /// Waits until a frame of `bytes` may be written, and enters [`WriterState::Writing`].
-    pub fn await_turn(&mut self, bytes: usize) {
-        let (id, mut turns) = (self.flow.id, self.flow.link.0.turns.lock());
-        let from = std::mem::replace(&mut self.state, WriterState::Writing);
-        if turns.request(id, from, || self.wake.clone(), bytes, Instant::now()) {
-            return;
-        }
-        loop {
-            turns.grant(Instant::now(), wake);
-            match turns.poll(id, |it| Arc::ptr_eq(it, &self.wake)) {
-                Turn::Now => return,
-                Turn::At(time) => _ = self.wake.wait_until(&mut turns, time),
-                Turn::Blocked => self.wake.wait(&mut turns),
-            }
-        }
-    }
+thread_local! {
+    /// Wakes this thread when its turn has come.
+    static WAKE: Arc<Condvar> = {
+        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
+        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
+        Arc::default()
+    };
 }
 
 fn wake(writer: &Arc<Condvar>) {
     writer.notify_one();
-}
-
-impl Drop for Writer<'_> {
-    fn drop(&mut self) {
-        self.enter(WriterState::Idle);
-    }
 }
 
 impl Drop for ArrivalGuard {

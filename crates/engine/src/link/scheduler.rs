@@ -30,6 +30,9 @@ const URGENT_LINGER: Duration = Duration::from_millis(8);
 /// The longest that a handover waits for other migrations' sockets to drain.
 const MAX_DRAIN: Duration = Duration::from_millis(20);
 
+/// A postcopy that is forecast to meet its goal is not paced for this long.
+const BRIEF: Duration = Duration::from_millis(100);
+
 /// A queued migration starts when those ahead of it have had no backlog for this long.
 const IDLE_LINK: Duration = Duration::from_millis(50);
 
@@ -80,6 +83,8 @@ struct Flow {
     is_queued: bool,
     /// Its own guest waits for pages, or is about to.
     is_urgent: bool,
+    unpaced_until: Instant,
+    is_converging: bool,
     /// Some guest on its destination does.
     destination_has_arrivals: bool,
     /// Its own limit, in bytes a second.
@@ -149,6 +154,8 @@ impl Scheduler {
             to,
             is_queued: false,
             is_urgent: false,
+            unpaced_until: now,
+            is_converging: false,
             destination_has_arrivals: false,
             cap: cap.map(|cap| cap.max(1) as f64),
             cap_pacer: Pacer::new(CAP_BURST, now),
@@ -190,6 +197,15 @@ impl Scheduler {
 
     pub fn set_remaining(&mut self, id: FlowId, bytes: u64) {
         self.flow(id).remaining_bytes = bytes;
+    }
+
+    pub fn set_converging(&mut self, id: FlowId, is_converging: bool) {
+        self.flow(id).is_converging = is_converging;
+    }
+
+    pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
+        self.flow(id).unpaced_until = if is_brief { now + BRIEF } else { now };
+        self.set_urgent(id, true, now);
     }
 
     pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
@@ -294,7 +310,10 @@ impl Scheduler {
     fn update_pacing(&mut self, id: FlowId, now: Instant) {
         let to = self.flows[&id].to;
         let mut on_path = self.flows.values().filter(|flow| flow.to == to);
-        let is_waiting = on_path.any(|flow| flow.is_urgent || flow.destination_has_arrivals);
+        let is_waiting = on_path.any(|flow| match flow.is_urgent {
+            true => now >= flow.unpaced_until,
+            false => flow.destination_has_arrivals,
+        });
         self.path(id).set_waiting_guest(is_waiting, now);
     }
 
@@ -374,7 +393,7 @@ impl Scheduler {
     /// Guests in postcopy get equal bytes, since one that got no page would be given up for lost.
     fn rank(&self, id: FlowId) -> impl Ord {
         let flow = &self.flows[&id];
-        (!flow.is_urgent, flow.is_urgent.then_some(flow.finish_tag), id)
+        (!flow.is_urgent, flow.is_urgent.then_some(flow.finish_tag), !flow.is_converging, id)
     }
 
     /// The migrations that go before `id` at a bottleneck that they share.

@@ -266,9 +266,9 @@ fn pings_that_a_stalled_host_answered_late_do_not_close_a_path() {
 #[test]
 fn a_writer_that_waits_for_its_turn_is_let_go_when_its_session_closes() {
     let flow = Link::new(Some(1)).flow(IpAddr::from([192, 0, 2, 1]), None);
-    flow.writer().await_turn(1 << 20);
+    flow.await_turn(1 << 20);
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| flow.writer().await_turn(1));
+        let writer = scope.spawn(|| flow.await_turn(1));
         while !flow.is_link_bound() {
             assert!(!writer.is_finished(), "the cap did not hold it");
             std::thread::yield_now();

@@ -66,6 +66,7 @@ pub fn run(
     outbox.plan(Round::FIRST, outbox.all().split(CHUNK_PAGES).collect());
 
     let began = Instant::now();
+    let mut is_brief = false;
     let reason = std::thread::scope(|scope| {
         crate::spawn_scoped(scope, "scanner", || scanner::run(outbox));
         let read = |page, into: &mut _| outbox.reader.copy(page, into);
@@ -90,11 +91,12 @@ pub fn run(
         };
         let reason = precopy.rounds();
         precopy.end_round();
+        is_brief = precopy.policy.is_brief();
         reason.and_then(|reason| outbox.hold().map(|()| reason)).inspect_err(|_| outbox.close())
     })?;
     // The scanner has stopped, and its last scan may have failed.
     outbox.hold()?;
-    flow.set_urgent(true);
+    flow.begin_handover(is_brief);
     // The guest is not paused unless pages are known to get through.
     while !outbox.await_placed() {}
     flow.await_drained_link();
@@ -172,6 +174,9 @@ impl Precopy<'_> {
             straggling,
         };
         let decision = self.policy.decide(outlook);
+        if !cold_left && self.policy.is_hot() {
+            self.flow.set_converging(true);
+        }
         self.this.figures(|figures| {
             figures.remaining_bytes = missing * PAGE_BYTES as u64;
             figures.dirty_rate = self.policy.dirty_rate() as u64 * PAGE_BYTES as u64;

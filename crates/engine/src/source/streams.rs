@@ -25,7 +25,7 @@ use super::dialer::{Control, Dialer, Input, Job};
 use super::outbox::{Outbox, Work};
 use super::pool::Pool;
 use crate::haste;
-use crate::link::{self, SocketQueues, WriterState};
+use crate::link::SocketQueues;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::silence::TICK;
 
@@ -44,6 +44,8 @@ pub struct Connections {
     /// Why the control connection broke.
     pub control_error: Option<Error>,
     handles: BTreeMap<StreamId, Handle>,
+    /// Those whose sockets have no room.
+    full: BTreeSet<StreamId>,
     is_closed: bool,
 }
 
@@ -65,7 +67,13 @@ impl Drop for Handle {
 
 impl Connections {
     pub fn new(pool: Pool) -> Self {
-        Self { pool, control_error: None, handles: BTreeMap::new(), is_closed: false }
+        Self {
+            pool,
+            control_error: None,
+            handles: BTreeMap::new(),
+            full: BTreeSet::new(),
+            is_closed: false,
+        }
     }
 
     /// Gives the jobs for its writer.
@@ -139,7 +147,6 @@ pub struct Streams<'a> {
 struct Writer<'a> {
     stream: StreamId,
     sender: &'a Sender,
-    link: link::Writer<'a>,
     builder: Builder,
     codec: Option<Codec>,
 }
@@ -234,7 +241,6 @@ impl Streams<'_> {
         let mut writer = Writer {
             stream,
             sender,
-            link: self.dialer.flow.writer(),
             builder: Builder::default(),
             codec: self.features.contains(compression::FEATURE).then(Codec::default),
         };
@@ -262,9 +268,7 @@ impl Streams<'_> {
     /// Returns when the socket has room for another frame, so that pages are read as late as they
     /// can be, and a slow stream gets few.
     fn send(&self, writer: &mut Writer, id: BatchId, batch: &Batch) -> Result<(), Error> {
-        writer.link.enter(WriterState::Building);
         if !self.read_pages(batch, &mut writer.builder) {
-            writer.link.enter(WriterState::Idle);
             return Ok(());
         }
         self.dialer.this.count_pages(&writer.builder);
@@ -281,18 +285,31 @@ impl Streams<'_> {
         writer.sender.limit_unsent((self.frame_bytes() + 1).next_multiple_of(MIN_FRAME_BYTES));
         // Verdicts are small and the guest waits for them. Pings must not wait behind a frame.
         if batch.data_pages() > 0 && writer.stream != self.connections.lock().pool.control() {
-            writer.link.await_turn(frame.bytes());
+            self.dialer.flow.await_turn(frame.bytes());
         }
         self.connections.lock().pool.on_sent(writer.stream, id, frame.bytes(), Instant::now());
         frame.start();
         let is_full = !writer.sender.has_room();
-        writer.link.enter(if is_full { WriterState::SocketFull } else { WriterState::Idle });
-        self.dialer.this.count_sent(frame.finish()?);
+        if is_full {
+            self.set_full(writer.stream, true);
+        }
+        let sent = frame.finish().map(|bytes| self.dialer.this.count_sent(bytes));
         if is_full {
             writer.sender.await_room();
-            writer.link.enter(WriterState::Idle);
+            self.set_full(writer.stream, false);
         }
-        Ok(())
+        sent
+    }
+
+    fn set_full(&self, stream: StreamId, is_full: bool) {
+        let mut connections = self.connections.lock();
+        _ = if is_full {
+            connections.full.insert(stream)
+        } else {
+            connections.full.remove(&stream)
+        };
+        let streams = usize::from(self.dialer.this.attempt().goals.streams);
+        self.dialer.flow.set_sockets_full(2 * connections.full.len() >= streams);
     }
 
     /// Says whether the pages may be sent. While they were read, the guest may have been resumed,

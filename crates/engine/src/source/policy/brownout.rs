@@ -78,7 +78,7 @@ pub struct Forecast {
     /// See the [module](self). It is 0 unless the rates are fair and all cold memory has gone.
     waste: f64,
     /// The share of the link that the guest's writes would need if no page were missing.
-    load: f64,
+    pub load: f64,
     /// How long all of memory takes to send.
     pass: Duration,
 }

@@ -18,6 +18,9 @@ use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
 use self::never::Never;
 
+/// A guest is hot if its writes need more than this share of the link.
+const HOT_LOAD: f64 = 0.25;
+
 /// How things stand. Pages that are holes count for nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook {
@@ -116,6 +119,16 @@ impl Policy {
         self.reason.map_or(Decision::Continue, |reason| {
             Decision::SwitchOver(format!("{}, with {rest:.1?} of sending left", reason.describe()))
         })
+    }
+
+    /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.
+    pub fn is_brief(&self) -> bool {
+        matches!(self.reason, Some(Reason::Converged | Reason::GoalMet))
+    }
+
+    /// Whether the guest's writes take so much of the link that it needs all of it to converge.
+    pub fn is_hot(&self) -> bool {
+        self.meter.rates.transfer > 0.0 && self.forecast.load > HOT_LOAD
     }
 
     /// For how much of the time the guest should now be stopped.
