@@ -22,6 +22,9 @@ pub enum Command {
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,
+        /// Add this to every guest's seed, for other draws of the same workload
+        #[arg(long, default_value_t = 0)]
+        seed: i64,
         /// Keep no reserve of warm memory, even where free memory goes back to a hypervisor
         #[arg(long)]
         cold: bool,
@@ -231,6 +234,9 @@ pub struct Testbed {
     /// Put no limit on the links' rates
     #[arg(long)]
     unthrottled: bool,
+    /// Leave receive packet steering off, so that the links reorder packets
+    #[arg(long)]
+    no_rps: bool,
     /// Keep the daemons' logs in this directory
     #[arg(long, value_name = "DIRECTORY")]
     logs: Option<PathBuf>,
@@ -248,6 +254,6 @@ impl Testbed {
     pub fn options(self) -> Result<Options> {
         let options = self.subject.options()?;
         let logs = self.logs.unwrap_or(options.logs.clone());
-        Ok(Options { logs, unthrottled: self.unthrottled, ..options })
+        Ok(Options { logs, unthrottled: self.unthrottled, rps: !self.no_rps, ..options })
     }
 }

@@ -47,9 +47,11 @@ fn execute(command: Command) -> Result<ExitCode> {
         }
         Command::Predict { file } => print(&night::predict(&Fleet::read(&file)?)?, true, false),
         _ if !sandbox::is_inside() => start_again_in_sandbox(&command),
-        Command::Run { file, json, cold, show_cli, testbed } => {
+        Command::Run { file, json, seed, cold, show_cli, testbed } => {
             let manner = Manner { cold, show_cli, attend: false };
-            let report = run(Fleet::read(&file)?, testbed.options()?, manner)?;
+            let mut fleet = Fleet::read(&file)?;
+            fleet.vms.iter_mut().for_each(|vm| vm.guest.seed = vm.guest.seed.wrapping_add(seed));
+            let report = run(fleet, testbed.options()?, manner)?;
             print(&report, report.ok, json)
         }
         Command::Rollout { hosts, seed, json, testbed } => {

@@ -30,6 +30,7 @@ pub(super) enum Counter {
     Done,
     Written,
     Lost,
+    BusyNs,
     /// Rises before an operation's first load and again after it, so it is odd during a wait.
     LoadEdges,
 }
@@ -43,6 +44,8 @@ pub struct Work {
     pub written: f64,
     /// Dropped, or finished more than 10 ms after they were due.
     pub lost: f64,
+    /// The time that the threads of a paced group spent in them, summed.
+    pub busy: Seconds,
 }
 
 /// A guest's counts.
@@ -112,6 +115,7 @@ impl Meters {
             done: sum(threads, Counter::Done),
             written: sum(threads, Counter::Written),
             lost: sum(threads, Counter::Lost),
+            busy: sum(threads, Counter::BusyNs) * 1e-9,
         };
         self.groups.iter().map(work).collect()
     }

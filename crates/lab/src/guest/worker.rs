@@ -182,7 +182,9 @@ impl Core<'_> {
                 progress.operations += dropped;
                 continue;
             }
+            let began = now;
             now = self.step(member, schedule.age(now), progress);
+            meters.count(member.meter, Counter::BusyNs, ((now - began) * 1e9).round() as u64);
             meters.count(member.meter, Counter::Lost, u64::from(now - due > LATE));
         }
         f64::INFINITY

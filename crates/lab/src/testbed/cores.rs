@@ -10,7 +10,7 @@ pub(super) struct Pinning {
     /// Its agent's own cores, if it has any.
     own: Vec<usize>,
     /// The cores that are no agent's own.
-    shared: Vec<usize>,
+    pub shared: Vec<usize>,
 }
 
 /// Gives each host's pinning. The calling thread, and all that it starts, keep to the cores left.
@@ -31,7 +31,12 @@ pub(super) fn set_aside(hosts: &[Host]) -> Result<Vec<Pinning>> {
 impl Pinning {
     /// Moves the calling thread, and all that it starts, to the agent's cores.
     pub fn enter(&self) -> Result<()> {
-        keep_to(if self.own.is_empty() { &self.shared } else { &self.own })
+        keep_to(self.agent())
+    }
+
+    /// The cores that the agent runs on.
+    pub fn agent(&self) -> &[usize] {
+        if self.own.is_empty() { &self.shared } else { &self.own }
     }
 
     /// A guest's command, made to leave the cores that it inherits from the agent.

@@ -72,6 +72,9 @@ impl Host {
         let gbit = (!options.unthrottled).then_some(spec.link_gbit);
         let (delay, jitter) = (spec.delay_ms / 1e3, spec.jitter_ms / 1e3);
         let link = Link::new(index, gbit, Impairment { delay, jitter, loss: spec.loss })?;
+        if options.rps {
+            link.steer(&pinning)?;
+        }
         let directory = Path::new(DIRECTORY).join(format!("h{index}"));
         let (memory_dir, state_dir) = (directory.join("memory"), directory.join("state"));
         fs::create_dir_all(&memory_dir)?;

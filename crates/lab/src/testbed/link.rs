@@ -18,9 +18,11 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
+use super::cores::Pinning;
 use super::detour::{Detour, Flip, Impairment};
 use super::host::STREAM_PORT;
 use super::netns::{Netns, ip, nft, tc, tool};
+use super::rps;
 use crate::workload::Direction;
 
 /// The router's address, which is the controller's too.
@@ -123,6 +125,12 @@ impl Link {
             link.divert(None).map(drop)?;
         }
         Ok(link)
+    }
+
+    /// Turns on RPS at both ends. The host receives on its agent's cores, as on a full host.
+    pub(super) fn steer(&self, pinning: &Pinning) -> Result<()> {
+        rps::enable(&self.port, &pinning.shared)?;
+        self.netns.enter(|| rps::enable("eth0", pinning.agent()))
     }
 
     /// The bytes that the host has sent, as the link counted them.

@@ -11,6 +11,7 @@ mod link;
 mod netns;
 mod observers;
 mod options;
+mod rps;
 mod trust;
 
 use std::net::SocketAddr;

@@ -21,6 +21,8 @@ pub struct Options {
     pub plaintext: bool,
     /// Links with no limit on their rate.
     pub unthrottled: bool,
+    /// Receive packet steering on the links, which keeps each flow's packets in order.
+    pub rps: bool,
     /// How often each guest's heartbeat reads a page, if it has one.
     pub heartbeat_us: Option<NonZeroU64>,
     /// Where the controllers keep their intent.
@@ -40,6 +42,7 @@ impl Options {
             logs: Path::new(DIRECTORY).join("logs"),
             plaintext: false,
             unthrottled: false,
+            rps: true,
             heartbeat_us: guest::Settings::default().heartbeat_us,
             store: Store::default(),
             patch_hook: Vec::new(),

@@ -107,6 +107,28 @@ pub fn lost_work(
     losses.reduce(f64::max)
 }
 
+/// Over the same time, how much longer a thread of its worst paced group spent in its operations
+/// than as many took before the drain.
+pub fn extra_busy(
+    guest: &Guest,
+    vm: &VmHistory,
+    readings: &Readings,
+    drain_started: Seconds,
+) -> Option<Seconds> {
+    let (spans, warmup) =
+        (disturbed(vm, readings.span().end), readings.span().start..drain_started);
+    let paced = guest.groups.iter().enumerate().filter(|(_, group)| group.rate > 0.0);
+    let extras = paced.filter_map(|(index, group)| {
+        let busy = |span: &Range<Seconds>| readings.growth(index, |work| work.busy, span);
+        let done = |span: &Range<Seconds>| readings.growth(index, |work| work.done, span);
+        // A group that did nothing before the drain has no cost to compare with.
+        let usual_cost = Some(busy(&warmup) / done(&warmup)).filter(|cost| cost.is_normal())?;
+        let extra = spans.iter().map(|span| busy(span) - done(span) * usual_cost);
+        Some(extra.reduce(|a, b| a + b)?.max(0.0) / group.threads as f64)
+    });
+    extras.reduce(f64::max)
+}
+
 /// The heartbeat's longest gap, from the drain request until its last migration's aftermath is over.
 pub fn longest_stall(
     vm: &VmHistory,

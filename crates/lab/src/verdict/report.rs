@@ -93,6 +93,7 @@ pub struct VmReport {
     pub fault_p99_us: Option<u64>,
     pub fault_max_us: Option<u64>,
     pub lost_work_s: Option<f64>,
+    pub extra_busy_s: Option<f64>,
     pub dirty_gb_s: Option<f64>,
     pub postcopy_s: Option<f64>,
     pub remote_faults: Option<u64>,
@@ -193,6 +194,9 @@ impl VmReport {
             fault_max_us: meters.fault_us(1.0),
             lost_work_s: running
                 .and(figures::lost_work(&spec.guest, vm, readings, drain_started))
+                .map(round),
+            extra_busy_s: running
+                .and(figures::extra_busy(&spec.guest, vm, readings, drain_started))
                 .map(round),
             dirty_gb_s: figures::dirty_rate(vm, readings).map(|rate| round(rate / 1e9)),
             postcopy_s: running

@@ -400,6 +400,27 @@ fn pause_and_lost_work_follow_their_definitions() {
     assert_eq!(lost_work([0.0, 50.0, 350.0, 999.0], [0.0, 100.0, 260.0, 310.0]), Some(5.0));
 }
 
+/// The drain and the migration start at 10, and the migration ends at 30.
+#[test]
+fn extra_busy_time_is_a_threads_mean_over_what_as_many_operations_took_before() {
+    let (story, directory) = (Story::until(30.0), tempfile::tempdir().unwrap());
+    let extra = |rate, done: [f64; 4], busy: [f64; 4]| {
+        let groups = vec![Group { threads: 2, ..Group::at_rate(rate) }];
+        let guest = Guest { groups, ..Guest::idle(1) };
+        let samples = [0.0, 10.0, 31.0, 40.0].into_iter().zip(done).zip(busy);
+        let samples =
+            samples.map(|((at, done), busy)| (at, vec![Work { done, busy, ..Work::default() }]));
+        let meters = Meters::open(directory.path(), &guest).unwrap();
+        let readings = Readings { meters, samples: samples.collect(), gaps: Vec::new() };
+        figures::extra_busy(&guest, &story.history.vms["vm"], &readings, 10.0)
+    };
+    let done = [0.0, 8.0, 24.0, 32.0];
+    assert_eq!(extra(1.0, done, [0.0, 2.0, 9.0, 99.0]), Some(1.5));
+    assert_eq!(extra(1.0, done, [0.0, 2.0, 5.0, 99.0]), Some(0.0));
+    assert_eq!(extra(1.0, [0.0, 0.0, 24.0, 32.0], [0.0, 0.0, 9.0, 99.0]), None);
+    assert_eq!(extra(0.0, done, [0.0, 2.0, 9.0, 99.0]), None);
+}
+
 /// The drain is asked for at 5, and the migration ends at 30.
 #[test]
 fn a_stall_counts_from_the_request_until_a_second_after_the_end() {

@@ -7,14 +7,21 @@ use std::thread;
 use std::time::Duration;
 
 use decant_lab::clock;
-use decant_lab::testbed::{Flows, Testbed};
+use decant_lab::testbed::{Flows, Options, Testbed};
 use decant_lab::workload::Direction;
+use rustix::net::sockopt::socket_incoming_cpu;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::support::{boot, fleet, sandboxed};
+use crate::support::{fleet, options, sandboxed};
 
 fn hosts(a: &str, b: &str) -> Arc<Testbed> {
+    hosts_with(a, b, options())
+}
+
+fn hosts_with(a: &str, b: &str, options: Options) -> Arc<Testbed> {
     let host = |name, keys| format!("[[host]]\nname = '{name}'\ncapacity_mib = 1\n{keys}\n");
-    boot(fleet(&format!("drain = []\n{}{}", host("a", a), host("b", b))))
+    let fleet = fleet(&format!("drain = []\n{}{}", host("a", a), host("b", b)));
+    Testbed::start(fleet, options).unwrap()
 }
 
 /// A connection from `a` to `b`: both ends, and its port on `a`.
@@ -50,6 +57,27 @@ fn a_link_limits_both_what_a_host_sends_and_what_it_receives() {
 }
 
 #[test]
+fn a_flow_is_received_on_one_cpu_whichever_sends_it() {
+    sandboxed(|| {
+        let testbed = hosts("", "");
+        let (a, b, _) = connect(&testbed);
+        let allowed = sched_getaffinity(None).unwrap();
+        let receiver = |sender| {
+            let mut only = CpuSet::new();
+            only.set(sender);
+            sched_setaffinity(None, &only).unwrap();
+            transfer(&a, &b, 1);
+            socket_incoming_cpu(&b).unwrap()
+        };
+        let senders = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
+        let mut receivers: Vec<_> = senders.map(receiver).collect();
+        receivers.dedup();
+        // TCP draws a new flow hash at a retransmission timeout, which a busy machine may cause.
+        assert!(receivers.len() <= 3, "{receivers:?}");
+    });
+}
+
+#[test]
 fn a_delay_is_added_to_what_a_host_sends() {
     sandboxed(|| {
         let testbed = hosts("delay_ms = 30", "delay_ms = 10");
@@ -74,7 +102,9 @@ fn datagram_sockets(testbed: &Testbed, count: usize) -> (Vec<UdpSocket>, UdpSock
 #[test]
 fn jitter_spreads_the_delay_and_keeps_all_packets_in_order() {
     sandboxed(|| {
-        let (senders, receiver) = datagram_sockets(&hosts("jitter_ms = 100", ""), 8);
+        // RPS, like a NIC's queues, may let one flow pass another. This is about the detour.
+        let testbed = hosts_with("jitter_ms = 100", "", Options { rps: false, ..options() });
+        let (senders, receiver) = datagram_sockets(&testbed, 8);
         let receive = || {
             let mut byte = [0];
             receiver.recv(&mut byte).map(|_| byte[0]).unwrap()
