@@ -5,8 +5,22 @@ break a guest's disk, and ways for one host or one guest to stop the others. Thi
 
 ## Connections
 
+The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine, and the words in quotes are what it said there.
+
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |
 | --- | --- | --- | --- |
+| A1 | Any message from the destination passed for a pong, so a control connection that was dead in one direction was never replaced. | Only a pong satisfies a ping, and batches time out on a clock of their own. | `a_control_connection_that_works_only_towards_the_source_is_replaced`: the guest never gets its page. |
+| A2 | A new session closed the old one before it worked, and could not start until the bitmap of final pages had come. | Replacements join the old session for as long as it can recover. A new session waits 1 s for the bitmap, and then sends every page. | `a_new_connection_that_never_works_does_not_close_the_old_ones` and `a_new_session_starts_though_large_packets_to_the_source_are_dropped`: both end `in-doubt`, "silent for 10s". |
+| A3 | A slow connection was closed first and redialled after. | A stalled connection is rested, and closed only once its replacement has delivered a batch. | `a_blip_closes_no_connection_that_cannot_be_replaced`: `in-doubt`, with no connection left. |
+| A4 | With new connections blocked, TCP's backoff outlasted the grace. | `TCP_RTO_MAX_MS` caps the backoff at 1 s, from Linux 6.15 on. On older kernels only half the grace is safe. | `a_cut_within_the_grace_is_survived_with_no_new_connection`: a cut of 9 s with a grace of 12.5 s ends `in-doubt`. On a kernel without the cap the test cuts for 5 s, which a9b7608 survives. |
+| A5 | Each fresh stream got new batches, and stalled in its turn. | A replacement gets one batch at a time until one is acknowledged. The rest go to connections that have delivered. | `pages_go_to_the_connections_that_deliver`: 128 MiB have not crossed loopback after 60 s. |
+| A12 | Large packets that were dropped in postcopy were reported as silence. | A handshake also counts as having heard the peer. | `a_postcopy_that_dies_of_dropped_large_packets_names_the_mtu`: both hosts say "the other host was silent for 10s". |
+| S1 | A held source took `Loaded` for the end and told `InDoubt`, on which the destination killed its guest. | The held source serves until the destination's attempt is over. `InDoubt` kills no guest. Pings do not keep a destination waiting for the commit. | `a_held_copy_serves_a_destination_that_is_still_resuming_its_guest` and `a_running_guest_outlives_the_news_that_its_source_is_in_doubt`: the VM is `lost`. `a_destination_that_never_got_the_commit_ends_though_the_held_source_answers` guards the fix, and passes on a9b7608. |
+| S2 | Retransmissions went to a dead urgent connection, while the control connection stood idle. | Every connection has its own timeout, and a stalled one gets nothing until it answers a ping. | `an_idle_guest_arrives_on_the_control_connection_alone` and `…_on_one_stream_of_sixteen`: `lost`. `precopy_finishes_on_the_control_connection_alone`: `stayed`, blaming the MTU. |
+| S3 | A source that gave up resumed its guest while it still answered fetches. | It stops serving pages before the resume. | `loading_device_state_never_sees_a_write_from_after_the_pause`: `load` reads the later write. |
+| S5 | A fault's wait stayed open if its fetch was never answered, so `fault_latency` overstated. | A wait ends when its page is published, by whatever means. | `a_fault_counts_only_until_a_verdict_ends_it` and `…_a_pushed_page_ends_it`: the wait is still open when the move ends. |
+| S5 | A source that had been frozen blamed its peer. | No timeout counts time from before a freeze. | `a_source_that_was_frozen_does_not_blame_its_peer`: "the connection to the other host failed: timed out". |
+| D7 | One frame could hold 30,000 deltas, each of which costs a page's hash. | Deltas count towards `MAX_DATA_PAGES`. | `a_frame_has_no_more_deltas_than_it_could_have_pages`: a frame of 129 is acknowledged. |
 
 ## The guest's disks and the throttle
 
@@ -44,3 +58,5 @@ break a guest's disk, and ways for one host or one guest to stop the others. Thi
 
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |
 | --- | --- | --- | --- |
+| A13 | The tests shared one process, so they ran four at a time, which hid A3. | [A process for each](engine-tests.md). | It is a fault of the tests, so no test shows it. Those that were wrong under load [were replaced](engine-tests.md#tests-that-were-replaced). |
+| D6 | The tests passed with deliberate bugs that corrupt memory. | New tests, in `tracking.rs` and `deltas.rs`. | They pass on a9b7608, which is right. [Each deliberate bug fails one](engine-tests.md#deliberate-bugs). |

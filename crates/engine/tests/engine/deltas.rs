@@ -1,18 +1,21 @@
 //! Pages that go again as deltas, on the right base and on others.
 
 use std::fs::File;
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use decant_api::{Figures, Postcopy};
+use decant_engine::Custody;
 use decant_protocol::delta;
-use decant_protocol::handshake::Lane;
+use decant_protocol::handshake::{self, Hello, Lane};
 use decant_protocol::{PAGE_BYTES, Page, Round};
 use parking_lot::Mutex;
 
 use crate::guest::{PAGES, Puppet};
 use crate::pair::{Flag, INITIAL, Moves, Pair, loopback, until};
+use crate::peer::{Peer, label};
 use crate::wiretap::{self, DELTA, Fate, Frame};
 
 /// The page that the tests watch.
@@ -174,4 +177,21 @@ fn a_destination_that_does_not_offer_deltas_gets_none() {
     let address = wiretap::without(delta::FEATURE, loopback(pair.destination.port()));
     let (out, _) = assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
     assert!(out.rounds.len() >= 3 && out.delta_pages == 0, "{out:?}");
+}
+
+/// A guest that knew the key could make two different blocks hash alike.
+#[test]
+fn each_attempt_has_its_own_key_for_deltas() {
+    let mut pair = Pair::new(Postcopy::Auto);
+    let keys = [1, 2].map(|id| {
+        (pair.attempt.id.0, pair.attempt.epoch) = (id, 10 + id);
+        let listener = TcpListener::bind(loopback(0)).unwrap();
+        let out = pair.send(listener.local_addr().unwrap());
+        let mut source = Peer::on(listener.accept().unwrap().0, None, label(&pair.attempt));
+        let hello: Hello = handshake::decode(&source.listen().unwrap().1).unwrap();
+        out.cancel().unwrap();
+        until("the guest is handed back", || out.custody() == Custody::Running);
+        hello.delta_key.unwrap()
+    });
+    assert_ne!(keys[0], keys[1]);
 }

@@ -64,7 +64,7 @@ fn flood_the_destination_with(message: &ToDestination) {
     flood_the_destination(Kind::Message, Round(0), &message::encode(message));
 }
 
-fn zeros(span: Span) -> Vec<u8> {
+pub fn zeros(span: Span) -> Vec<u8> {
     let mut body = Builder::default();
     body.mark(Run { span, fill: Fill::Zero });
     body.finish().to_vec()

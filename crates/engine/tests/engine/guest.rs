@@ -20,6 +20,7 @@ type Hook = Box<dyn Fn(&Puppet) -> Result<(), Error> + Send>;
 
 pub struct Puppet {
     pub path: PathBuf,
+    pub pages: u32,
     ram: Mapping,
     userfaultfd: OwnedFd,
     process: OwnedFd,
@@ -40,10 +41,15 @@ pub struct Puppet {
 
 impl Puppet {
     pub fn new(path: &Path) -> Arc<Self> {
+        Self::with_pages(path, PAGES)
+    }
+
+    pub fn with_pages(path: &Path, pages: u32) -> Arc<Self> {
         let file = File::create_new(path).unwrap();
-        file.set_len(u64::from(PAGES) * PAGE_BYTES as u64).unwrap();
+        file.set_len(u64::from(pages) * PAGE_BYTES as u64).unwrap();
         Arc::new(Self {
             path: path.into(),
+            pages,
             ram: Mapping::new(&file).unwrap(),
             userfaultfd: create_userfaultfd().expect("these tests need root"),
             process: pidfd_open(getpid(), PidfdFlags::empty()).unwrap(),
@@ -64,6 +70,13 @@ impl Puppet {
 
     pub fn write(&self, page: Page, byte: u8) {
         self.ram.write(page as usize * PAGE_BYTES, &[byte; PAGE_BYTES]);
+    }
+
+    /// Fills a page with bytes that do not compress.
+    pub fn write_noise(&self, page: Page) {
+        let mut noise = [0; PAGE_BYTES];
+        rand::fill(&mut noise);
+        self.ram.write(page as usize * PAGE_BYTES, &noise);
     }
 
     /// Writes one byte of a page.

@@ -1,7 +1,8 @@
 //! The handover, with a message lost or a host failing at each step.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
 use decant_engine::Custody;
@@ -28,12 +29,12 @@ fn with_a_missing_page(postcopy: Postcopy) -> Pair {
     pair
 }
 
-fn is_commit(frame: &Frame) -> bool {
+pub fn is_commit(frame: &Frame) -> bool {
     matches!(frame.message(), Some(ToDestination::Step(Step::Committed, _)))
 }
 
 /// Loses the first frame that `cuts`, and every frame after it until `healed`.
-fn cut_at(cuts: fn(&Frame) -> bool, healed: &Flag) -> impl Fn(&mut Frame) -> Fate + use<> {
+pub fn cut_at(cuts: fn(&Frame) -> bool, healed: &Flag) -> impl Fn(&mut Frame) -> Fate + use<> {
     let (cut, healed) = (Flag::default(), healed.clone());
     move |frame| {
         if cuts(frame) {
@@ -54,6 +55,35 @@ fn loading_device_state_may_read_a_missing_page() {
     assert!(into.figures.remote_faults >= 1 && into.figures.fault_latency.is_some());
 }
 
+/// The source gives up while the destination is loading, and its guest runs on and writes.
+#[test]
+fn loading_device_state_never_sees_a_write_from_after_the_pause() {
+    let pair = with_a_missing_page(Postcopy::Force);
+    let [loading, rewritten] = std::array::from_fn(|_| Flag::default());
+    let seen = Arc::new(OnceLock::new());
+    *pair.new.on_load.lock() = Some(Box::new({
+        let (loading, rewritten, seen) = (loading.clone(), rewritten.clone(), seen.clone());
+        move |guest| {
+            loading.raise();
+            rewritten.wait("the old copy runs again");
+            seen.get_or_init(|| guest.read(PAGE));
+            Ok(())
+        }
+    }));
+    // A VMM's guest runs before its answer to `resume` is heard.
+    *pair.old.on_resume.lock() = Some(Box::new(move |guest| {
+        guest.write(PAGE, 2);
+        rewritten.raise();
+        std::thread::sleep(Duration::from_secs(1));
+        Ok(())
+    }));
+    let moves = pair.start(|_| Fate::Pass);
+    loading.wait("the destination is loading");
+    moves.out.cancel().unwrap();
+    pair.stayed(&moves);
+    assert!(matches!(seen.get(), None | Some(1)), "`load` read {seen:?}");
+}
+
 #[test]
 fn with_postcopy_forbidden_every_page_comes_before_the_commit() {
     let pair = with_a_missing_page(Postcopy::Never);
@@ -63,7 +93,7 @@ fn with_postcopy_forbidden_every_page_comes_before_the_commit() {
         *count.lock() +=
             u32::from((frame.lane, frame.header.kind) == (Lane::Control, Kind::Handshake));
         if frame.copy_of(PAGE) == Some(1) {
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            std::thread::sleep(Duration::from_millis(100));
             delivered.raise();
         }
         if is_commit(frame) && !delivered.is_raised() {
@@ -196,7 +226,7 @@ fn a_guest_that_outruns_the_link_stays_if_postcopy_is_forbidden() {
     let moves = pair.start(move |frame| {
         if frame.copy_of(PAGE).is_some() {
             (0..2000).for_each(|page| guest.write(page, 1));
-            std::thread::sleep(std::time::Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(10));
         }
         Fate::Pass
     });

@@ -8,12 +8,15 @@
 #[macro_use(test)]
 extern crate test_fork;
 
+mod causes;
+mod connections;
 mod crowds;
 mod deltas;
 mod disks;
 mod floods;
 mod guest;
 mod handover;
+mod held;
 mod holes;
 mod impostors;
 mod nonsense;
@@ -24,4 +27,5 @@ mod peer;
 mod progress;
 mod ram_file;
 mod revocation;
+mod tracking;
 mod wiretap;

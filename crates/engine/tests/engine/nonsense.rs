@@ -10,7 +10,7 @@ use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
 use decant_protocol::message::{self, Fetch, ToDestination, ToSource};
-use decant_protocol::pages::{Builder, Fill, Run};
+use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Run};
 use decant_protocol::{BatchId, Round, Span, StreamId};
 
 use crate::guest::PAGES;
@@ -82,6 +82,31 @@ fn a_malformed_frame_ends_its_connection_and_leaves_nothing_behind() {
         }
     }
     assert_still_moves(&pair, into);
+}
+
+/// A delta of a few bytes makes the destination hash a whole page.
+#[test]
+fn a_frame_has_no_more_deltas_than_it_could_have_pages() {
+    let pair = Pair::new(Postcopy::Auto);
+    let (_into, key) = (pair.receive(), [1; _]);
+    let unchanged = |copy: Option<&_>| {
+        let hashes = Hasher::new(&key).hash(copy?);
+        Some(hashes.delta_on(&hashes.signature()))
+    };
+    for (pages, is_allowed) in [(MAX_DATA_PAGES, true), (MAX_DATA_PAGES + 1, false)] {
+        let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+        let hello = hello(&pair.attempt, Lane::Control);
+        peer.greet(&Hello { session: pages.into(), delta_key: Some(key), ..hello });
+        peer.reply().unwrap().unwrap();
+        let mut body = Builder::default();
+        for page in 0..pages {
+            body.page_or_delta(Span::page(page), true, |contents| contents.fill(1), unchanged);
+        }
+        peer.send_batch(BatchId(1), Round(2), body.finish());
+        let is_acknowledged = std::iter::from_fn(|| peer.listen())
+            .any(|(_, body)| matches!(message::decode(&body), Ok(ToSource::Refused(..))));
+        assert_eq!(is_acknowledged, is_allowed, "{pages} deltas");
+    }
 }
 
 #[test]

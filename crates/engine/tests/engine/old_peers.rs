@@ -20,7 +20,7 @@ pub fn first_release() -> Format {
 }
 
 /// Plays the source as far as postcopy. Gives its control and urgent connections.
-fn hand_over(pair: &Pair) -> (Move, Peer, Peer) {
+pub fn hand_over(pair: &Pair) -> (Move, Peer, Peer) {
     let into = pair.receive();
     let [mut control, urgent] = [Lane::Control, Lane::Urgent].map(|lane| {
         let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));

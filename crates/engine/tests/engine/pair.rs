@@ -13,12 +13,15 @@ use decant_protocol::Page;
 use decant_vmm::Vmm;
 use tempfile::TempDir;
 
-use crate::guest::{PAGES, Puppet};
-use crate::wiretap::{self, Fate, Frame};
+use crate::guest::Puppet;
+use crate::wiretap::{self, Fate, Frame, Tap};
 
 /// The guest starts with this in the first `FILLED` pages, and holes after them.
 pub const INITIAL: u8 = 0xaa;
 pub const FILLED: u32 = 3000;
+
+/// The shortest grace that leaves precopy its whole timeout, which a busy machine can need.
+pub const SHORT_GRACE_MS: u64 = 10_000;
 
 pub struct Pair {
     pub old: Arc<Puppet>,
@@ -38,6 +41,16 @@ pub struct Moves {
 impl Pair {
     pub fn new(postcopy: Postcopy) -> Self {
         Self::with_settings(postcopy, |_| {}, |_| {})
+    }
+
+    /// A pair whose guest has that many pages, all of them holes.
+    pub fn with_pages(postcopy: Postcopy, pages: u32) -> Self {
+        let mut pair = Self::new(postcopy);
+        for guest in [&mut pair.old, &mut pair.new] {
+            *guest = Puppet::with_pages(&guest.path.with_extension("sized"), pages);
+        }
+        pair.old.resume().unwrap();
+        pair
     }
 
     pub fn with_destination(postcopy: Postcopy, zero_pages: ZeroPages) -> Self {
@@ -97,9 +110,15 @@ impl Pair {
         Moves { out: self.send(self.tapped(tap)), into }
     }
 
+    /// The same, and `back` sees what the destination sends.
+    pub fn start_with(&self, tap: impl Tap, back: impl Tap) -> Moves {
+        let into = self.receive();
+        Moves { out: self.send(wiretap::start(loopback(self.destination.port()), tap, back)), into }
+    }
+
     /// The address that leads through `tap` to the destination.
     pub fn tapped(&self, tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) -> SocketAddr {
-        wiretap::start(loopback(self.destination.port()), tap)
+        wiretap::start(loopback(self.destination.port()), tap, wiretap::pass)
     }
 
     /// A second engine on the source's records, as after a restart of its agent.
@@ -147,8 +166,8 @@ impl Pair {
     /// Compares every page of the two copies.
     #[track_caller]
     pub fn assert_differs_in(&self, expected: &[Page]) {
-        let differs = |&page: &Page| self.old.read(page) != self.new.read(page);
-        assert_eq!((0..PAGES).filter(differs).collect::<Vec<_>>(), expected);
+        let differs = |&page: &Page| self.old.contents(page) != self.new.contents(page);
+        assert_eq!((0..self.old.pages).filter(differs).collect::<Vec<_>>(), expected);
     }
 }
 

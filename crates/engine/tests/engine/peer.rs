@@ -9,7 +9,7 @@ use decant_api::agent::Attempt;
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Reply, ZeroPages};
 use decant_protocol::pages::Builder;
-use decant_protocol::{Page, Round, Span, StreamId, message};
+use decant_protocol::{BatchId, Page, Round, Span, StreamId, message};
 use decant_trust::Principal;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
@@ -83,6 +83,12 @@ impl Peer {
 
     pub fn send(&mut self, kind: Kind, round: Round, body: &[u8]) {
         self.write(&self.seal(kind, round, body));
+    }
+
+    /// Sends pages that are to be acknowledged.
+    pub fn send_batch(&mut self, batch: BatchId, round: Round, body: &[u8]) {
+        let header = Header { kind: Kind::Pages, label: self.label, round, batch };
+        self.write(&[&header.seal(body), body].concat());
     }
 
     pub fn greet(&mut self, greeting: &impl Serialize) {

@@ -13,13 +13,13 @@ use decant_protocol::{Page, Round};
 use decant_vmm::Vmm;
 
 use crate::pair::{FILLED, Flag, Moves, Pair, until};
-use crate::wiretap::{Fate, Frame};
+use crate::wiretap::{Fate, Frame, Tap};
 
 /// The last page that postcopy would push.
-const LAST: Page = FILLED - 1;
+pub const LAST: Page = FILLED - 1;
 
 /// A move that leaves all of the guest's data to postcopy.
-fn with_every_page_missing() -> Pair {
+pub fn with_every_page_missing() -> Pair {
     let mut pair = Pair::new(Postcopy::Force);
     pair.attempt.goals.grace_ms = Some(10_000);
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
@@ -29,20 +29,30 @@ fn with_every_page_missing() -> Pair {
     pair
 }
 
-/// Starts the move. `tap` sees only what is sent once the guest runs on the destination, which
-/// includes every page that it is missing.
-fn start_in_postcopy(pair: &Pair, tap: impl Fn(&Frame) -> Fate + Send + Sync + 'static) -> Moves {
+pub fn start_in_postcopy(
+    pair: &Pair,
+    tap: impl Fn(&Frame) -> Fate + Send + Sync + 'static,
+) -> Moves {
+    pair.start(in_postcopy(pair, tap))
+}
+
+/// `tap` sees only what is sent once the guest runs on the destination, which includes every page
+/// that it is missing.
+pub fn in_postcopy<T>(pair: &Pair, tap: T) -> impl Tap + use<T>
+where
+    T: Fn(&Frame) -> Fate + Send + Sync + 'static,
+{
     let new = pair.new.clone();
-    pair.start(move |frame| {
+    move |frame: &mut Frame| {
         if frame.header.round == Round::FINAL && frame.has_data() {
             until("the guest runs", || new.has_run().unwrap());
         }
         if new.has_run().unwrap() { tap(frame) } else { Fate::Pass }
-    })
+    }
 }
 
 /// Reads a page on another thread, since the read may never return.
-fn assert_guest_gets(pair: &Pair, page: Page) {
+pub fn assert_guest_gets(pair: &Pair, page: Page) {
     until("the guest runs", || pair.new.has_run().unwrap());
     let guest = pair.new.clone();
     let read = std::thread::spawn(move || guest.read(page));

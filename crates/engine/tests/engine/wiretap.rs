@@ -1,8 +1,8 @@
-//! A proxy that shows a test each frame from the source, and passes it on when the test lets it.
+//! A proxy that shows a test each frame, and passes it on when the test lets it.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use decant_protocol::compression::Codec;
@@ -12,14 +12,15 @@ use decant_protocol::message::{self, ToDestination};
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{PAGE_BYTES, Page};
 
-use crate::guest::PAGES;
 use crate::pair::Flag;
 
 /// What [`Frame::copy_of`] gives for a page that goes as a delta.
 pub const DELTA: u8 = 0xde;
 
-/// A frame on its way to the destination.
+/// A frame on its way.
 pub struct Frame {
+    /// Connections are numbered in the order in which they were made.
+    pub connection: usize,
     pub lane: Lane,
     pub header: Header,
     /// Changing it damages the frame.
@@ -31,6 +32,8 @@ pub enum Fate {
     Pass,
     /// It is lost, with its connection.
     Reset,
+    /// It is lost, and so is all that follows in its direction, as when TCP cannot get a packet through.
+    Stall,
     /// It is lost, and so is all that follows in either direction. Neither end is told.
     BlackHole,
 }
@@ -38,20 +41,36 @@ pub enum Fate {
 impl Frame {
     /// The byte that this frame says `page` is full of, if it carries a copy.
     pub fn copy_of(&self, page: Page) -> Option<u8> {
+        self.copies().into_iter().find(|copy| copy.0 == page).map(|copy| copy.1)
+    }
+
+    /// Each page that it carries a copy of, with that byte.
+    pub fn copies(&self) -> Vec<(Page, u8)> {
         let mut codec = Codec::default();
         let body = match self.header.kind {
             Kind::Pages => &self.body,
             Kind::PackedPages => codec.unpack(&self.body).unwrap(),
-            Kind::Handshake | Kind::Message => return None,
+            Kind::Handshake | Kind::Message => return Vec::new(),
         };
-        let pages = Pages::parse(body, self.header.round, PAGES).unwrap();
-        let (run, data) = pages.runs().find(|(run, _)| run.span.pages().contains(&page))?;
-        match run.fill {
-            Fill::Data => Some(data[(page - run.span.start) as usize * PAGE_BYTES]),
-            Fill::Zero => Some(0),
-            Fill::Delta => Some(DELTA),
-            Fill::Keep => None,
-        }
+        let pages = Pages::parse(body, self.header.round, u32::MAX).unwrap();
+        let copies = pages.runs().flat_map(|(run, data)| {
+            run.span.pages().enumerate().filter_map(move |(place, page)| match run.fill {
+                Fill::Data => Some((page, data[place * PAGE_BYTES])),
+                Fill::Zero => Some((page, 0)),
+                Fill::Delta => Some((page, DELTA)),
+                Fill::Keep => None,
+            })
+        });
+        copies.collect()
+    }
+
+    /// Whether it answers a fetch. Every other frame of pages is a batch, which is acknowledged.
+    pub fn is_answer(&self) -> bool {
+        matches!(self.header.kind, Kind::Pages | Kind::PackedPages) && self.header.batch.0 == 0
+    }
+
+    pub fn is_greeting(&self) -> bool {
+        self.header.kind == Kind::Handshake
     }
 
     /// Whether it carries the contents of any page, and not only markers.
@@ -65,20 +84,26 @@ impl Frame {
     }
 }
 
-/// Gives the address to send to. `tap` runs on each connection's own thread, so it may wait.
-pub fn start(
-    to: SocketAddr,
-    tap: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static,
-) -> SocketAddr {
+/// Decides a frame's fate. It runs on a thread of that connection and direction, so it may wait.
+pub trait Tap: Fn(&mut Frame) -> Fate + Send + Sync + 'static {}
+
+impl<T: Fn(&mut Frame) -> Fate + Send + Sync + 'static> Tap for T {}
+
+/// Gives the address to send to. `tap` sees the source's frames, and `back` the destination's.
+pub fn start(to: SocketAddr, tap: impl Tap, back: impl Tap) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, tap) = (listener.local_addr().unwrap(), Arc::new(tap));
+    let (address, taps) = (listener.local_addr().unwrap(), Arc::new((tap, back)));
     thread::spawn(move || {
-        for source in listener.incoming().flatten() {
-            let (destination, tap) = (TcpStream::connect(to).unwrap(), tap.clone());
-            thread::spawn(move || relay(&source, &destination, &*tap));
+        for (number, source) in listener.incoming().flatten().enumerate() {
+            let (destination, taps) = (TcpStream::connect(to).unwrap(), taps.clone());
+            thread::spawn(move || Relay::new(number).run(&source, &destination, &taps.0, &taps.1));
         }
     });
     address
+}
+
+pub fn pass(_: &mut Frame) -> Fate {
+    Fate::Pass
 }
 
 /// Gives an address at which the destination passes for a release that lacks `feature`.
@@ -96,7 +121,14 @@ pub fn without(feature: &'static str, to: SocketAddr) -> SocketAddr {
                 reply.iter_mut().for_each(|format| assert!(format.offers.remove(feature)));
                 let reply = handshake::encode(&reply);
                 source.write_all(&[&header.seal(&reply)[..], &reply].concat())?;
-                relay(&source, &destination, &|_| Fate::Pass);
+                thread::scope(|scope| {
+                    for (mut from, mut to) in [(&source, &destination), (&destination, &source)] {
+                        scope.spawn(move || {
+                            _ = to.set_nodelay(true).and_then(|()| io::copy(&mut from, &mut to));
+                            _ = to.shutdown(Shutdown::Both);
+                        });
+                    }
+                });
                 io::Result::Ok(())
             });
         }
@@ -113,60 +145,61 @@ fn read_frame(mut from: &TcpStream) -> io::Result<(Header, Vec<u8>)> {
     Ok((expected.header, body))
 }
 
-fn relay(source: &TcpStream, destination: &TcpStream, tap: &impl Fn(&mut Frame) -> Fate) {
-    let black_hole = Flag::default();
-    let hang_up = || {
-        if !black_hole.is_raised() {
-            _ = [source, destination].map(|socket| socket.shutdown(Shutdown::Both));
-        }
-    };
-    [source, destination].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            _ = send_back(destination, source, &black_hole);
+/// One connection through the proxy.
+struct Relay {
+    number: usize,
+    /// Known from the source's greeting on.
+    lane: OnceLock<Lane>,
+    black_hole: Flag,
+}
+
+impl Relay {
+    fn new(number: usize) -> Self {
+        Self { number, lane: OnceLock::new(), black_hole: Flag::default() }
+    }
+
+    fn run(&self, source: &TcpStream, destination: &TcpStream, tap: &impl Tap, back: &impl Tap) {
+        let hang_up = || {
+            if !self.black_hole.is_raised() {
+                _ = [source, destination].map(|socket| socket.shutdown(Shutdown::Both));
+            }
+        };
+        [source, destination].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                _ = self.forward(destination, source, back);
+                hang_up();
+            });
+            _ = self.forward(source, destination, tap);
             hang_up();
         });
-        _ = forward(source, destination, tap, &black_hole);
-        hang_up();
-    });
-}
-
-fn send_back(mut from: &TcpStream, mut to: &TcpStream, black_hole: &Flag) -> io::Result<()> {
-    let mut bytes = [0; 4096];
-    while let len @ 1.. = from.read(&mut bytes)? {
-        if !black_hole.is_raised() {
-            to.write_all(&bytes[..len])?;
-        }
     }
-    Ok(())
-}
 
-fn forward(
-    mut source: &TcpStream,
-    mut destination: &TcpStream,
-    tap: impl Fn(&mut Frame) -> Fate,
-    black_hole: &Flag,
-) -> io::Result<()> {
-    let mut lane = Lane::Control;
-    loop {
-        let mut sealed = [0; HEADER_BYTES];
-        source.read_exact(&mut sealed)?;
-        let expected = Header::open(sealed, &Kind::ALL).unwrap();
-        let mut body = vec![0; expected.body_bytes];
-        source.read_exact(&mut body)?;
-        if expected.header.kind == Kind::Handshake {
-            lane = handshake::decode::<Hello>(&body).unwrap().lane;
-        }
-        let mut frame = Frame { lane, header: expected.header, body };
-        match tap(&mut frame) {
-            Fate::Pass => destination.write_all(&[&sealed[..], &frame.body].concat())?,
-            Fate::Reset => return Ok(()),
-            Fate::BlackHole => {
-                black_hole.raise();
-                loop {
-                    thread::park();
+    fn forward(&self, from: &TcpStream, mut to: &TcpStream, tap: &impl Tap) -> io::Result<()> {
+        loop {
+            let (header, body) = read_frame(from)?;
+            if self.black_hole.is_raised() {
+                continue;
+            }
+            // Sealed first, so that the checksum shows any damage that the tap does.
+            let sealed = header.seal(&body);
+            let lane = *self.lane.get_or_init(|| handshake::decode::<Hello>(&body).unwrap().lane);
+            let mut frame = Frame { connection: self.number, lane, header, body };
+            match tap(&mut frame) {
+                Fate::Pass => to.write_all(&[&sealed[..], &frame.body].concat())?,
+                Fate::Reset => return Ok(()),
+                Fate::Stall => park(),
+                Fate::BlackHole => {
+                    self.black_hole.raise();
+                    park()
                 }
             }
         }
+    }
+}
+
+fn park() -> ! {
+    loop {
+        thread::park();
     }
 }

@@ -1,0 +1,97 @@
+//! A source that has given up, and a destination that has not.
+
+use std::thread;
+use std::time::Duration;
+
+use decant_api::{Phase, Postcopy};
+use decant_engine::Custody;
+use decant_protocol::handover::source::Step;
+use decant_protocol::handshake::{Hello, Lane};
+use decant_protocol::message::ToDestination;
+use decant_protocol::{BatchId, Round, Span};
+use decant_vmm::Vmm;
+
+use crate::floods::zeros;
+use crate::guest::PAGES;
+use crate::handover::{cut_at, is_commit};
+use crate::old_peers::hand_over;
+use crate::pair::{Flag, Moves, Pair, SHORT_GRACE_MS, until};
+use crate::peer::{Peer, hello, label};
+use crate::progress::with_every_page_missing;
+use crate::wiretap::{Fate, Frame, Tap};
+
+/// Starts a move whose source has that grace, and returns once it has given up. The destination's
+/// grace is for ever, like that of one whose agent is not running.
+pub fn held_after(grace_ms: u64, pair: &mut Pair, tap: impl Tap) -> Moves {
+    pair.attempt.goals.grace_ms = None;
+    let into = pair.receive();
+    pair.attempt.goals.grace_ms = Some(grace_ms);
+    let out = pair.send(pair.tapped(tap));
+    until("the source gives up", || out.custody() == Custody::Held);
+    Moves { out, into }
+}
+
+/// A destination tells `Running` only once its VMM has answered, so the held source hears `Loaded`.
+#[test]
+fn a_held_copy_serves_a_destination_that_is_still_resuming_its_guest() {
+    let mut pair = with_every_page_missing();
+    let [resuming, healed, redialled] = std::array::from_fn(|_| Flag::default());
+    *pair.new.on_resume.lock() = Some(Box::new({
+        let (resuming, redialled) = (resuming.clone(), redialled.clone());
+        move |_| {
+            resuming.raise();
+            redialled.wait("the held source is back");
+            thread::sleep(Duration::from_secs(1));
+            Ok(())
+        }
+    }));
+    let is_healed = healed.clone();
+    let moves = held_after(SHORT_GRACE_MS, &mut pair, move |frame: &mut Frame| {
+        if frame.header.round == Round::FINAL && frame.has_data() {
+            resuming.wait("the destination has the commit");
+        }
+        if resuming.is_raised() && !is_healed.is_raised() {
+            return Fate::Reset;
+        }
+        if is_healed.is_raised() {
+            redialled.raise();
+        }
+        Fate::Pass
+    });
+    healed.raise();
+    until("the destination is done", || moves.into.migration().phase.is_over());
+    assert_eq!(moves.into.migration().failure, None);
+    until("the guest has arrived", || moves.into.custody() == Custody::Running);
+    assert!(pair.new.is_running() && !pair.old.is_running());
+    pair.assert_differs_in(&[]);
+}
+
+/// The held source is back within the 10 s that a destination waits before the commit, and its pings
+/// must not keep that wait going for ever.
+#[test]
+fn a_destination_that_never_got_the_commit_ends_though_the_held_source_answers() {
+    let (mut pair, healed) = (with_every_page_missing(), Flag::default());
+    let moves = held_after(7000, &mut pair, cut_at(is_commit, &healed));
+    healed.raise();
+    until("the destination is done", || moves.into.migration().phase.is_over());
+    assert!(!(pair.old.is_running() && pair.new.has_run().unwrap()));
+    assert!(pair.old.is_alive() || pair.new.is_running());
+}
+
+/// A source in doubt still has every page.
+#[test]
+fn a_running_guest_outlives_the_news_that_its_source_is_in_doubt() {
+    let pair = Pair::new(Postcopy::Force);
+    let (into, mut control, _urgent) = hand_over(&pair);
+    control.tell(&ToDestination::Step(Step::InDoubt, None));
+    // Ample time for the destination to act on it.
+    thread::sleep(Duration::from_secs(1));
+    assert!(pair.new.is_running(), "{:?}", into.migration().failure);
+
+    let mut control = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+    control.greet(&Hello { session: 2, ..hello(&pair.attempt, Lane::Control) });
+    control.reply().unwrap().unwrap();
+    control.send_batch(BatchId(1), Round::FINAL, &zeros(Span::new(0, PAGES)));
+    until("the guest has arrived", || into.custody() == Custody::Running);
+    assert_eq!(into.migration().phase, Phase::Completed);
+}
