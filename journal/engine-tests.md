@@ -12,3 +12,15 @@ batch had waited 1 to 7 s for that lock. Running four at a time cured that, but 
 | **The `test-fork` crate** | Two lines replace `#[test]` in the whole test program, under any runner | No timeout, so `Pair` aborts a test after five minutes. |
 
 The third is the least that does it. Only the chosen one was built.
+
+## Tests that were replaced
+
+Each was wrong about what it may expect of a busy machine, or knew too much of the engine. Their assertions on pages and outcomes are unchanged.
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| The two `a_fetch_…` tests of deltas | They took every copy on the urgent connection for the answer to a fetch, though retransmissions can go there too. | They take the frames that are not batches, on any connection. |
+| The two `a_held_copy_…` tests of `progress.rs`, `the_move_of_a_held_copy_is_forgotten…` and `a_cut_past_the_grace…` | A grace of 0 to 1.5 s also cuts precopy's timeout to 3 s, so the VM could stay before the fault was reached. | The grace is 10 s, and the cut lasts past it as before. |
+| The three `strangers_…` tests | The test's own flood could take more than the 3 s that a greeting has. | The flood is made again if it left under 0.5 s. That is decided before any greeting is sent, so no refusal is tried again. |
+| `an_old_source_that_takes_a_second…` | The test's sleep and its lateness could pass the 3 s that a fetch has. | The same: it starts again if its own answer took over 2.5 s, before it looks at the session. |
+| The other four tests of deltas, and `a_round_5_copy…` | They took the number of waits for the disks for the number of the round. | The guest writes when a new version of the page is seen on the wire. |

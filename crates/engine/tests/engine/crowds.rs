@@ -1,9 +1,10 @@
 //! Many callers at the stream port at once, and the true source among them.
 
+use std::cell::OnceCell;
 use std::io::{ErrorKind, Read};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
 use decant_engine::Custody;
@@ -13,11 +14,14 @@ use decant_protocol::message::ToDestination;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::pair::{Pair, loopback, until};
+use crate::pair::{Pair, in_time, loopback, until};
 use crate::peer::{Peer, hello, label};
 
 /// How many callers the stream port keeps before it hangs up on one.
 const LOBBY: usize = 512;
+
+/// How long the port waits for a caller's greeting.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn allow_many_sockets() {
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -55,14 +59,19 @@ fn count_open(sockets: &[TcpStream]) -> usize {
 fn the_source_gets_in_despite(addresses: u32) {
     allow_many_sockets();
     let pair = Pair::new(Postcopy::Auto);
-    let (_arrival, port) = (pair.receive(), pair.destination.port());
+    let (arrival, port) = (OnceCell::new(), pair.destination.port());
     let dial = |lanes: Vec<Lane>| {
-        let _before = flood(port, addresses);
-        let connect = |lane| (lane, Peer::connect(port, None, label(&pair.attempt)));
-        let mut peers: Vec<_> = lanes.into_iter().map(connect).collect();
-        let _after = flood(port, addresses);
+        let (mut peers, _floods) = in_time(GREETING_TIMEOUT, || {
+            let before = flood(port, addresses);
+            let connect = |&lane| (lane, Peer::connect(port, None, label(&pair.attempt)));
+            let began = Instant::now();
+            let peers: Vec<_> = lanes.iter().map(connect).collect();
+            (began, (peers, [before, flood(port, addresses)]))
+        });
+        // No sooner, since an attempt waits only so long for its source.
+        arrival.get_or_init(|| pair.receive());
+        peers.iter_mut().for_each(|(lane, peer)| peer.greet(&hello(&pair.attempt, *lane)));
         for (lane, peer) in &mut peers {
-            peer.greet(&hello(&pair.attempt, *lane));
             assert!(matches!(peer.reply(), Some(Ok(_))), "{lane:?} was kept out");
         }
         peers

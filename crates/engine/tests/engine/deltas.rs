@@ -1,43 +1,82 @@
 //! Pages that go again as deltas, on the right base and on others.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use decant_api::{Figures, Postcopy};
 use decant_engine::Custody;
 use decant_protocol::delta;
-use decant_protocol::handshake::{self, Hello, Lane};
+use decant_protocol::handshake::{self, Hello};
 use decant_protocol::{PAGE_BYTES, Page, Round};
 use parking_lot::Mutex;
 
 use crate::guest::{PAGES, Puppet};
 use crate::pair::{Flag, INITIAL, Moves, Pair, loopback, until};
 use crate::peer::{Peer, label};
-use crate::wiretap::{self, DELTA, Fate, Frame};
+use crate::wiretap::{self, DELTA, Fate, Frame, Tap};
 
 /// The page that the tests watch.
-const PAGE: Page = 700;
+pub const PAGE: Page = 700;
 
-/// A pair whose guest does `act` in each round from 1 to `last`, after the round's scan and before
-/// any page is read. So each of those rounds carries what it wrote, and calls for another.
-/// It must write only in the chunk of `PAGE`, so that a round has one scan that finds anything.
-fn with_rounds(last: u8, act: impl Fn(&Puppet, u8) + Send + 'static) -> Pair {
+/// A pair whose rounds go on for as long as its guest writes.
+pub fn with_rounds() -> Pair {
     let mut pair = Pair::new(Postcopy::Never);
     pair.attempt.goals.max_pause_ms = 0;
-    // Pages are also protected once before round 1.
-    let round = AtomicU8::new(0);
-    *pair.old.on_protect.lock() = Some(Box::new(move |guest| {
-        match round.fetch_add(1, SeqCst) {
-            0 => guest.write(PAGE, INITIAL),
-            round if round <= last => act(guest, round),
-            _ => {}
-        }
-        Ok(())
-    }));
     pair
+}
+
+/// A guest that writes when a new version of [`PAGE`] is on the wire, and so calls for another.
+/// Versions are counted from 1, whatever the rounds that carry them are numbered.
+#[derive(Clone)]
+pub struct Rewriter {
+    act: Arc<dyn Fn(u8) + Send + Sync>,
+    /// The round of each copy, and what [`Frame::copy_of`] gave for it.
+    copies: Arc<Mutex<Vec<(Round, u8)>>>,
+}
+
+impl Rewriter {
+    /// The guest does `act` after each version from 1 to `last`.
+    pub fn new(pair: &Pair, last: u8, act: impl Fn(&Puppet, u8) + Send + Sync + 'static) -> Self {
+        let guest = pair.old.clone();
+        let act = move |version| {
+            if version <= last {
+                act(&guest, version);
+            }
+        };
+        Self { act: Arc::new(act), copies: Arc::default() }
+    }
+
+    /// Gives the version and the copy that `frame` carries, if any.
+    pub fn note(&self, frame: &Frame) -> Option<(u8, u8)> {
+        let (copy, round) = (frame.copy_of(PAGE)?, frame.header.round);
+        let mut copies = self.copies.lock();
+        let is_new = copies.iter().all(|it| it.0 < round);
+        copies.push((round, copy));
+        let rounds: BTreeSet<_> = copies.iter().map(|it| it.0).filter(|&it| it <= round).collect();
+        let version = rounds.len() as u8;
+        if is_new && round != Round::FINAL {
+            (self.act)(version);
+        }
+        Some((version, copy))
+    }
+
+    fn tap(&self) -> impl Tap + use<> {
+        let this = self.clone();
+        move |frame: &mut Frame| {
+            this.note(frame);
+            Fate::Pass
+        }
+    }
+
+    /// The copies of each version, in the order in which they were sent.
+    fn versions(&self) -> Vec<Vec<u8>> {
+        let mut copies = self.copies.lock().clone();
+        copies.sort_by_key(|it| it.0);
+        copies.chunk_by(|a, b| a.0 == b.0).map(|it| it.iter().map(|it| it.1).collect()).collect()
+    }
 }
 
 /// Waits for the move, compares every page, and gives the source's figures and the destination's.
@@ -48,83 +87,57 @@ fn assert_moved_intact(pair: &Pair, moves: &Moves) -> (Figures, Figures) {
     (out.figures, into.figures)
 }
 
-/// What [`Frame::copy_of`] gave for each copy of the page.
-#[derive(Clone, Default)]
-struct Copies(Arc<Mutex<Vec<(Round, Lane, u8)>>>);
-
-impl Copies {
-    fn note(&self, frame: &Frame) -> Option<u8> {
-        let copy = frame.copy_of(PAGE)?;
-        self.0.lock().push((frame.header.round, frame.lane, copy));
-        Some(copy)
-    }
-
-    fn of(&self, wanted: impl Fn(Round, Lane) -> bool) -> Vec<u8> {
-        self.0.lock().iter().filter(|it| wanted(it.0, it.1)).map(|it| it.2).collect()
-    }
-}
-
 #[test]
 fn small_writes_go_as_deltas_in_precopy_and_after_the_pause() {
-    let pair = with_rounds(4, |guest, round| {
-        (512..1024).for_each(|page| guest.poke(page, 300 * usize::from(round), round));
+    let pair = with_rounds();
+    let rewriter = Rewriter::new(&pair, 4, |guest, version| {
+        (512..1024).for_each(|page| guest.poke(page, 300 * usize::from(version), version));
     });
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         guest.poke(PAGE, 4000, 9);
         Ok(())
     }));
-    let copies = Copies::default();
-    let seen = copies.clone();
-    let moves = pair.start(move |frame| {
-        seen.note(frame);
-        Fate::Pass
-    });
-    let (out, _) = assert_moved_intact(&pair, &moves);
-    assert_eq!(copies.of(|round, _| round == Round(3)).first(), Some(&DELTA));
-    assert_eq!(copies.of(|round, _| round == Round::FINAL).first(), Some(&DELTA));
+    let (out, _) = assert_moved_intact(&pair, &pair.start(rewriter.tap()));
+    // The sixth is the final copy.
+    let versions = rewriter.versions();
+    assert_eq!([versions[2][0], versions[5][0]], [DELTA, DELTA], "{versions:?}");
     assert!(out.delta_pages >= 3 * 512, "{out:?}");
     assert!(out.delta_saved_bytes > out.delta_pages * 3500, "{out:?}");
 }
 
 #[test]
 fn a_page_that_changes_and_changes_back_ends_as_it_began() {
-    let pair = with_rounds(4, |guest, round| match round {
+    let pair = with_rounds();
+    let rewriter = Rewriter::new(&pair, 4, |guest, version| match version {
         // Between two looks, so that nothing has changed.
         1 | 2 => [1, INITIAL].into_iter().for_each(|byte| guest.poke(PAGE, 1000, byte)),
         // With a look in between, so that the way back is a change too.
         3 => guest.poke(PAGE, 1000, 1),
         _ => guest.poke(PAGE, 1000, INITIAL),
     });
-    let (out, into) = assert_moved_intact(&pair, &pair.start(|_| Fate::Pass));
+    let (out, into) = assert_moved_intact(&pair, &pair.start(rewriter.tap()));
     assert_eq!(pair.new.read(PAGE), INITIAL);
     assert!(out.delta_pages > into.refused_deltas + 1, "{out:?} {into:?}");
 }
 
 #[test]
 fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
-    let is_base_held = Flag::default();
-    let held = is_base_held.clone();
-    let mut pair = with_rounds(3, move |guest, round| {
-        if round == 3 {
-            held.wait("round 2's copy has been read");
-        }
-        guest.poke(PAGE, 300 * usize::from(round), round);
-    });
+    let mut pair = with_rounds();
     pair.attempt.goals.streams = 16;
-    let (copies, into) = (Copies::default(), pair.receive());
-    let (seen, destination) = (copies.clone(), into.clone());
+    let rewriter = Rewriter::new(&pair, 2, |guest, version| {
+        guest.poke(PAGE, 300 * usize::from(version), version);
+    });
+    let into = pair.receive();
+    let (seen, destination) = (rewriter.clone(), into.clone());
     let address = pair.tapped(move |frame| {
-        if seen.note(frame).is_some() && frame.header.round == Round(2) && is_base_held.raise() {
+        if seen.note(frame).is_some_and(|(version, _)| version == 2) {
             until("a delta is refused", || destination.migration().figures.refused_deltas > 0);
         }
         Fate::Pass
     });
     assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
-    // Round 4 repeats round 3, and either may be the first to be refused.
-    let later = copies.of(|round, _| round > Round(2));
-    let went_again_whole = |wanted| copies.of(|round, _| round == wanted) == [DELTA, INITIAL];
-    let was_resent = (3..=Round::LAST.0).map(Round).any(went_again_whole);
-    assert!(later[0] == DELTA && was_resent, "{:?}", copies.0.lock());
+    let versions = rewriter.versions();
+    assert!(versions[2].starts_with(&[DELTA, INITIAL]), "{versions:?}");
 }
 
 /// Has the guest fetch a page of which it changed a byte just before the pause. Gives the answers.
@@ -143,17 +156,17 @@ fn answers_to_a_fetch(meddle: impl FnOnce(&Puppet)) -> Vec<u8> {
         assert_eq!(guest.contents(PAGE)[1000], 1);
         Ok(())
     }));
-    let copies = Copies::default();
-    let seen = copies.clone();
+    let answers = Arc::new(Mutex::new(Vec::new()));
+    let seen = answers.clone();
     let moves = pair.start(move |frame| {
-        seen.note(frame);
+        seen.lock().extend(frame.copy_of(PAGE).filter(|_| frame.is_answer()));
         Fate::Pass
     });
     is_loading.wait("the guest is paused");
     meddle(&pair.new);
     may_load.raise();
     assert_moved_intact(&pair, &moves);
-    copies.of(|_, lane| lane == Lane::Urgent)
+    answers.lock().clone()
 }
 
 #[test]
@@ -172,9 +185,10 @@ fn a_fetch_whose_delta_is_refused_is_asked_again_and_answered_whole() {
 
 #[test]
 fn a_destination_that_does_not_offer_deltas_gets_none() {
-    let pair = with_rounds(3, |guest, round| guest.poke(PAGE, 1000, round));
+    let pair = with_rounds();
+    let rewriter = Rewriter::new(&pair, 3, |guest, version| guest.poke(PAGE, 1000, version));
     let into = pair.receive();
-    let address = wiretap::without(delta::FEATURE, loopback(pair.destination.port()));
+    let address = wiretap::without(delta::FEATURE, pair.tapped(rewriter.tap()));
     let (out, _) = assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
     assert!(out.rounds.len() >= 3 && out.delta_pages == 0, "{out:?}");
 }

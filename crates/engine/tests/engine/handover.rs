@@ -15,7 +15,7 @@ use decant_vmm::{Error, Vmm};
 use parking_lot::Mutex;
 
 use crate::guest::Puppet;
-use crate::pair::{Flag, Pair, loopback, until};
+use crate::pair::{Flag, Pair, SHORT_GRACE_MS, loopback, until};
 use crate::wiretap::{Fate, Frame};
 
 const PAGE: Page = 700;
@@ -169,7 +169,7 @@ fn a_source_in_doubt_resumes_on_the_word_that_the_guest_never_ran() {
 #[test]
 fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(1500);
+    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
     let (new, cut) = (Arc::clone(&pair.new), Flag::default());
     let moves = pair.start(move |frame| {
         if frame.header.round == Round::FINAL
@@ -192,7 +192,7 @@ fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
 #[test]
 fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(0);
+    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
     let held = pair.start(cut_at(is_commit, &Flag::default())).out;
     until("the source gives up", || held.custody() == Custody::Held);
     for id in 2..70 {

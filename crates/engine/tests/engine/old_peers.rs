@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::{FailureKind, Phase, Postcopy};
 use decant_engine::{Custody, Move};
@@ -12,7 +12,7 @@ use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Reply, ZeroPages};
 use decant_protocol::message::{self, Fetch, JOINT_ANSWERS, ToDestination, ToSource};
 
-use crate::pair::{Pair, loopback, until};
+use crate::pair::{Pair, in_time, loopback, until};
 use crate::peer::{POISON, Peer, hello, label, poison};
 
 pub fn first_release() -> Format {
@@ -39,13 +39,17 @@ pub fn hand_over(pair: &Pair) -> (Move, Peer, Peer) {
 /// Such a source can replace its urgent connection only with the whole session.
 #[test]
 fn an_old_source_that_takes_a_second_to_answer_a_fetch_keeps_its_session() {
-    let pair = Pair::new(Postcopy::Force);
-    let (_into, _control, mut urgent) = hand_over(&pair);
-    let guest = pair.new.clone();
-    let read = thread::spawn(move || guest.read(7));
-    assert_eq!(urgent.listen().unwrap().1, message::encode(&Fetch(7)));
-    thread::sleep(Duration::from_secs(1));
-    urgent.send(Kind::Pages, Round::FINAL, &poison(7));
+    const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+    let (_pair, _control, mut urgent, read) = in_time(SESSION_TIMEOUT, || {
+        let pair = Pair::new(Postcopy::Force);
+        let (_into, control, mut urgent) = hand_over(&pair);
+        let (guest, began) = (pair.new.clone(), Instant::now());
+        let read = thread::spawn(move || guest.read(7));
+        assert_eq!(urgent.listen().unwrap().1, message::encode(&Fetch(7)));
+        thread::sleep(Duration::from_secs(1));
+        urgent.send(Kind::Pages, Round::FINAL, &poison(7));
+        (began, (pair, control, urgent, read))
+    });
     urgent.tell(&ToDestination::Ping);
     assert!(urgent.listen().is_some(), "the session was closed");
     assert_eq!(read.join().unwrap(), POISON);

@@ -2,63 +2,43 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use decant_api::{FailureKind, Postcopy};
 use decant_engine::ZeroPages;
+use decant_protocol::PAGE_BYTES;
 use decant_protocol::frame::Kind;
 use decant_protocol::handshake::Lane;
-use decant_protocol::{PAGE_BYTES, Page, Round};
 use parking_lot::Mutex;
 
+use crate::deltas::{PAGE, Rewriter, with_rounds};
 use crate::guest::{PAGES, Puppet};
 use crate::pair::{FILLED, Flag, INITIAL, Pair, until};
 use crate::wiretap::{Fate, Frame};
 
-/// The page that the tests watch.
-const PAGE: Page = 700;
-
 #[test]
 fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
-    let mut pair = Pair::new(Postcopy::Never);
-    // So the rounds go on for as long as the guest writes.
-    pair.attempt.goals.max_pause_ms = 0;
+    let mut pair = with_rounds();
     pair.attempt.goals.streams = 16;
-    let [held, overtaken] = std::array::from_fn(|_| Flag::default());
-
-    // Pages are protected once before round 1 and once in each round. The guest writes the round's
-    // number at once, so each round carries its number and calls for another, until round 6.
-    let (round, is_held) = (AtomicU8::new(0), held.clone());
-    *pair.old.on_protect.lock() = Some(Box::new(move |guest| {
-        let round = round.fetch_add(1, SeqCst);
-        if round == 6 {
-            is_held.wait("round 5's copy has been read");
-        }
-        (PAGE..PAGE + 300).filter(|_| round <= 6).for_each(|page| guest.write(page, round));
-        Ok(())
-    }));
-
-    let copies = Arc::new(Mutex::new(Vec::new()));
+    // Each round's copy of the page is full of that round's number, until round 6.
+    let rewriter = Rewriter::new(&pair, 5, |guest, round| {
+        (PAGE..PAGE + 300).for_each(|page| guest.write(page, round + 1));
+    });
+    let (copies, overtaken) = (Arc::new(Mutex::new(Vec::new())), Flag::default());
     let passed = copies.clone();
     let moves = pair.start(move |frame| {
-        let Some(byte) = frame.copy_of(PAGE) else { return Fate::Pass };
-        let Round(round) = frame.header.round;
+        let Some((round, byte)) = rewriter.note(frame) else { return Fate::Pass };
         if round == 5 {
-            held.raise();
-            // Round 7 repeats round 6's copy. If it came last, it would cover up a stale page.
-            overtaken.wait("the later copies are on the wire");
+            overtaken.wait("round 6's copy is on the wire");
             std::thread::sleep(std::time::Duration::from_millis(50));
         }
-        if round >= 5 {
-            passed.lock().push((round, byte, frame.lane));
-        }
-        if round >= 7 {
+        passed.lock().push((round, byte, frame.connection));
+        if (round, byte) == (6, 6) {
             overtaken.raise();
         }
         Fate::Pass
     });
     pair.moved(&moves);
-    until("round 5's copy is released", || copies.lock().iter().any(|copy| copy.0 == 5));
+    until("round 5's copy is released", || copies.lock().iter().any(|it| (it.0, it.1) == (5, 5)));
 
     let copies = copies.lock();
     let find =

@@ -205,6 +205,19 @@ pub fn until(what: &str, mut happened: impl FnMut() -> bool) {
     }
 }
 
+/// For a test that must itself act within one of the engine's timeouts. `prepare` gives the moment at
+/// which that timeout started, and is repeated if a busy machine has left the test under half a second.
+/// It must assert nothing about the outcome, so that no failure is ever tried again.
+pub fn in_time<T>(timeout: Duration, mut prepare: impl FnMut() -> (Instant, T)) -> T {
+    let mut prepared = None;
+    until("the test itself is on time", || {
+        let (began, result) = prepare();
+        prepared = (began.elapsed() + Duration::from_millis(500) < timeout).then_some(result);
+        prepared.is_some()
+    });
+    prepared.unwrap()
+}
+
 /// Something that happens once, which threads can wait for.
 #[derive(Clone, Default)]
 pub struct Flag(Arc<AtomicBool>);

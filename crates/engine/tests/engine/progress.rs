@@ -12,7 +12,8 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{Page, Round};
 use decant_vmm::Vmm;
 
-use crate::pair::{FILLED, Flag, Moves, Pair, until};
+use crate::held::held_after;
+use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_GRACE_MS, until};
 use crate::wiretap::{Fate, Frame, Tap};
 
 /// The last page that postcopy would push.
@@ -21,7 +22,7 @@ pub const LAST: Page = FILLED - 1;
 /// A move that leaves all of the guest's data to postcopy.
 pub fn with_every_page_missing() -> Pair {
     let mut pair = Pair::new(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(10_000);
+    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         (0..FILLED).for_each(|page| guest.write(page, 1));
         Ok(())
@@ -211,21 +212,10 @@ fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
     until("the source gives up", || moves.out.migration().phase.is_over());
 }
 
-/// The source gives up after a second. The destination waits for ever, as does one whose agent is
-/// not running.
 fn held_while_the_guest_waits(pair: &mut Pair, healed: &Flag) -> Moves {
-    pair.attempt.goals.grace_ms = None;
-    let into = pair.receive();
-    pair.attempt.goals.grace_ms = Some(1000);
-    let (new, healed) = (pair.new.clone(), healed.clone());
-    let out = pair.send(pair.tapped(move |frame| {
-        if frame.header.round == Round::FINAL && frame.has_data() {
-            until("the guest runs", || new.has_run().unwrap());
-        }
-        if new.has_run().unwrap() && !healed.is_raised() { Fate::Reset } else { Fate::Pass }
-    }));
-    until("the source gives up", || out.custody() == Custody::Held);
-    Moves { out, into }
+    let healed = healed.clone();
+    let cut = in_postcopy(pair, move |_| if healed.is_raised() { Fate::Pass } else { Fate::Reset });
+    held_after(SHORT_GRACE_MS, pair, cut)
 }
 
 #[test]
