@@ -30,7 +30,7 @@ pub struct Recipe {
     /// The seed of every draw
     #[arg(long)]
     pub seed: u64,
-    /// Give each run a VM that has to be throttled, and faults that strike meanwhile
+    /// Give every run, not one in five, a VM that has to be throttled, and faults that strike meanwhile
     #[arg(long)]
     pub throttled: bool,
 }
@@ -178,7 +178,8 @@ impl fmt::Display for Summary {
         let Self { runs, faults_fired, moves, vms_lost, violations, failures, .. } = self;
         write!(
             f,
-            "{runs} runs, {faults_fired} faults, {moves} moves, {vms_lost} VMs lost, {} deltas ({} refused); {} violations, {} failed runs",
+            "{runs} runs, {faults_fired} faults, {moves} moves, {vms_lost} VMs lost, {} throttled, {} deltas ({} refused); {} violations, {} failed runs",
+            self.vms_throttled,
             self.delta_pages,
             self.refused_deltas,
             violations.len(),

@@ -5,11 +5,12 @@ use decant_lab::chaos::Summary;
 use crate::support::{Cores, lab, text};
 
 #[test]
-fn forty_runs_keep_every_promise() {
+fn fifty_runs_keep_every_promise() {
     let _cores = Cores::take(16);
-    let output = lab(&["chaos", "--seed", "1", "--runs", "40", "--json"]).output().unwrap();
+    let output = lab(&["chaos", "--seed", "1", "--runs", "50", "--json"]).output().unwrap();
     assert!(output.status.success(), "{}", text(&output));
     let summary: Summary = serde_json::from_slice(&output.stdout).unwrap();
-    assert!(summary.ok && summary.runs == 40 && summary.faults_fired >= 40, "{summary}");
+    assert!(summary.ok && summary.runs == 50 && summary.faults_fired >= 50, "{summary}");
     assert!(summary.delta_pages >= 1000 && summary.refused_deltas > 0, "{summary}");
+    assert!(summary.vms_throttled >= 4, "{summary}");
 }

@@ -1,5 +1,7 @@
 //! Draws a small fleet and its faults from a seed.
 
+mod network;
+
 use decant_api::{Goals, Postcopy};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -9,8 +11,8 @@ use crate::draw::{self, Generator};
 use crate::guest::Step;
 use crate::workload::Kind::*;
 use crate::workload::{
-    Channel, Connection, Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target, Trigger,
-    Vm,
+    Channel, Connection, Direction, Fault, Fleet, Group, Guest, Host, Kind, Pattern, Since, Target,
+    Trigger, Vm,
 };
 
 /// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
@@ -20,6 +22,15 @@ const PAST_THE_GRACE: Seconds = GRACE + 2.0;
 
 /// The fleet of one run. Every fault on a host heals, and the drain can always finish.
 pub fn fleet(seed: u64, run: u64) -> Fleet {
+    match draw::hash([seed, run]) % 5 {
+        0 => throttled_fleet(seed, run),
+        1 => network::fleet(Dice(draw::generator([seed, run]))),
+        _ => mixed_fleet(seed, run),
+    }
+}
+
+/// Several VMs, and faults of every kind.
+fn mixed_fleet(seed: u64, run: u64) -> Fleet {
     let mut dice = Dice(draw::generator([seed, run]));
     let (sources, destinations) = (dice.pick([1, 1, 1, 2]), dice.pick([1, 2, 2, 3]));
     let names: Vec<String> = ('a'..).take(sources + destinations).map(String::from).collect();
@@ -54,10 +65,10 @@ pub fn fleet(seed: u64, run: u64) -> Fleet {
     }
 }
 
-/// That run's fleet, changed so that its first VM outruns every link with postcopy forbidden.
+/// A mixed fleet, changed so that its first VM outruns every link with postcopy forbidden.
 /// Further faults strike while that VM is throttled.
 pub fn throttled_fleet(seed: u64, run: u64) -> Fleet {
-    let (mut fleet, mut dice) = (fleet(seed, run), Dice(draw::generator([seed, run, 1])));
+    let (mut fleet, mut dice) = (mixed_fleet(seed, run), Dice(draw::generator([seed, run, 1])));
     fleet.hosts.iter_mut().for_each(|host| host.link_gbit = host.link_gbit.min(1.0));
     let vm = &mut fleet.vms[0];
     vm.postcopy = Postcopy::Never;
@@ -117,7 +128,16 @@ impl Dice {
     }
 
     fn group(&mut self, rates: [f64; 3]) -> Group {
-        let (write, zero) = self.pick([(1.0, 0.0), (0.9, 0.1), (0.5, 0.5), (0.3, 0.0), (0.0, 0.0)]);
+        let [write, zero, toggle, rewrite] = self.pick([
+            [1.0, 0.0, 0.0, 0.0],
+            [0.9, 0.1, 0.0, 0.0],
+            [0.5, 0.5, 0.0, 0.0],
+            [0.3, 0.0, 0.0, 0.0],
+            [0.0, 0.0, 0.0, 0.0],
+            [0.0, 0.0, 1.0, 0.0],
+            [0.1, 0.0, 0.0, 0.9],
+            [0.2, 0.05, 0.5, 0.25],
+        ]);
         let (on_s, off_s) = self.pick([(None, None), (None, None), (Some(0.03), Some(0.05))]);
         Group {
             region: self.pick([[0.0, 1.0], [0.0, 1.0], [0.25, 0.5], [0.9, 1.0]]).into(),
@@ -137,6 +157,8 @@ impl Dice {
             since: self.pick([Since::Boot, Since::Boot, Since::Boot, Since::Resume]),
             write,
             zero,
+            toggle,
+            rewrite,
             on_s,
             off_s,
             ..Group::at_rate(self.pick(rates))
@@ -161,25 +183,14 @@ impl Dice {
         let kind = self.kind(when);
         let target = match when {
             Trigger::Drain => Target::Host(hosts[self.0.random_range(0..hosts.len())].clone()),
-            _ if kind.suits_a_connection()
-                && kind != DropLarge
-                && has_connections
-                && self.chance(0.6) =>
-            {
+            _ if kind.suits_a_connection() && has_connections && self.chance(0.6) => {
                 self.connection(streams)
             }
             _ => self.end(),
         };
         let for_s = self.duration(kind, &target);
-        let fault = Fault {
-            kind,
-            target,
-            direction: None,
-            when,
-            vm: Some(vm.name.clone()),
-            after_s,
-            for_s,
-        };
+        let (direction, vm) = (self.direction(kind, &target), Some(vm.name.clone()));
+        let fault = Fault { kind, target, direction, when, vm, after_s, for_s };
         if matches!(kind, Crash | Rollback | AgentCrash) && self.chance(0.25) {
             // A host that loses power closes no connection, and a peer may miss an agent's last
             // words.
@@ -209,10 +220,11 @@ impl Dice {
             after_s,
             for_s: Some(self.pick([1.0, PAST_THE_GRACE])),
         };
-        let kind = self.pick([Reset, Reset, Cut, Cut, Corrupt]);
+        let kind = self.pick([Reset, Reset, Cut, Cut, Corrupt, DropLarge]);
         let target = if self.chance(0.8) { self.connection(streams) } else { self.end() };
         let (after_s, for_s) = (after_s + self.pick([0.0, 0.03]), self.duration(kind, &target));
-        vec![block.clone(), Fault { kind, target, after_s, for_s, ..block }]
+        let direction = self.direction(kind, &target);
+        vec![block.clone(), Fault { kind, target, direction, after_s, for_s, ..block }]
     }
 
     /// A second fault, at the same instant or during the recovery from the first.
@@ -228,6 +240,7 @@ impl Dice {
             kind,
             after_s: first.after_s + self.pick([0.0, recovery, recovery]),
             for_s: self.duration(kind, &target),
+            direction: self.direction(kind, &target),
             target,
             ..first.clone()
         }
@@ -241,6 +254,12 @@ impl Dice {
         let stream = Connection::Stream(self.0.random_range(0..streams).into());
         let [urgent, control] = [Channel::Urgent, Channel::Control].map(Connection::Channel);
         Target::Connection(self.pick([stream, urgent, control]))
+    }
+
+    fn direction(&mut self, kind: Kind, target: &Target) -> Option<Direction> {
+        let direction =
+            self.pick([None, Some(Direction::ToDestination), Some(Direction::ToSource)]);
+        direction.filter(|_| kind.drops_packets() && !target.is_host())
     }
 
     /// Half are aimed at a step of the handover. With no delay the guest waits there for them.
@@ -277,18 +296,23 @@ impl Dice {
         if self.chance(0.5) { common } else { self.pick(rare) }
     }
 
-    /// A silence is either well within the grace or well past it. One connection may stay cut for
-    /// good, since no move may depend on it.
+    /// A silence has any length up to the grace, or is well past it. One connection may stay cut
+    /// for good, since no move may depend on it.
     fn duration(&mut self, kind: Kind, target: &Target) -> Option<Seconds> {
         let is_connection = !target.is_host();
         match kind {
             Reset | Corrupt | GuestExit | Hurry => None,
             Cancel if self.chance(0.5) => None,
-            Cut if is_connection && self.chance(0.6) => None,
+            Cut | DropLarge if is_connection && self.chance(0.6) => None,
             AgentCrash | Freeze | Cut if self.chance(0.12) => Some(PAST_THE_GRACE),
             NoConnect | DropLarge if self.chance(0.4) => Some(PAST_THE_GRACE),
+            AgentCrash | Freeze | Cut | DropLarge if self.chance(0.35) => Some(self.up_to(GRACE)),
             _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
         }
+    }
+
+    fn up_to(&mut self, longest: Seconds) -> Seconds {
+        f64::from(self.0.random_range(1..=(longest * 1e3) as u32)) / 1e3
     }
 
     fn milliseconds(&mut self, below: u32) -> Seconds {
@@ -309,8 +333,37 @@ mod tests {
     use super::*;
 
     #[test]
+    fn five_hundred_runs_draw_every_length_of_silence_and_every_partial_fault() {
+        let fleets: Vec<_> = (0..500).map(|run| fleet(1, run)).collect();
+        let draws = |wanted: &dyn Fn(&Fleet, &Fault) -> bool| {
+            fleets.iter().any(|fleet| fleet.faults.iter().any(|fault| wanted(fleet, fault)))
+        };
+        let is_blocked = |fleet: &Fleet| fleet.faults.iter().any(|it| it.kind == NoConnect);
+        for (eighth, blocked) in (0..8).flat_map(|eighth| [(eighth, false), (eighth, true)]) {
+            let is_silence = |fleet: &Fleet, fault: &Fault| {
+                let length = fault.for_s.map(|for_s| (8.0 * for_s / fleet.grace()) as u8);
+                matches!(fault.kind, Cut | Freeze)
+                    && fault.target.is_host()
+                    && (length, is_blocked(fleet)) == (Some(eighth), blocked)
+            };
+            assert!(draws(&is_silence), "{eighth} eighths of the grace, blocked: {blocked}");
+        }
+        for direction in [None, Some(Direction::ToDestination), Some(Direction::ToSource)] {
+            for kind in [Cut, DropLarge] {
+                let is_it = |fault: &Fault| (fault.kind, fault.direction) == (kind, direction);
+                assert!(draws(&|_, it| is_it(it) && matches!(it.target, Target::Connection(_))));
+                assert!(draws(&|_, it| is_it(it) && matches!(it.target, Target::AllBut(_))));
+            }
+        }
+        let guests = || fleets.iter().flat_map(|fleet| &fleet.vms).map(|vm| &vm.guest);
+        assert!(guests().all(|guest| guest.validate().is_ok()));
+        let groups = || guests().flat_map(|guest| &guest.groups);
+        assert!(groups().any(|it| it.toggle > 0.0) && groups().any(|it| it.rewrite > 0.0));
+    }
+
+    #[test]
     fn five_hundred_runs_draw_each_network_fault_alone_and_with_new_connections_blocked() {
-        let runs: Vec<_> = (0..500).map(|run| fleet(1, run).faults).collect();
+        let runs: Vec<_> = (0..500).map(|run| mixed_fleet(1, run).faults).collect();
         let alone = |wanted: &dyn Fn(&Fault) -> bool| {
             runs.iter().any(|faults| matches!(&faults[..], [only] if wanted(only)))
         };
