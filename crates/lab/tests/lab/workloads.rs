@@ -110,6 +110,9 @@ fn check(file: &Path, report: &Report) {
         "fault-drop-large" => vm.host.as_deref() == Some("c"),
         "fault-straggler" => vm.rounds > Some(1),
         "fault-postcopy-blip" => vm.fault_max_us > Some(7_000_000),
+        "fault-cut-within-grace" => vm.fault_max_us > Some(21_000_000),
+        "fault-mtu-and-cut" => vm.fault_max_us > Some(3_000_000),
+        "fault-mtu-on-channels" | "fault-mtu-on-streams" => vm.streams_replaced > Some(0),
         "fault-storm" => vm.remote_faults > Some(0) && vm.fault_p99_us.is_some(),
         _ => true,
     };
