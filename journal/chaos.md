@@ -29,6 +29,24 @@ breaks while no new connection can be made. So a seed no longer draws the runs t
 
 Only one run in 50 catches the old engine, so the 40 runs of `make test` would often miss these bugs. The `fault-*.toml` files and the engine's own tests aim at them directly.
 
+## With faults of some connections, and silences of any length
+
+Those 500 clean runs were of an engine with eight ways to lose a VM. Chaos could not draw them, and the checker [excused two](lab-checker.md#excuses-that-the-promises-do-not-make).
+
+Longer silences alone would not have helped. An agent dialled a new session after 3 s, and with a grace of 4 s the checker excuses any silence of over 3 s. So one run
+in five now has a grace of 8 s, one VM with a long postcopy, and network faults alone. We did not mix those faults with the rest: one that spares two
+connections, and another that happens to reset both, add up to a true silence, and the checker would have to follow every connection to know it. The price is
+that no run has a crash together with a fault of all connections but some.
+
+Another run in five has a guest that must be throttled, which used to take `--throttled`. The test in `make test` grew from 40 runs to 50, so that as many as before have faults of every kind.
+
+| engine | seed | runs | throttled VMs | result |
+| --- | --- | --- | --- | --- |
+| a9b7608 | 2102 | 100 | 22 | Two runs failed: a VM was lost as in A1, and a postcopy crawled for 31 s as in A5. |
+
+We expected more of the 20 network runs to fail. Slowing their links from 0.5 to 0.3 Gbit/s, in case faults came after the postcopy had ended, changed nothing: two of
+these 100 runs failed before as well. So the fleet files remain the sure test of each known bug.
+
 ## What chaos found earlier
 
 - The controller took its own cancelling of an orphaned attempt for an operator's, and parked the VM for 60 s.

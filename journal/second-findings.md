@@ -52,6 +52,7 @@ The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine,
 | --- | --- | --- | --- |
 | A13 | The checker excused the VMs that A2 and A4 lost. | Only a fault closes connections, and large packets to the source are no silence. [Three more excuses](lab-checker.md#excuses-that-the-promises-do-not-make) went too. | `lab/src/verdict/tests.rs`: `faults_that_leave_a_working_path_within_the_grace_are_no_excuse_together`. With a9b7608's agents, each of the five fault files now gives a violation of promise 4. |
 | A13 | No fault struck one direction of a connection, or some connections but not all. | The keys `direction` and `except`. | `lab/tests/lab/links.rs`: `a_cut_of_one_direction_leaves_the_other_at_full_speed`, `a_fault_on_all_connections_but_one_strikes_later_ones_too`. With them, a9b7608 leaves a guest waiting 34 s (A1) and crawls for 49 s (A5), and both count against promise 8. |
+| A13 | Chaos drew no silence between 1 s and the grace, no fault of some connections, and no throttled guest unless asked. | It [draws them all](chaos.md#with-faults-of-some-connections-and-silences-of-any-length). | `lab/src/chaos/draw`: `five_hundred_runs_draw_every_length_of_silence_and_every_partial_fault`. `lab/tests/lab/chaos.rs`: `fifty_runs_keep_every_promise` demands four throttled VMs. With a9b7608's agents, 2 of 100 runs fail. |
 | D6 | The lab's guest never changed a page back, nor stored without a change. | The keys `toggle` and `rewrite`. | `lab/src/guest/memory.rs`: `two_toggles_restore_a_page_and_a_rewrite_keeps_it_and_a_missed_toggle_is_seen`. This was a gap in the tests, not a bug of a9b7608. |
 
 ## The engine's tests
