@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
+- [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 
 ## Speed
 

@@ -1,5 +1,7 @@
 # Direct I/O: wait for QEMU's disks after each re-protection
 
+The drain chosen here froze guests with slow disks, and is now [only for disks that use Linux AIO](guests-disks.md#waiting-only-for-reads).
+
 ## The problem
 
 With `cache=none`, a disk read lands in guest RAM by DMA. The kernel pins the buffer when the read is submitted, and that counts as a

@@ -26,6 +26,12 @@ The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine,
 
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |
 | --- | --- | --- | --- |
+| D1 | The throttle interrupted QEMU's disk I/O, and one failed flush broke the disk for good. | Only the vCPU threads are stopped ([journal](guests-disks.md)). | `vmm/tests/qemu/storage.rs`: `the_throttle_interrupts_no_write_and_no_flush`; the storage saw interrupts. `vmm/tests/attach/throttle.rs`: `only_vcpus_are_stopped_…`; every thread was stopped. |
+| D2 | An interrupted write never ended, and the throttle outlived its move's failure, since it ended only after a resume. | As D1. The throttle ends before any other action, and is lifted during a long wait for the disks. | The same tests, and `engine/tests/engine/disks.rs`: `a_move_that_waits_for_a_disk_can_be_cancelled`; the guest was resumed though never paused, and the move never ended. |
+| D3 | One hung read froze the guest. The move never ended, and then blamed the destination. | Reads are waited for without stopping QEMU, except with `aio = "native"`. The wait shows as a stall, and ends the move after 10 s. A guest that was never paused is not resumed. | `disks.rs`: `a_hung_disk_is_shown_as_the_stall_…`; no stall showed in 60 s. `storage.rs`: `a_hung_read_is_waited_for_while_qemu_runs_on`; QEMU did not answer. |
+| D4 | Each slow flush froze the guest in precopy, once for each scanner thread, and no figure showed it. | Writes and flushes are not waited for, except with `aio = "native"`. One wait serves all. The status has `disk_wait_us` and `longest_disk_wait_us`. | `storage.rs`: `a_flush_is_not_waited_for`; the wait timed out. `disks.rs`: `a_page_is_read_only_after_a_drain_…`; the figures were missing. |
+| D5 | A guest stayed throttled while its move could not send. | The driver lifts the throttle after 100 ms of that. | `lab/tests/lab/throttle.rs`: `the_throttle_is_lifted_while_the_link_is_cut` and `…_while_another_move_has_the_link`; with an agent of a9b7608 the guest was still being stopped. |
+| A12, third row | A frozen QEMU was listed as `running`, and its move showed no stall and never ended. | The VM is `paused`, with the cause. A pause that is not answered shows as a stall, and the outcome does not wait for the resume. | `vmm/tests/qemu/stopped.rs`: `a_frozen_qemu_is_reported_…`; no cause was given. `disks.rs`: `a_vmm_that_stops_answering_at_the_pause_…`; no stall showed in 60 s. |
 
 ## One host against the others
 

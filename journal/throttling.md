@@ -19,6 +19,8 @@ goal of 50 ms and says why, where it used to pause for 127. Skipping holes in th
 
 ## How to slow a guest
 
+The signals chosen here broke guests' disks, and [a tracer that stops only the vCPUs](guests-disks.md) has replaced them and their failsafe.
+
 It has to work for QEMU and for any process VMM, in slices of milliseconds, and end by itself when the agent is killed or frozen.
 
 | mechanism | agent killed | agent frozen | also |

@@ -1,16 +1,21 @@
-//! Builds the library that is preloaded into QEMU. The crate embeds it, so nothing is installed.
+//! Builds the library that is preloaded into QEMU, and the throttle's tracer. The crate embeds
+//! both, so nothing is installed.
 
 use std::path::PathBuf;
 use std::process::Command;
 
-const SOURCE: &str = "src/qemu/preload.c";
-
 fn main() {
-    println!("cargo::rerun-if-changed={SOURCE}");
+    compile("src/qemu/preload.c", &["-shared", "-fPIC"], "preload.so");
+    compile("src/throttle/tracer.c", &[], "tracer");
+}
+
+fn compile(source: &str, flags: &[&str], output: &str) {
+    println!("cargo::rerun-if-changed={source}");
     let out = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let status = Command::new(std::env::var_os("CC").unwrap_or("cc".into()))
-        .args(["-shared", "-fPIC", "-Os", "-s", "-Wall", SOURCE, "-o"])
-        .arg(out.join("preload.so"))
+        .args(flags)
+        .args(["-Os", "-s", "-Wall", source, "-o"])
+        .arg(out.join(output))
         .status();
-    assert!(status.expect("a C compiler is needed").success(), "cannot build {SOURCE}");
+    assert!(status.expect("a C compiler is needed").success(), "cannot build {source}");
 }

@@ -327,7 +327,7 @@ pub struct Figures {
     #[serde(default)]
     pub throttle_refusal: Option<String>,
     /// How long precopy has waited for the guest's disk I/O in all. QEMU's devices stand still
-    /// meanwhile, if any disk uses `O_DIRECT`.
+    /// meanwhile, if any disk has `aio = "native"`.
     #[serde(default)]
     pub disk_wait_us: u64,
     /// The longest of those waits.

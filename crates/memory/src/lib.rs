@@ -9,7 +9,6 @@
 
 mod cachestat;
 mod check;
-mod failsafe;
 mod final_bits;
 mod mapping;
 mod procfs;
@@ -24,7 +23,6 @@ use std::io;
 use std::path::PathBuf;
 
 pub use check::{check_host, check_kernel, check_memory_dir};
-pub use failsafe::Failsafe;
 pub use final_bits::FinalBits;
 pub use mapping::Mapping;
 pub use ram::Ram;

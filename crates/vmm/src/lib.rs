@@ -8,6 +8,7 @@ mod process;
 mod qemu;
 mod sandbox;
 mod socket;
+mod threads;
 mod throttle;
 
 use std::os::fd::BorrowedFd;
@@ -84,10 +85,8 @@ pub trait Vmm: Send + Sync {
         true
     }
 
-    /// Keeps the guest stopped for `percent` of the time, until the result is dropped.
-    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
-        Throttle::start(self.attachment(), percent)
-    }
+    /// Keeps the guest's vCPUs stopped for `percent` of the time, until the result is dropped.
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error>;
 
     /// Finds out whether the VMM has stopped the guest by itself, and retries failed disk I/O.
     /// Call it every second or so. It never resumes a guest that `pause` or `load` left paused.

@@ -103,6 +103,21 @@ impl Process {
         })
     }
 
+    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+        let (pidfd, directory) = (self.pidfd.try_clone()?, self.directory.clone());
+        Ok(Self { pid: self.pid, pidfd, directory, killed: AtomicBool::new(false) })
+    }
+
+    pub(crate) fn pid(&self) -> i32 {
+        self.pid
+    }
+
+    /// Whether a signal such as `SIGSTOP` has stopped it.
+    pub(crate) fn is_stopped(&self) -> bool {
+        let status = fs::read(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        String::from_utf8_lossy(&status).lines().any(|line| line.starts_with("State:\tT"))
+    }
+
     /// Whether it can still run.
     pub fn is_alive(&self) -> bool {
         !self.killed.load(Ordering::Relaxed) && !self.exits_within(Duration::ZERO)

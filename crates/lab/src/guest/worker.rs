@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 
+use decant_vmm::attach::VCPU_THREAD;
 use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
@@ -105,14 +106,14 @@ impl Worker {
             Job::Heartbeat { .. } => shared.memory.meters.heartbeat(),
             Job::Group(member) => member.meter,
         };
-        let handle = thread::spawn(move || {
+        let handle = thread::Builder::new().name(VCPU_THREAD.into()).spawn(move || {
             let mut core = Core { shared: &shared, meter, page: Page::zeroed(), sleeps: 0 };
             loop {
                 let wake = core.work(&job, &mut own_progress.lock());
                 thread::park_timeout(clock::until(wake));
             }
         });
-        Self { since, progress, thread: handle.thread().clone() }
+        Self { since, progress, thread: handle.expect("a thread can be started").thread().clone() }
     }
 
     /// Waits until the thread is between operations, if `running` is clear.

@@ -10,7 +10,7 @@ use std::thread;
 
 use anyhow::Result;
 use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
-use decant_vmm::attach::{Launch, Machine, serve};
+use decant_vmm::attach::{Launch, Machine, VCPU_THREAD, serve};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ pub fn keep_diary(host: String, book: &Path) -> Result<Infallible> {
     guest.pen.write(Entry::Cover(Cover { vm: launch.name.clone(), host, clock: clock::name()? }));
     for index in 0..THREADS {
         let guest = guest.clone();
-        thread::spawn(move || guest.run(index));
+        thread::Builder::new().name(VCPU_THREAD.into()).spawn(move || guest.run(index))?;
     }
     let (pulsing, path) = (guest.clone(), launch.ram.display().to_string());
     thread::spawn(move || {

@@ -46,12 +46,14 @@ fn outcome(testbed: &Testbed) -> Migration {
     migration
 }
 
-/// Whether the source's copy is seen stopped in a hundred looks.
+/// Whether any thread of the source's copy is seen stopped in a hundred looks.
 fn is_throttled(testbed: &Testbed) -> bool {
-    let stat = format!("/proc/{}/stat", testbed.log.read().vms["vm"].copies[0].hello.pid);
+    let threads = format!("/proc/{}/task", testbed.log.read().vms["vm"].copies[0].hello.pid);
     (0..100).any(|_| {
         thread::sleep(Duration::from_millis(1));
-        fs::read_to_string(&stat).unwrap().contains(") T ")
+        let stat = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("stat")).ok();
+        let mut stats = fs::read_dir(&threads).unwrap().flatten().filter_map(stat);
+        stats.any(|stat| stat.contains(") T ") || stat.contains(") t "))
     })
 }
 
@@ -118,6 +120,47 @@ fn a_frozen_agent_does_not_hold_its_guest() {
             let agent = Pid::from_raw(testbed.host("a").agent.pid().unwrap() as i32).unwrap();
             kill_process(agent, Signal::STOP).unwrap();
         });
+    });
+}
+
+#[test]
+fn the_throttle_is_lifted_while_the_link_is_cut() {
+    sandboxed_on(4, || {
+        let testbed = start(OUTRUNNING, never());
+        await_source(&testbed, "a throttle", |it| it.figures.throttle_percent > 0);
+        assert!(is_throttled(&testbed));
+        let heal = testbed.host("b").with_link(|link| link.cut()).unwrap();
+        thread::sleep(Duration::from_secs(1));
+        assert!(!is_throttled(&testbed));
+        heal().unwrap();
+        eventually("the throttle to return", || is_throttled(&testbed));
+        assert_eq!(outcome(&testbed).phase, Phase::Completed);
+    });
+}
+
+#[test]
+fn the_throttle_is_lifted_while_another_move_has_the_link() {
+    sandboxed_on(4, || {
+        let other = "[[vm]] \n name = 'other' \n host = 'a' \n guest = { memory_mib = 128 }";
+        let testbed =
+            boot(fleet(&two_hosts(0.2, &(OUTRUNNING.replace("128", "32") + "\n" + other))));
+        let migrate = |vm, goals| {
+            let order = MigrateVm { destination: None, goals: Some(goals) };
+            testbed.insist(async |api| api.migrate_vm(vm, &order).await).unwrap().id
+        };
+        migrate("vm", never());
+        let other = migrate("other", Goals::default());
+        let phase = || testbed.insist(async |api| api.migration(other).await).unwrap().phase;
+        await_source(&testbed, "a throttle", |it| it.figures.throttle_percent > 0);
+        assert!(is_throttled(&testbed));
+
+        // Its postcopy takes the link for five seconds.
+        testbed.insist(async |api| api.postcopy(other).await).unwrap();
+        eventually("the other move's postcopy", || phase() == Phase::PostcopyActive);
+        thread::sleep(Duration::from_secs(1));
+        assert!(!is_throttled(&testbed));
+        assert_eq!(phase(), Phase::PostcopyActive, "the test was too slow to prove anything");
+        eventually("the throttle to return", || is_throttled(&testbed));
     });
 }
 

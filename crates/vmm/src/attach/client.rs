@@ -7,10 +7,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::message::{Message, VERSION};
-use super::{Launch, VARIABLE};
+use super::{Launch, VARIABLE, VCPU_THREAD};
 use crate::process::Memory;
 use crate::socket::Socket;
-use crate::{Attachment, Error, Plan, Process, Vmm};
+use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, threads};
 
 const SOCKET: &str = "socket";
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -94,6 +94,20 @@ impl Vmm for Client {
     /// The protocol allows no writes but those that tracking sees.
     fn has_untracked_writes(&self) -> bool {
         false
+    }
+
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        let process = &self.line.process;
+        let threads = threads::list(process.pid()).map_err(|e| process.blame("be throttled", e))?;
+        let vcpus =
+            threads.iter().filter(|it| it.name().is_some_and(|it| it.starts_with(VCPU_THREAD)));
+        match vcpus.map(|thread| thread.id).collect::<Vec<_>>() {
+            vcpus if vcpus.is_empty() => {
+                let reason = format!("no thread's name begins with `{VCPU_THREAD}`");
+                Err(Error::failed("be throttled", reason))
+            }
+            vcpus => Throttle::start(process, vcpus, percent),
+        }
     }
 
     fn why_unmovable(&self) -> Option<&str> {

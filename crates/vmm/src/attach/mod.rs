@@ -17,6 +17,9 @@ pub use server::{Machine, Server, serve};
 
 const VARIABLE: &str = "DECANT_LAUNCH";
 
+/// The threads whose names begin with this are the ones that the throttle stops.
+pub const VCPU_THREAD: &str = "vcpu";
+
 /// What an agent tells a VMM that it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {

@@ -154,7 +154,7 @@ impl Command {
                 "file": {
                     "driver": if image.is_device { "host_device" } else { "file" },
                     "filename": filename,
-                    "aio": if direct { "native" } else { "threads" },
+                    "aio": disk.aio,
                     "locking": if read_only { "off" } else { "on" },
                 },
             });

@@ -89,6 +89,8 @@ pub struct Disk {
     #[serde(default)]
     pub cache: Cache,
     #[serde(default)]
+    pub aio: Aio,
+    #[serde(default)]
     pub read_only: bool,
     /// A qcow2 image's backing chain, nearest first. The names in the images are never followed.
     #[serde(default)]
@@ -120,6 +122,16 @@ pub enum Cache {
     None,
     /// Through the host's page cache.
     Writeback,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Aio {
+    /// QEMU's thread pool, whose reads a move can wait for while the guest runs on.
+    #[default]
+    Threads,
+    /// Linux AIO. QEMU refuses it without direct I/O.
+    Native,
 }
 
 /// A virtio-net card.

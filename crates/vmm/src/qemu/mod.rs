@@ -6,6 +6,7 @@
 
 mod command;
 mod description;
+mod disk_io;
 mod files;
 mod hazards;
 mod qmp;
@@ -43,18 +44,23 @@ const RESUMED: &str = "resumed";
 /// Tells a later agent why the guest has stopped, until that agent has asked QEMU.
 const STOPPED: &str = "stopped";
 
+const FROZEN: &str = "QEMU's process has been stopped by a signal; send it SIGCONT";
+
 /// Pausing waits for the disks, which can be slow.
 const CALL_TIME: Duration = Duration::from_secs(30);
 
-/// The version known to drain its disks as [`Vmm::await_device_writes`] needs.
+/// A QEMU that takes longer than this to say how it is counts as unresponsive.
+const POLL_TIME: Duration = Duration::from_secs(10);
+
+/// The version known to read and drain its disks as [`Vmm::await_device_writes`] needs.
 const DRAINING_VERSION: (u64, u64) = (10, 0);
 
 pub(crate) struct Qemu {
     process: Process,
     memory: Memory,
     directory: PathBuf,
-    /// QEMU's own answer, once it has been asked.
-    has_disks: OnceLock<bool>,
+    /// Found out at the first need.
+    disks: OnceLock<Disks>,
     /// Whether QEMU's own migration may have been started since the guest last resumed.
     may_be_saving: AtomicBool,
     /// Whether the guest has been throttled since it was last paused.
@@ -63,6 +69,19 @@ pub(crate) struct Qemu {
     monitor: Mutex<Option<Monitor>>,
     /// Written only under the monitor's lock, so that an old poll cannot overwrite a resume.
     stop_reason: Mutex<Option<String>>,
+    /// Why QEMU did not answer the last poll.
+    unresponsive: Mutex<Option<&'static str>>,
+}
+
+/// How to wait for the disk reads in flight.
+enum Disks {
+    None,
+    /// Watch the threads, all but these.
+    Threads {
+        vcpus: Vec<i32>,
+    },
+    /// Have QEMU drain all its I/O.
+    Drain,
 }
 
 impl Qemu {
@@ -105,11 +124,12 @@ impl Qemu {
             memory,
             process,
             directory: directory.into(),
-            has_disks: OnceLock::new(),
+            disks: OnceLock::new(),
             may_be_saving: AtomicBool::new(true),
             was_throttled: AtomicBool::new(false),
             monitor: Mutex::new(None),
             stop_reason: Mutex::new(fs::read_to_string(directory.join(STOPPED)).ok()),
+            unresponsive: Mutex::new(None),
         }
     }
 
@@ -118,23 +138,58 @@ impl Qemu {
         action: &'static str,
         dialogue: impl FnOnce(&mut Monitor) -> io::Result<T>,
     ) -> Result<T, Error> {
-        let outcome = self.talk_on(&mut self.monitor.lock(), dialogue);
-        outcome.map_err(|error| self.process.blame(action, error))
+        let outcome = self.talk_on(&mut self.monitor.lock(), CALL_TIME, dialogue);
+        outcome.map_err(|error| {
+            let cause = self.explain_timeout(&error);
+            self.process.blame(action, cause.map_or(error, io::Error::other))
+        })
     }
 
     fn talk_on<T>(
         &self,
         kept: &mut Option<Monitor>,
+        time: Duration,
         dialogue: impl FnOnce(&mut Monitor) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut monitor = match kept.take() {
             Some(monitor) => monitor,
-            None => Monitor::connect(&self.directory.join(MONITOR), CALL_TIME)?,
+            None => Monitor::connect(&self.directory.join(MONITOR), time)?,
         };
-        monitor.allow(CALL_TIME);
+        monitor.allow(time);
         let outcome = dialogue(&mut monitor)?;
         *kept = Some(monitor);
         Ok(outcome)
+    }
+
+    /// `None` if `error` is no timeout.
+    fn explain_timeout(&self, error: &io::Error) -> Option<&'static str> {
+        (error.kind() == io::ErrorKind::TimedOut).then(|| {
+            if self.process.is_stopped() {
+                FROZEN
+            } else if disk_io::is_waiting_for_storage(self.process.pid()) {
+                "QEMU waits for disk I/O that does not finish; check the storage of its disks"
+            } else {
+                "QEMU does not answer its monitor"
+            }
+        })
+    }
+
+    fn disks(&self) -> Result<&Disks, Error> {
+        if let Some(disks) = self.disks.get() {
+            return Ok(disks);
+        }
+        let disks = self.talk("wait for its disks", |monitor| {
+            if monitor.call("query-block", json!({}))? == json!([]) {
+                Ok(Disks::None)
+            } else if monitor.version != DRAINING_VERSION {
+                Err(io::Error::other("only QEMU 10.0 is known to do that safely"))
+            } else if disk_io::uses_threads_only(self.process.pid())? {
+                Ok(Disks::Threads { vcpus: monitor.vcpu_threads()? })
+            } else {
+                Ok(Disks::Drain)
+            }
+        })?;
+        Ok(self.disks.get_or_init(|| disks))
     }
 
     fn refresh_status(&self, monitor: &mut Monitor) -> io::Result<Status> {
@@ -163,6 +218,10 @@ impl Vmm for Qemu {
     /// QEMU's own migration stops the guest, and only after its set-up, which is half of its time.
     /// A guest that had to be throttled is stopped first, or it would write flat out meanwhile.
     fn pause(&self) -> Result<(), Error> {
+        // The request would wait, and stop the guest at some later time.
+        if let Some(reason) = *self.unresponsive.lock() {
+            return Err(Error::failed("pause", reason));
+        }
         self.talk("pause", |monitor| {
             // Saving would overwrite the run state, and an abort would then revive the guest.
             if let Status::Halted(cause) = self.refresh_status(monitor)? {
@@ -228,52 +287,55 @@ impl Vmm for Qemu {
 
     /// A direct read pins its buffer first, which tracking sees, and fills it later, which it does
     /// not. FUSE and CIFS may read that way whatever a disk's `cache` says, so every disk counts.
-    /// QEMU has no command to wait for its disks, but does so before any transaction.
     fn await_device_writes(&self) -> Result<(), Error> {
-        if !self.has_untracked_writes() {
-            return Ok(());
+        const ACTION: &str = "wait for its disks";
+        match self.disks()? {
+            Disks::None => Ok(()),
+            Disks::Threads { vcpus } => disk_io::await_reads(self.process.pid(), vcpus, CALL_TIME)
+                .map_err(|error| self.process.blame(ACTION, error)),
+            // QEMU has no command to drain its disks, but does so before any transaction.
+            Disks::Drain => self.talk(ACTION, |monitor| {
+                monitor.call("transaction", json!({ "actions": [] })).map(drop)
+            }),
         }
-        self.talk("wait for its disks", |monitor| {
-            if self.has_disks.get().is_none() {
-                let has_disks = monitor.call("query-block", json!({}))? != json!([]);
-                if has_disks && monitor.version != DRAINING_VERSION {
-                    return Err(io::Error::other("only QEMU 10.0 is known to do that safely"));
-                }
-                self.has_disks.get_or_init(|| has_disks);
-            }
-            monitor.call("transaction", json!({ "actions": [] })).map(drop)
-        })
     }
 
     fn has_untracked_writes(&self) -> bool {
-        self.has_disks.get() != Some(&false)
+        !matches!(self.disks.get(), Some(Disks::None))
     }
 
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        let vcpus = self.talk("be throttled", Monitor::vcpu_threads)?;
         self.was_throttled.store(true, Ordering::Relaxed);
-        Throttle::start(self.attachment(), percent)
+        Throttle::start(&self.process, vcpus, percent)
     }
 
     /// The retry cannot start a second copy. On a source, `pause` holds the monitor until QEMU is
     /// in `postmigrate`, which only `resume` ends. A destination inherits `io-error` with the
     /// device state, and is left alone until its first `resume`.
     fn poll_status(&self) {
-        let Some(mut kept) = self.monitor.try_lock() else { return };
         if !self.has_run().unwrap_or(false) {
             return;
         }
-        // If QEMU does not answer, its last answer stands.
-        let _ = self.talk_on(&mut kept, |monitor| {
+        if self.process.is_stopped() {
+            *self.unresponsive.lock() = Some(FROZEN);
+            return;
+        }
+        self.unresponsive.lock().take_if(|reason| *reason == FROZEN);
+        let Some(mut kept) = self.monitor.try_lock() else { return };
+        let polled = self.talk_on(&mut kept, POLL_TIME, |monitor| {
             let is_saving = self.may_be_saving.load(Ordering::Relaxed) && monitor.is_migrating()?;
             if self.refresh_status(monitor)? == Status::IoError && !is_saving {
                 monitor.call("cont", json!({}))?;
             }
             Ok(())
         });
+        let cause = polled.err().and_then(|error| self.explain_timeout(&error));
+        *self.unresponsive.lock() = cause;
     }
 
     fn stop_reason(&self) -> Option<String> {
-        self.stop_reason.lock().clone()
+        self.unresponsive.lock().map(String::from).or_else(|| self.stop_reason.lock().clone())
     }
 
     fn why_unmovable(&self) -> Option<&str> {

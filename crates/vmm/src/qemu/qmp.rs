@@ -1,5 +1,6 @@
 //! QEMU's monitor protocol: a JSON object a line, with events among the replies.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::BorrowedFd;
 use std::path::Path;
@@ -106,6 +107,14 @@ impl Monitor {
             std::thread::sleep(Duration::from_micros(200));
         }
         Ok(())
+    }
+
+    /// The ids of the threads that run the guest. Under emulation one thread may run all vCPUs.
+    pub(super) fn vcpu_threads(&mut self) -> io::Result<Vec<i32>> {
+        let vcpus = self.call("query-cpus-fast", json!({}))?;
+        let id = |vcpu: &Value| i32::try_from(vcpu["thread-id"].as_i64()?).ok();
+        let ids: BTreeSet<_> = vcpus.as_array().into_iter().flatten().filter_map(id).collect();
+        Ok(ids.into_iter().collect())
     }
 
     /// Whether QEMU's own migration is under way.

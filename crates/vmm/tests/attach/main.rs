@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use decant_memory::{Mapping, create_userfaultfd};
-use decant_vmm::attach::{Launch, Machine, serve};
+use decant_vmm::attach::{Launch, Machine, VCPU_THREAD, serve};
 use decant_vmm::{Error, Kind, Launcher, Plan, Process, Vmm};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
@@ -39,6 +39,17 @@ fn vmm() {
     let launch = Launch::from_env().unwrap();
     let ram = Mapping::new(&File::options().read(true).write(true).open(&launch.ram).unwrap());
     let (ram, userfaultfd) = (ram.unwrap(), create_userfaultfd().unwrap());
+    // Only an incoming guest has no vCPU.
+    if !launch.incoming {
+        let (started, has_started) = std::sync::mpsc::channel();
+        let vcpu = std::thread::Builder::new().name(format!("{VCPU_THREAD} 0")).spawn(move || {
+            started.send(()).unwrap();
+            loop {
+                std::thread::park();
+            }
+        });
+        vcpu.map(|_| has_started.recv()).unwrap().unwrap();
+    }
     let Err(error) = serve(&launch, ram.address(), userfaultfd.as_fd(), Counter(0));
     panic!("{error}");
 }

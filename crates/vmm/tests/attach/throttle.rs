@@ -51,8 +51,15 @@ impl Drop for Agent {
     }
 }
 
+/// The `status` of each thread that a signal or a tracer has stopped.
+fn stopped_threads(vmm: &dyn Vmm) -> Vec<String> {
+    let threads = fs::read_dir(format!("/proc/{}/task", vmm.attachment().pid)).unwrap();
+    let statuses = threads.map(|it| fs::read_to_string(it.unwrap().path().join("status")).unwrap());
+    statuses.filter(|it| it.contains("State:\tT") || it.contains("State:\tt")).collect()
+}
+
 fn is_stopped(vmm: &dyn Vmm) -> bool {
-    fs::read_to_string(format!("/proc/{}/stat", vmm.attachment().pid)).unwrap().contains(") T ")
+    !stopped_threads(vmm).is_empty()
 }
 
 /// Looks 50 times, a millisecond apart.
@@ -91,6 +98,57 @@ fn a_throttled_vmm_still_answers_and_runs_freely_once_the_throttle_is_dropped() 
     await_slice(&*vmm);
     drop(throttle);
     assert!(!is_ever_stopped(&*vmm));
+}
+
+#[test]
+fn only_vcpus_are_stopped_and_a_vmm_that_names_none_is_not_throttled() {
+    let (home, other) = (Home::new(), Home::new());
+    let vmm = home.launch(false);
+    let _throttle = vmm.throttle(99).unwrap();
+    for _ in 0..100 {
+        await_slice(&*vmm);
+        let stopped = stopped_threads(&*vmm);
+        assert!(stopped.iter().all(|it| it.starts_with("Name:\tvcpu")), "{stopped:?}");
+    }
+    let refusal = other.launch(true).throttle(50).err().unwrap().to_string();
+    assert!(refusal.contains("no thread's name begins with `vcpu`"), "{refusal}");
+}
+
+#[test]
+fn a_guest_that_cannot_be_traced_is_not_throttled() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    let _debugger = vmm.throttle(99).unwrap();
+    // The first tracer lets go between its slices.
+    let refusal = (0..100).find_map(|_| vmm.throttle(0).err()).unwrap().to_string();
+    assert!(refusal.contains("cannot stop its vCPUs with ptrace"), "{refusal}");
+}
+
+/// As when the agent's whole cgroup is frozen.
+#[test]
+fn a_guest_runs_on_while_the_tracer_is_frozen_too_and_is_throttled_again_after_the_thaw() {
+    let home = Home::new();
+    let vmm = home.launch(false);
+    let agent = Agent::start(&home);
+    let tracer_of = |status: String| {
+        let pid = status.lines().find_map(|line| line.strip_prefix("TracerPid:\t"))?;
+        Pid::from_raw(pid.parse().ok()?)
+    };
+    for _ in 0..5 {
+        let tracer = loop {
+            await_slice(&*vmm);
+            if let Some(tracer) = stopped_threads(&*vmm).pop().and_then(tracer_of) {
+                break tracer;
+            }
+        };
+        kill_process(tracer, Signal::STOP).unwrap();
+        agent.freeze();
+        assert_at_full_speed_within_a_second(&*vmm);
+        // It is the frozen agent's child, so the pid is still its own, dead or not.
+        kill_process(tracer, Signal::CONT).unwrap();
+        kill_process(Pid::from_child(&agent.0), Signal::CONT).unwrap();
+    }
+    await_slice(&*vmm);
 }
 
 /// A slice and the run after it take 20 ms, so the kills fall all over them.

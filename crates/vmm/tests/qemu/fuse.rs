@@ -1,28 +1,102 @@
 //! Slow storage that is not local: a FUSE file system in `direct_io` mode, with one file, `disk`.
+//! Like some real ones, it answers an interrupted request with `EINTR`.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::Path;
-use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use fuser::{BackgroundSession, Config, FileAttr, FileHandle, FileType, Filesystem, FopenFlags};
-use fuser::{Generation, INodeNo, LockOwner, OpenFlags, Request, SessionACL};
-use fuser::{ReplyAttr, ReplyData, ReplyEntry, ReplyOpen};
+use fuser::{BackgroundSession, Config, Errno, FileAttr, FileHandle, FileType, Filesystem};
+use fuser::{FopenFlags, Generation, INodeNo, LockOwner, OpenFlags, Request, RequestId};
+use fuser::{ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite};
+use fuser::{SessionACL, WriteFlags};
+use parking_lot::Mutex;
 
 const DISK: INodeNo = INodeNo(2);
 const DISK_BYTES: u64 = 64 << 20;
 const READ_TIME: Duration = Duration::from_millis(5);
 
-/// Each read returns other bytes than the last, so one that tracking misses always shows.
-struct Storage(AtomicU8);
+/// Longer than a throttled guest runs at a time.
+const WRITE_TIME: Duration = Duration::from_millis(20);
 
-pub fn mount(directory: &Path) -> BackgroundSession {
-    let mut config = Config::default();
+/// One kind of request.
+#[derive(Clone, Default)]
+pub struct Requests {
+    should_hang: Arc<AtomicBool>,
+    has_hung: Arc<AtomicBool>,
+}
+
+impl Requests {
+    /// Returns once a request hangs. It and all later ones do until the result is dropped.
+    pub fn hang(&self) -> Hang {
+        self.should_hang.store(true, SeqCst);
+        crate::support::wait_until("a request hangs", || self.has_hung.load(SeqCst));
+        Hang(self.clone())
+    }
+
+    fn wait_while_hung(&self) {
+        while self.should_hang.load(SeqCst) {
+            self.has_hung.store(true, SeqCst);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+pub struct Hang(Requests);
+
+impl Drop for Hang {
+    fn drop(&mut self) {
+        self.0.should_hang.store(false, SeqCst);
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Storage {
+    pub reads: Requests,
+    pub flushes: Requests,
+    pub interrupted: Arc<Mutex<HashSet<RequestId>>>,
+    /// Each read returns other bytes than the last, so one that tracking misses always shows.
+    contents: Arc<AtomicU8>,
+}
+
+pub fn mount(directory: &Path) -> (BackgroundSession, Storage) {
+    let (mut config, storage) = (Config::default(), Storage::default());
     config.acl = SessionACL::All;
-    fuser::spawn_mount(Storage(AtomicU8::new(0)), directory, &config).unwrap()
+    (fuser::spawn_mount(storage.clone(), directory, &config).unwrap(), storage)
+}
+
+impl Storage {
+    /// Calls `reply` after `time`, or sooner with an error. Other requests do not wait for it.
+    fn serve(
+        &self,
+        request: &Request,
+        (kind, time): (&Requests, Duration),
+        reply: impl FnOnce(Result<(), Errno>) + Send + 'static,
+    ) {
+        let (id, kind, interrupted) =
+            (request.request_id(), kind.clone(), self.interrupted.clone());
+        let due = Instant::now() + time;
+        std::thread::spawn(move || {
+            while Instant::now() < due {
+                std::thread::sleep(Duration::from_millis(1));
+                if interrupted.lock().contains(&id) {
+                    return reply(Err(Errno::EINTR));
+                }
+            }
+            kind.wait_while_hung();
+            reply(Ok(()));
+        });
+    }
 }
 
 impl Filesystem for Storage {
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.interrupted.lock().insert(id);
+        Ok(())
+    }
+
     fn lookup(&self, _: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
         reply.entry(&Duration::ZERO, &attributes(DISK), Generation(0));
     }
@@ -37,7 +111,7 @@ impl Filesystem for Storage {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         _: FileHandle,
         _: u64,
@@ -46,8 +120,37 @@ impl Filesystem for Storage {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        std::thread::sleep(READ_TIME);
-        reply.data(&vec![self.0.fetch_add(1, Ordering::Relaxed); size as usize]);
+        let byte = self.contents.fetch_add(1, SeqCst);
+        self.serve(request, (&self.reads, READ_TIME), move |outcome| match outcome {
+            Ok(()) => reply.data(&vec![byte; size as usize]),
+            Err(errno) => reply.error(errno),
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let size = data.len() as u32;
+        self.serve(request, (&Requests::default(), WRITE_TIME), move |outcome| match outcome {
+            Ok(()) => reply.written(size),
+            Err(errno) => reply.error(errno),
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.serve(request, (&self.flushes, WRITE_TIME), move |outcome| match outcome {
+            Ok(()) => reply.ok(),
+            Err(errno) => reply.error(errno),
+        });
     }
 }
 

@@ -4,6 +4,7 @@ mod fuse;
 mod handover;
 mod sandbox;
 mod stopped;
+mod storage;
 mod support;
 mod throttle;
 mod tracking;

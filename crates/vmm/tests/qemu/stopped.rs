@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use decant_vmm::{Kind, Vmm};
 use rustix::mount::{MountFlags, mount};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::support::{Guest, Home, wait_until};
@@ -51,6 +52,21 @@ fn retrying_a_disk_error_never_resumes_a_copy_that_a_migration_has_paused() {
     new.await_progress();
     assert!(!new.console().contains("lab: FAIL"));
     assert_eq!(destination.stop_reason(), None);
+}
+
+#[test]
+fn a_frozen_qemu_is_reported_and_is_not_asked_to_pause() {
+    let (guest, home) = (Guest::reader(), Home::new());
+    let vmm = guest.boot(&home, &[]);
+    let pid = Pid::from_raw(vmm.attachment().pid).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    await_stop(&*vmm, "stopped by a signal");
+    let error = vmm.pause().unwrap_err().to_string();
+    assert!(error.contains("stopped by a signal"), "{error}");
+    kill_process(pid, Signal::CONT).unwrap();
+    home.await_progress();
+    vmm.poll_status();
+    assert_eq!(vmm.stop_reason(), None);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! QEMU's process is stopped and continued, which must mean nothing to its guest's run state.
+//! QEMU's vCPU threads are stopped and continued, which must mean nothing to its guest's run state.
 
 use std::time::Duration;
 

@@ -77,6 +77,13 @@ fn direct_reads_escape_tracking_unless_they_are_waited_for() {
 }
 
 #[test]
+fn reads_by_linux_aio_escape_tracking_unless_they_are_drained() {
+    let mut guest = Guest::reader();
+    guest.settings["disks"][0]["aio"] = "native".into();
+    assert_reads_escape_only_without_waiting(&guest, 100);
+}
+
+#[test]
 fn writeback_reads_are_waited_for_since_fuse_may_make_them_direct() {
     let mut guest = Guest::new("read");
     let _mounted = fuse::mount(guest.storage());
