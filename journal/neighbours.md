@@ -26,6 +26,9 @@ for that lock uninterruptibly. So we listed everything that the agent and a VMM 
 | A thread in place of a child process | A thread in that wait keeps the agent from exiting, and so keeps its lock on `state_dir`. |
 | A pipe, and a process for each VM that drains it | One more process that must outlive the agent, and a guest whose serial port blocks if it dies. It would not help QEMUs that are running already. |
 
+A Linux guest moved both ways between this release and a9b7608 with its console whole, also after an upgrade under its QEMU. After a downgrade under a QEMU that has arrived,
+the console starts again from that arrival, since a9b7608 does not know the second file.
+
 That list protects only the agent. The same stall works on any lock that a system call takes before it touches its buffer: by our reading, `getdents` on a
 directory of `/usr` would hang the host's next package upgrade. So the cause is removed too. QEMU only has to hold its userfaultfd, and a second seccomp filter
 now refuses it every userfaultfd `ioctl`. Both are needed: a QEMU of a9b7608 has no such filter until it has moved.
@@ -49,3 +52,26 @@ The price is that a VM now boots from an image that a writer opened first.
 
 We had assumed that saving a suspended guest would lose its run state, as it does for a halted one. QEMU has carried that state through a migration since 9.0, so the fix
 was to delete a refusal. Waking the guest with `system_wakeup` would have changed what its owner asked for.
+
+## Cgroups
+
+| where a VMM's cgroup goes | why not |
+| --- | --- |
+| Below the agent's unit, with `Delegate=yes` | Under v2 a cgroup with limited children can have no processes, so systemd could not put a restarted agent back into its unit while VMMs run. `DelegateSubgroup=` solves that, but Debian 12's systemd lacks it. (By reading.) |
+| A scope for each VMM, through systemd | A second mechanism for hosts without systemd, and a call to D-Bus in every launch. |
+| Below the agent's own cgroup, unasked | Fails under v2 for the same reason. Under v1 it would write to a cgroup that belongs to someone else, and every lab run that is killed would leave cgroups behind. |
+| **Below a `parent` that the configuration names** | **Chosen.** The package names `/decant`. It is outside the agent's unit, so restarts do not touch it. An upgraded host has to add the table, and is told so. |
+
+- **Memory.** A page of the tmpfs is charged to whoever touches it first: the VMM of a guest that booted here, the agent for one that arrived. An 8 GiB guest was charged
+  8.04 GiB on its source and 9 MiB on its destination. The limit has to allow for the first case, so in the second an attacker can take its RAM's size once more.
+  Lowering the limit by what the agent was charged would kill an honest guest whose pages were swapped out and charged anew, so we left that.
+- **CPU.** A weight alone never slows anyone, but lets an attacker have every idle core. A cap at the number of vCPUs would throttle honest I/O. So there are both, with a generous cap.
+  Eight spinning threads in a QEMU with one vCPU took 8.0 cores without it and 4.2 with it, over 2 s.
+- **A refused limit** is a warning. Refusing the VM would turn a host's misconfiguration into a blocked drain.
+
+With the default limits, under v1, five of the lab's tests with QEMU and process guests passed. Of the 13 VMMs that were left to inspect after those and three runs of `hot.toml`, none had met
+its memory limit or been throttled, and the most tasks were 42. `hot.toml` drained in 4.2, 5.6 and 6.8 s with limits and 5.0, 5.5 and 5.9 s without, alternating, in a development build on a busy
+machine. A launch took a median of 46 ms with limits and 59 ms without (21 each). Both differences are noise.
+
+Debian's kernel has no v1 memory controller, so `make test` covers memory only under v2; under v1 the same attack was run by hand, with the same result.
+The package's `/decant` has not been tried beside a running systemd.

@@ -50,6 +50,7 @@ The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine,
 | A9 | An escaped guest forged QEMU's locks on a shared base image, and other VMs stayed paused after their commit. | QEMU checks no lock on a read-only image. The agent takes the reader's locks for it. | `an_escaped_guest_cannot_lock_others_out_…`: the move never ended. |
 | A10 | QEMU inherited the agent's session keyring and stray descriptors. | The preloaded library closes the descriptors, joins a fresh keyring, and forbids the keyring calls. | `qemu_inherits_no_keyring_and_no_stray_descriptor`: QEMU found the key, and opened `/etc/passwd`. |
 | A11 | A guest that suspended itself blocked the drain. | It is moved asleep. | `a_guest_that_has_suspended_itself_is_moved_asleep_…`: "cannot move while it is paused". |
+| No cgroups | An escaped guest could use up the host's memory, threads and CPU. | A cgroup for each VMM, where the configuration names a parent. | `cgroup_v2_bounds_…` and `a_mix_of_cgroup_v1_and_v2_bounds_…`. a9b7608 has no such setting; without it the same attacker got its 100 threads, 400 MiB and 8 cores. |
 | S5, third point | After an unanswered boot the name was taken, and no VM was listed. | The VM is listed as `starting` for as long as the order takes its name. | `a_vm_is_listed_for_as_long_as_its_boot_takes_its_name` in `crates/fleet/src/state/tests.rs`: the list was empty. |
 
 ## The lab's checks

@@ -289,11 +289,21 @@ impl Agent {
         let (home, name) = (host.files.new_home(), &entry.spec.name);
         host.reserve(entry.clone(), home.clone());
         drop(host);
-        let launched = launch_in(home, launcher, &entry).and_then(|guest| {
+        let launched = self.launch_in(home, launcher, &entry).and_then(|guest| {
             self.host.lock().give_vmm(name, guest.vmm.clone()).map_err(internal)?;
             finish(guest.clone()).inspect_err(|_| guest.vmm.kill())
         });
         launched.inspect_err(|_| self.host.lock().discard(name))
+    }
+
+    fn launch_in(&self, home: Home, launcher: &Launcher, entry: &Entry) -> Result<Guest, Problem> {
+        let VmSpec { name, memory_mib, settings, .. } = &entry.spec;
+        home.create(*memory_mib).map_err(internal)?;
+        let migration = entry.attempt.map(|id| id.to_string());
+        let (ram, directory, migration) = (&*home.ram, &*home.directory, migration.as_deref());
+        let (epoch, cgroups) = (entry.epoch, self.config.cgroup.as_ref());
+        let plan = Plan { name, settings, ram, directory, migration, epoch, cgroups };
+        Ok(Guest { vmm: launcher.launch(plan).map_err(internal)?, ram: home.ram })
     }
 
     fn launcher(&self, spec: &VmSpec) -> Result<&Launcher, Problem> {
@@ -340,15 +350,6 @@ impl Agent {
         host.refresh();
         host
     }
-}
-
-fn launch_in(home: Home, launcher: &Launcher, entry: &Entry) -> Result<Guest, Problem> {
-    let VmSpec { name, memory_mib, settings, .. } = &entry.spec;
-    home.create(*memory_mib).map_err(internal)?;
-    let migration = entry.attempt.map(|id| id.to_string());
-    let (ram, directory, migration) = (&*home.ram, &*home.directory, migration.as_deref());
-    let plan = Plan { name, settings, ram, directory, migration, epoch: entry.epoch };
-    Ok(Guest { vmm: launcher.launch(plan).map_err(internal)?, ram: home.ram })
 }
 
 fn from_engine(error: decant_engine::Error) -> Problem {

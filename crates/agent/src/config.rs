@@ -8,6 +8,7 @@ use decant_api::Bandwidth;
 use decant_engine::ZeroPages;
 use decant_trust::{Identity, Principal};
 use decant_vmm::Launcher;
+use decant_vmm::cgroup::Cgroups;
 use serde::Deserialize;
 
 use crate::Error;
@@ -40,6 +41,8 @@ pub struct Config {
     /// How it sends empty pages.
     #[serde(default)]
     pub zero_pages: ZeroPages,
+    /// How it bounds each VMM's memory, tasks and CPU.
+    pub cgroup: Option<Cgroups>,
     /// The VMMs that it may launch.
     #[serde(default)]
     pub vmm: BTreeMap<String, Launcher>,
@@ -60,6 +63,17 @@ impl Config {
         Ok(self.certs.as_ref().map(load).transpose()?)
     }
 
+    /// Says which of a VMM's resources are not bounded on this host, and what to do about it.
+    pub fn check_cgroups(&self) -> Result<&Cgroups, String> {
+        const RISK: &str = "one VMM can use up this host's resources";
+        let Some(cgroups) = &self.cgroup else {
+            return Err(format!("{RISK}; add a `[cgroup]` table with `parent = \"/decant\"`"));
+        };
+        cgroups.check().map(|()| cgroups).map_err(|causes| {
+            format!("{RISK} ({causes}); set `cgroup.parent` to a cgroup that the agent may manage")
+        })
+    }
+
     fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         if config.certs.is_some() == config.plaintext {
@@ -70,6 +84,9 @@ impl Config {
         }
         if config.state_dir.as_os_str().len() > MAX_STATE_DIR_BYTES {
             return Err(format!("`state_dir` holds sockets: {MAX_STATE_DIR_BYTES} bytes at most"));
+        }
+        if let Some(cgroups) = &config.cgroup {
+            cgroups.validate().map_err(|cause| format!("[cgroup]: {cause}"))?;
         }
         for (name, launcher) in &config.vmm {
             launcher.validate().map_err(|cause| format!("[vmm.{name}]: {cause}"))?;
@@ -102,6 +119,8 @@ mod tests {
             ("plaintext = true\ncerts = '/c'", "exactly one"),
             ("plaintext = true\nbandwidth = '10GB'", "`10gbit`"),
             ("plaintext = true\ncapacity = 1", "unknown field `capacity`"),
+            ("plaintext = true\ncgroup.parent = '../decant'", "without `..`"),
+            ("plaintext = true\ncgroup = { parent = '/d', overhead_mib = 0 }", "at least"),
             ("plaintext = true\n[vmm.x]\nkind = 'process'\ncommand = []", "[vmm.x]"),
         ] {
             let error = parse(mistake).unwrap_err();

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! state_dir/   boot, epochs, engine/
-//!              vms/ID/   entry, and the VMM's identity, sockets and log
+//!              vms/ID/   entry, and the VMM's identity, sockets, log and list of cgroups
 //! memory_dir/  ID.ram, ID.ram.final
 //! ```
 //!
@@ -15,7 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use decant_vmm::{Process, output};
+use decant_vmm::{Process, cgroup, output};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -123,7 +123,11 @@ impl Home {
             process.kill();
             process.reap();
         }
-        self.memory_files().into_iter().try_for_each(|file| unless_absent(fs::remove_file(file)))
+        self.memory_files()
+            .into_iter()
+            .try_for_each(|file| unless_absent(fs::remove_file(file)))?;
+        cgroup::remove(&self.directory);
+        Ok(())
     }
 
     pub fn remove_directory(&self) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
 use decant_engine::{Custody, Engine, Guest, Move};
-use decant_vmm::{Process, Vmm};
+use decant_vmm::{Process, Vmm, cgroup};
 use tokio::sync::watch;
 
 use crate::files::{Files, Home};
@@ -289,6 +289,11 @@ fn watch_status(vm: &str, vmm: &dyn Vmm, process: &Process, changes: &watch::Sen
 /// The stage of a copy whose VMM has ended by itself.
 pub fn exited(home: &Home) -> Stage {
     Stage::Failed(match Process::last_words(&home.directory) {
+        _ if cgroup::was_oom_killed(&home.directory) => {
+            "the kernel killed its VMM for lack of memory, in the host or within the VMM's \
+             `cgroup.overhead_mib`"
+                .into()
+        }
         Some(words) => format!("its VMM exited, after saying: {words}"),
         None => "its VMM exited".into(),
     })

@@ -93,6 +93,9 @@ pub async fn run(config: &Path) -> Result<(), Error> {
     if let Some(Err(error)) = identity.as_ref().map(decant_trust::Identity::expiry) {
         tracing::error!(%error, "no peer will accept this host");
     }
+    if let Err(warning) = config.check_cgroups() {
+        tracing::warn!("{warning}");
+    }
     raise_descriptor_limit();
     let files = Files::open(&config.state_dir, &config.memory_dir)?;
     let listener = TcpListener::bind(config.listen)

@@ -53,6 +53,30 @@ async fn the_certificate_decides() {
     assert!(matches!(stop(None).await, Err(Error::Unanswered { .. })));
 }
 
+/// A browser shows its certificate for any site, and names that site in `Origin`.
+#[tokio::test]
+async fn a_web_page_cannot_give_a_command_with_an_operators_certificate() {
+    let ca = tempdir().unwrap();
+    let address = start(Some(identity(&ca, Principal::controller()))).await;
+    let operator = identity(&ca, Principal::Operator("ann".into()));
+    for (header, status) in [("", b"200"), ("Origin: https://example.org\r\n", b"403")] {
+        let tls = tokio_rustls::TlsConnector::from(operator.client_config());
+        let socket = TcpStream::connect(address).await.unwrap();
+        let mut stream = tls.connect(Principal::controller().server_name(), socket).await.unwrap();
+        let request = format!("DELETE /v1/vms/vm HTTP/1.1\r\n{header}\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = *b"HTTP/1.1 000";
+        stream.read_exact(&mut answer).await.unwrap();
+        assert!(answer.ends_with(status), "{}", String::from_utf8_lossy(&answer));
+    }
+}
+
+#[tokio::test]
+async fn a_servers_error_message_is_cut_short() {
+    let client = ControllerClient::new(start(None).await, None);
+    assert_eq!(refusal(client.host(&"x".repeat(5000)).await).1.len(), 4096);
+}
+
 #[tokio::test]
 async fn odd_names_and_unknown_routes_get_problems() {
     let client = ControllerClient::new(start(None).await, None);

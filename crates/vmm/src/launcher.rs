@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::attach::Client;
+use crate::cgroup::Cgroups;
 use crate::qemu::Qemu;
 use crate::{Error, Installation, Process, Vmm};
 
@@ -47,6 +48,8 @@ pub struct Plan<'a> {
     pub migration: Option<&'a str>,
     /// This copy's epoch.
     pub epoch: u64,
+    /// How to bound its resources, if at all.
+    pub cgroups: Option<&'a Cgroups>,
 }
 
 impl Launcher {

@@ -1,6 +1,7 @@
 //! What decant asks of a virtual machine monitor. Nothing here knows about pages.
 
 pub mod attach;
+pub mod cgroup;
 pub mod console;
 mod launcher;
 pub mod output;

@@ -17,7 +17,7 @@ use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, Wa
 
 use crate::output::LOG;
 use crate::sandbox::Sandbox;
-use crate::{Attachment, Error};
+use crate::{Attachment, Error, Plan};
 
 const IDENTITY: &str = "process";
 
@@ -49,9 +49,11 @@ impl Process {
     pub(crate) fn spawn(
         command: &[impl AsRef<OsStr>],
         variable: &str,
-        directory: &Path,
+        plan: Plan<'_>,
+        vcpus: Option<u16>,
         mut sandbox: Option<Sandbox>,
     ) -> io::Result<Self> {
+        let directory = plan.directory;
         let log = File::options().create(true).append(true).open(directory.join(LOG))?;
         let mut gated = Command::new("setsid");
         gated.args(["sh", "-c", GATE, "sh", variable]).args(command);
@@ -63,6 +65,7 @@ impl Process {
         let mut gate = child.stdin.take().expect("stdin is piped");
         let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
             fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
+            plan.cgroups.inspect(|cgroups| cgroups.confine(child.id(), plan, vcpus));
             let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id())).transpose()?;
             gate.write_all((wrapper.unwrap_or_default() + "\n").as_bytes())?;
             Ok(process)

@@ -10,6 +10,7 @@
 #include <linux/keyctl.h>
 #include <linux/userfaultfd.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -86,22 +87,31 @@ static void *idle(void *unused)
     return unused;
 }
 
-static void *spin(void *unused)
-{
-    for (;;)
-        ;
-    return unused;
-}
-
-static const char *start_threads(int count, void *(*work)(void *))
+static const char *start_threads(int count)
 {
     pthread_attr_t small;
     pthread_attr_init(&small);
     pthread_attr_setstacksize(&small, 64 << 10);
     for (pthread_t thread; count > 0; count--)
-        if ((errno = pthread_create(&thread, &small, work, NULL)))
+        if ((errno = pthread_create(&thread, &small, idle, NULL)))
             return strerror(errno);
     return "done";
+}
+
+static void *unshare_user(void *result)
+{
+    *(const char **)result = outcome(unshare(CLONE_NEWUSER));
+    return NULL;
+}
+
+/* QEMU's filter kills a thread that tries. */
+static const char *try_unshare(void)
+{
+    const char *result = "killed";
+    pthread_t thread;
+    if (pthread_create(&thread, NULL, unshare_user, &result) || pthread_join(thread, NULL))
+        abort();
+    return result;
 }
 
 static const char *fill_memory(size_t bytes)
@@ -124,13 +134,17 @@ static const char *carry_out(const char *order)
     if (!strcmp(order, "use-stray-descriptor"))
         return outcome(openat(STRAY_FD, "etc/passwd", O_RDONLY));
     if (!strcmp(order, "allow-core-dump"))
-        return outcome(prctl(PR_SET_DUMPABLE, 1));
+        return outcome(prctl(PR_GET_DUMPABLE) == 1 ? 0 : prctl(PR_SET_DUMPABLE, 1));
+    if (!strcmp(order, "exec"))
+        return outcome(execl("/usr/bin/true", "true", NULL));
+    if (!strcmp(order, "unshare"))
+        return try_unshare();
+    if (!strcmp(order, "take-81-mib-of-scratch"))
+        return outcome(fallocate(creat("/tmp/scratch", 0600), 0, 0, 81 << 20));
     if (!strcmp(order, "start-threads"))
-        return start_threads(2000, idle);
-    if (!strcmp(order, "spin"))
-        return start_threads(8, spin);
+        return start_threads(100);
     if (!strcmp(order, "fill-memory"))
-        return fill_memory(1 << 30);
+        return fill_memory(400 << 20);
     return "unknown order";
 }
 

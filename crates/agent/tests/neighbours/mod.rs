@@ -1,5 +1,6 @@
 //! Nothing that one guest or its VMM does stops the agent or another guest. These run a real QEMU.
 
+mod limits;
 mod site;
 
 use std::fs;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use decant_api::VmState;
 use decant_vmm::Monitor;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use self::site::{EVIL, Site};
@@ -137,11 +138,25 @@ async fn qemu_inherits_no_keyring_and_no_stray_descriptor() {
     site.a.restart().await;
     site.boot(EVIL).await;
     let mut results = Vec::new();
-    for order in ["find-key", "use-stray-descriptor", "allow-core-dump"] {
+    for order in ["find-key", "use-stray-descriptor"] {
         results.push(site.escape(order).await);
     }
-    let refused = "Operation not permitted";
-    assert_eq!(results, [refused, "Bad file descriptor", refused]);
+    assert_eq!(results, ["Operation not permitted", "Bad file descriptor"]);
+}
+
+#[tokio::test]
+async fn an_escaped_guest_stays_in_its_process_its_namespaces_and_its_scratch_space() {
+    let site = Site::start("").await;
+    site.boot(EVIL).await;
+    for order in ["exec", "allow-core-dump"] {
+        assert_eq!(site.escape(order).await, "Operation not permitted", "{order}");
+    }
+    assert_eq!(site.escape("unshare").await, "killed");
+    assert_eq!(site.escape("take-81-mib-of-scratch").await, "No space left on device");
+    for kind in ["mnt", "net", "ipc"] {
+        let of = |pid: Pid| fs::read_link(format!("/proc/{}/ns/{kind}", pid.as_raw_pid())).unwrap();
+        assert_ne!(of(site.a.pid_of(EVIL)), of(site.a.agent_pid()));
+    }
 }
 
 /// Has QEMU carry out a command. The agent is killed first, since it has QEMU's only monitor.

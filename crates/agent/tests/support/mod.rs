@@ -49,6 +49,9 @@ fn vmm() {
     let launch = Launch::from_env().unwrap();
     let ram = Mapping::new(&File::options().read(true).write(true).open(&launch.ram).unwrap());
     let (ram, userfaultfd) = (ram.unwrap(), create_userfaultfd().unwrap());
+    if launch.settings == "touch all RAM" {
+        ram.zero(0..ram.size());
+    }
     let Err(error) = serve(&launch, ram.address(), userfaultfd.as_fd(), Idle);
     panic!("{error}");
 }

@@ -74,10 +74,10 @@ fn the_doctor_passes_a_sound_site_and_finds_each_flaw() {
     site.launch("agent");
     site.expect("host add a IP:7401", 0, "open");
     let (code, printed) = site.run(&format!("{doctor} agent.toml"));
-    assert!(
-        code == 0 && printed.contains("1 of 1 passed") && !printed.contains("warn"),
-        "{printed}"
-    );
+    assert!(code == 0 && printed.contains("1 of 1 passed"), "{printed}");
+    // Not every machine that runs the tests allows cgroups, so the site has none.
+    let warnings: Vec<_> = printed.lines().filter(|line| line.contains("warn")).collect();
+    assert!(matches!(warnings[..], [only] if only.contains("add a `[cgroup]` table")), "{printed}");
 
     let state = site.path("state").display().to_string();
     for (right, wrong, code, words) in [

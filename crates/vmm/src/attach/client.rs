@@ -34,7 +34,7 @@ impl Client {
             socket: plan.directory.join(SOCKET),
         };
         let text = serde_json::to_string(&launch).map_err(|e| Error::failed("start", e))?;
-        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan.directory, None)
+        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan, None, None)
             .map_err(|e| Error::failed("start", e))?;
         let socket = Mutex::new(Some(process.await_start(|| Socket::connect(&launch.socket))?));
         let line = Line { process, path: launch.socket, socket };

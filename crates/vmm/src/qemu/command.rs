@@ -76,10 +76,11 @@ impl Command {
         move |text| images.iter().rev().fold(text, |text, (name, path)| text.replace(name, path))
     }
 
-    pub fn spawn(self, directory: &Path) -> io::Result<Process> {
+    pub fn spawn(self, plan: Plan<'_>, vcpus: u16) -> io::Result<Process> {
         let words = self.arguments.iter().flat_map(|argument| argument.splitn(2, ' '));
         let words: Vec<_> = [self.binary.as_str()].into_iter().chain(words).collect();
-        Process::spawn(&words, &format!("LD_PRELOAD={PRELOAD_PATH}"), directory, Some(self.sandbox))
+        let preload = format!("LD_PRELOAD={PRELOAD_PATH}");
+        Process::spawn(&words, &preload, plan, Some(vcpus), Some(self.sandbox))
     }
 
     fn add_machine(&mut self, vm: &Description, plan: Plan<'_>, bytes: u64) -> io::Result<()> {

@@ -93,7 +93,7 @@ impl Qemu {
         output::create_bounded(plan.directory).map_err(failed)?;
         let command = Command::new(host, &vm, &files, plan).map_err(failed)?;
         let restore_paths = command.path_restorer();
-        let process = command.spawn(plan.directory).map_err(failed)?;
+        let process = command.spawn(plan, vm.vcpus).map_err(failed)?;
         let socket = plan.directory.join(MONITOR);
         let monitor = match process.await_start(|| Monitor::connect(&socket, CALL_TIME)) {
             Err(Error::Failed { action, reason }) => {

@@ -77,6 +77,7 @@ impl Home {
                 directory,
                 migration: incoming.then_some("1"),
                 epoch: 1,
+                cgroups: None,
             },
         )
     }

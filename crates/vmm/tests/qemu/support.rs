@@ -73,6 +73,7 @@ impl Guest {
             directory,
             migration: incoming.then_some("1"),
             epoch: 1,
+            cgroups: None,
         };
         Launcher::Qemu(host).launch(plan)
     }

@@ -1,0 +1,104 @@
+//! Each VMM's cgroup. The tests run in a nested machine, whose cgroups are theirs to change.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use decant_api::{VmSpec, VmState};
+use serde_json::json;
+
+use super::site::{EVIL, Site};
+use crate::support::{Host, until};
+
+const LIMITS: &str = "cgroup = { parent = '/decant', overhead_mib = 128, max_tasks = 40 }";
+
+fn nested(test: impl Future<Output = ()>) {
+    decant_nested::test("", || tokio::runtime::Runtime::new().unwrap().block_on(test));
+}
+
+fn sh(script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
+}
+
+/// The cgroups of VMMs in one hierarchy.
+fn children(parent: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(parent).unwrap().map(|entry| entry.unwrap().path());
+    entries.filter(|path| path.is_dir()).collect()
+}
+
+fn log(host: &Host) -> String {
+    fs::read_to_string(host.path("log")).unwrap()
+}
+
+/// `parents` are the directories of the parent cgroup, for `cpu` first.
+async fn an_escaped_guest_is_bounded(parents: &[&str], cpu_limits: [(&str, &str); 2]) {
+    let mut site = Site::start(LIMITS).await;
+    let (victim, _) = (site.boot("victim").await, site.boot(EVIL).await);
+    let cgroups = children(parents[0].as_ref());
+    assert_eq!(cgroups.len(), 2);
+    for (name, value) in cpu_limits {
+        assert_eq!(fs::read_to_string(cgroups[0].join(name)).unwrap().trim(), value);
+    }
+
+    // The limits need no agent.
+    site.a.kill_agent();
+    assert_eq!(site.escape("start-threads").await, "Resource temporarily unavailable");
+    site.order("fill-memory");
+    until(async || (site.a.vmms().iter().filter(|it| it.is_alive()).count() == 1).then_some(()))
+        .await;
+    let evil = site.a.restart().await.vms.remove(0);
+    assert_eq!(evil.state, VmState::Failed);
+    assert!(evil.reason.unwrap().contains("lack of memory"));
+
+    site.migrate(&victim).await;
+    site.b.api.stop_vm("victim").await.unwrap();
+    let is_clean = || parents.iter().all(|parent| children(parent.as_ref()).is_empty());
+    until(async || is_clean().then_some(())).await;
+    assert!(![&site.a, &site.b].map(log).concat().contains("WARN decant_vmm"));
+}
+
+/// Its RAM is more than the overhead, and swap is no help.
+async fn an_honest_guest_may_touch_all_its_ram() {
+    sh("swapoff -a");
+    let ([mut host], _certs) = crate::hosts(["a"]).await;
+    host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
+    let spec = VmSpec { settings: json!("touch all RAM"), ..VmSpec::new("vm", 76, "idle") };
+    host.api.start_vm(&spec).await.unwrap();
+    let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
+    let charged = fs::read_to_string(cgroup.join("memory.current")).unwrap();
+    assert!(charged.trim().parse::<u64>().unwrap() >= 76 << 20, "{charged}");
+    assert_eq!(crate::states(&host.api.report().await.unwrap()), [VmState::Running]);
+}
+
+async fn a_host_that_forbids_cgroups_says_so_and_runs_vms() {
+    sh("mount -o remount,bind,ro /sys/fs/cgroup");
+    let ([mut host], _certs) = crate::hosts(["a"]).await;
+    host.reconfigure(LIMITS).await;
+    host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
+    let log = log(&host);
+    assert!(log.contains("no `memory` limit: /sys/fs/cgroup/decant: Read-only"), "{log}");
+    assert!(log.contains("a VMM runs without one of its limits"), "{log}");
+}
+
+#[test]
+fn cgroup_v2_bounds_an_escaped_guest_and_spares_an_honest_one() {
+    nested(async {
+        let cpu_limits = [("cpu.max", "400000 100000"), ("cpu.weight", "100")];
+        an_escaped_guest_is_bounded(&["/sys/fs/cgroup/decant"], cpu_limits).await;
+        an_honest_guest_may_touch_all_its_ram().await;
+        a_host_that_forbids_cgroups_says_so_and_runs_vms().await;
+    });
+}
+
+/// Debian's kernel has the memory controller only for v2.
+#[test]
+fn a_mix_of_cgroup_v1_and_v2_bounds_an_escaped_guest() {
+    nested(async {
+        sh("for it in cpu,cpuacct pids; do
+                mkdir /run/$it; mount -t cgroup -o $it cgroup /run/$it
+            done");
+        let parents = ["/run/cpu,cpuacct/decant", "/run/pids/decant", "/sys/fs/cgroup/decant"];
+        let cpu_limits = [("cpu.cfs_quota_us", "400000"), ("cpu.shares", "1024")];
+        an_escaped_guest_is_bounded(&parents, cpu_limits).await;
+    });
+}
