@@ -34,7 +34,7 @@ directory of `/usr` would hang the host's next package upgrade. So the cause is 
 now refuses it every userfaultfd `ioctl`. Both are needed: a QEMU of a9b7608 has no such filter until it has moved.
 
 **A VMM that hides its memory** could have been killed at start-up. But an agent that is short of descriptors looks the same, and would kill honest guests.
-With placeholders the existing paths do the right thing: a source before its commit resumes, one after it serves pages from the RAM file, and a destination in postcopy fails.
+With placeholders the existing paths do the right thing: a source before its commit resumes, which is tested. By our reading, one after it serves pages from the RAM file, and a destination in postcopy fails.
 
 ## Shared images
 

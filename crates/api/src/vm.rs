@@ -46,7 +46,7 @@ pub struct Vm {
     pub epoch: u64,
     /// What this copy is doing.
     pub state: VmState,
-    /// Why it is `paused`, `held`, `failed` or `unknown`.
+    /// Why it is `paused`, `held`, `failed` or `unknown`. In another state, what else is amiss.
     pub reason: Option<String>,
 }
 

@@ -54,21 +54,27 @@ impl Trimmer {
 
 impl Progress {
     fn is_busy(&mut self) -> bool {
-        self.child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
-        self.child.is_some()
+        match self.child.as_mut().map(Child::try_wait) {
+            None => {}
+            Some(Ok(None)) => return true,
+            Some(Ok(Some(status))) if status.success() => self.child = None,
+            // Try again: a full file does not grow, so there would be no next step.
+            Some(_) => *self = Self::default(),
+        }
+        false
     }
 
     fn trim(&mut self, file: &Path) -> io::Result<()> {
         // Not every VMM has a console.
         let length = file.metadata().map_or(0, |it| it.len());
         let old = length.saturating_sub(KEPT_BYTES) / STEP_BYTES * STEP_BYTES;
-        if self.is_busy() || std::mem::replace(&mut self.freed_bytes, old) == old || old == 0 {
+        if self.is_busy() || old == self.freed_bytes || old == 0 {
             return Ok(());
         }
         let mut punch = Command::new("fallocate");
         punch.args(["--punch-hole", "--length", &old.to_string()]).arg(file);
         punch.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-        self.child = Some(punch.spawn()?);
+        *self = Self { freed_bytes: old, child: Some(punch.spawn()?) };
         Ok(())
     }
 }

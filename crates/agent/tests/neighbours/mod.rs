@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use decant_api::VmState;
+use decant_api::{Fate, VmState};
 use decant_vmm::Monitor;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -76,6 +76,20 @@ async fn the_agent_starts_beside_a_vmm_that_has_closed_its_userfaultfd() {
     site.migrate(&victim).await;
     site.a.api.stop_vm(EVIL).await.unwrap();
     site.a.until_bare().await;
+}
+
+#[tokio::test]
+async fn a_move_is_abandoned_if_the_next_agent_finds_no_userfaultfd() {
+    let mut site = Site::start("").await;
+    let outgoing = site.offer(&site.boot(EVIL).await).await;
+    assert_eq!(site.escape("close-userfaultfd").await, "done");
+    // So that the move cannot end first. The agent still has its copy of the userfaultfd.
+    kill_process(site.b.agent_pid(), Signal::STOP).unwrap();
+    site.a.api.outgoing(&outgoing).await.unwrap();
+    site.a.restart().await;
+    let report = site.a.report_when(|report| states(report) == [VmState::Running]).await;
+    assert_eq!(report.migrations[0].failure.as_ref().unwrap().fate, Fate::Stayed);
+    assert!(report.vms[0].reason.as_ref().unwrap().contains("it holds no userfaultfd"));
 }
 
 /// Each would keep a waiting agent for 30 s, and a test waits 60 s at most.
