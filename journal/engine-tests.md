@@ -24,3 +24,11 @@ Each was wrong about what it may expect of a busy machine, or knew too much of t
 | The three `strangers_…` tests | The test's own flood could take more than the 3 s that a greeting has. | The flood is made again if it left under 0.5 s. That is decided before any greeting is sent, so no refusal is tried again. |
 | `an_old_source_that_takes_a_second…` | The test's sleep and its lateness could pass the 3 s that a fetch has. | The same: it starts again if its own answer took over 2.5 s, before it looks at the session. |
 | The other four tests of deltas, and `a_round_5_copy…` | They took the number of waits for the disks for the number of the round. | The guest writes when a new version of the page is seen on the wire. |
+
+With a process each, the tests were then run 32 at a time beside 30 busy loops on six cores. Three more proved wrong, and each cause was confirmed before its test was changed.
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| `a_guest_does_not_wait_for_the_bulk_streams…`, in 2 runs of 3 | It held batches on every connection. Retransmissions now reach the control connection after 600 ms, so it blocked the last way that the fetch's answer had. A guest that faulted 300 ms late showed it on an idle machine. | A batch on the control connection is held back without blocking what follows. The page can still come only as an answer. |
+| `a_new_session_pings_without_waiting…`, in 3 of 8 | If the verdicts overtook the commit in the tap, the guest was whole and the move completed after 6 pings. | The cut starts at the commit or the first verdict. |
+| `a_leaving_guest_that_truncates…`, in 1 of 3 | Scans and round trips alone took 88 ms, so the default pause of 50 ms could not be met, and the engine rightly said so. | A test's pause goal is 5 s unless it sets its own. |

@@ -7,15 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use decant_api::{Phase, Postcopy};
 use decant_protocol::frame::Kind;
-use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{self, Hello, Lane};
 use decant_protocol::message::ToDestination;
-use decant_protocol::{Page, Span};
+use decant_protocol::{Page, Round, Span};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
 
+use crate::handover::is_commit;
 use crate::pair::{Flag, Pair, until};
 use crate::wiretap::Fate;
 
@@ -57,7 +57,8 @@ fn a_new_session_pings_without_waiting_for_the_holes_to_be_found() {
     let (restarted_us, pings) = (Arc::new(AtomicU64::new(u64::MAX)), Arc::new(AtomicU64::new(0)));
     let (cut, since, count) = (Flag::default(), restarted_us.clone(), pings.clone());
     let moves = pair.start(move |frame| {
-        if matches!(frame.message(), Some(ToDestination::Step(Step::Committed, _))) {
+        // Verdicts that overtook the commit would leave the second agent nothing to do.
+        if is_commit(frame) || frame.header.round == Round::FINAL {
             cut.raise();
         }
         // Sessions are numbered by the clock, so only the second agent's get through.

@@ -93,7 +93,8 @@ impl Pair {
             epoch: 7,
             source: "a".into(),
             destination: "b".into(),
-            goals: Goals { postcopy, streams: 4, ..Goals::default() },
+            // A busy machine's scans and round trips alone can take more than the default pause.
+            goals: Goals { postcopy, streams: 4, max_pause_ms: 5000, ..Goals::default() },
         };
         Self {
             old,

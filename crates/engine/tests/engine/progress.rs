@@ -136,11 +136,13 @@ fn a_guest_does_not_wait_for_the_bulk_streams_when_the_urgent_connection_stalls(
     let has_read = read.clone();
     let moves = start_in_postcopy(&pair, move |frame| match frame.lane {
         Lane::Urgent => Fate::BlackHole,
-        _ if frame.has_data() && frame.header.batch.0 != 0 => {
+        _ if !frame.has_data() || frame.is_answer() => Fate::Pass,
+        // Retransmissions end up here. Holding them would block the only way that an answer has left.
+        Lane::Control => Fate::Deferred(has_read.clone()),
+        Lane::Bulk(_) => {
             has_read.wait("the guest has its page");
             Fate::Pass
         }
-        _ => Fate::Pass,
     });
     assert_guest_gets(&pair, LAST);
     read.raise();

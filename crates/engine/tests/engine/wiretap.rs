@@ -11,6 +11,7 @@ use decant_protocol::handshake::{self, Hello, Lane, Reply};
 use decant_protocol::message::{self, ToDestination};
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{PAGE_BYTES, Page};
+use parking_lot::Mutex;
 
 use crate::pair::Flag;
 
@@ -30,6 +31,8 @@ pub struct Frame {
 /// What becomes of a frame.
 pub enum Fate {
     Pass,
+    /// It is overtaken by what follows it, and passes once the flag is raised.
+    Deferred(Flag),
     /// It is lost, with its connection.
     Reset,
     /// It is lost, and so is all that follows in its direction, as when TCP cannot get a packet through.
@@ -175,7 +178,8 @@ impl Relay {
         });
     }
 
-    fn forward(&self, from: &TcpStream, mut to: &TcpStream, tap: &impl Tap) -> io::Result<()> {
+    fn forward(&self, from: &TcpStream, to: &TcpStream, tap: &impl Tap) -> io::Result<()> {
+        let to = Arc::new(Mutex::new(to.try_clone()?));
         loop {
             let (header, body) = read_frame(from)?;
             if self.black_hole.is_raised() {
@@ -185,8 +189,17 @@ impl Relay {
             let sealed = header.seal(&body);
             let lane = *self.lane.get_or_init(|| handshake::decode::<Hello>(&body).unwrap().lane);
             let mut frame = Frame { connection: self.number, lane, header, body };
-            match tap(&mut frame) {
-                Fate::Pass => to.write_all(&[&sealed[..], &frame.body].concat())?,
+            let fate = tap(&mut frame);
+            let bytes = [&sealed[..], &frame.body].concat();
+            match fate {
+                Fate::Pass => to.lock().write_all(&bytes)?,
+                Fate::Deferred(until) => {
+                    let to = to.clone();
+                    thread::spawn(move || {
+                        until.wait("a deferred frame may pass");
+                        _ = to.lock().write_all(&bytes);
+                    });
+                }
                 Fate::Reset => return Ok(()),
                 Fate::Stall => park(),
                 Fate::BlackHole => {
