@@ -24,7 +24,8 @@ struct orders {
     u64 ticks_of_slack; /* how far a vCPU that has fallen behind catches up */
     u64 sweeps;         /* raise it to have every page checked */
     u64 parts;          /* a write changes the version, and one of this many parts of the page; a power of two */
-    u64 unused[8];
+    u64 reads;          /* for each write, this many pages are read, anywhere in RAM */
+    u64 unused[7];
 };
 
 struct tally {
@@ -98,6 +99,15 @@ static u64 check_page(u64 number, u64 parts, volatile struct tally *tally)
     return version;
 }
 
+/* Reads two words only: the version, and the last word that was written with it. */
+static void read_page(u64 number, u64 parts, volatile struct tally *tally)
+{
+    const u64 *page = locate(number), version = page[0];
+    u64 index = (((number + version) & (parts - 1)) + 1) * (PAGE_WORDS / parts) - 1;
+    if (index && page[index] != word(number, version, index))
+        tally->wrong_pages++;
+}
+
 static void check_version(u64 version, volatile u64 *last, volatile struct tally *tally)
 {
     if (version < *last)
@@ -115,6 +125,7 @@ void work(u64 cpu)
 
     const u64 cpus = orders->cpus, pages = orders->pages, first = FIRST_PAGE + cpu;
     const u64 hot = orders->hot_pages / cpus, parts = orders->parts;
+    const u64 own = (pages - FIRST_PAGE) / cpus, reads = orders->reads;
     const int64_t pace = orders->ticks_a_write, slack = orders->ticks_of_slack;
     for (u64 number = first; number < pages; number += cpus)
         write_words(number, 0, 0, PAGE_WORDS);
@@ -145,7 +156,9 @@ void work(u64 cpu)
             continue;
         due += pace;
 
-        u64 number = first + scramble(scramble(writes * cpus + cpu + 1)) % hot * cpus;
+        u64 draw = scramble(scramble(writes * cpus + cpu + 1)), number = first + draw % hot * cpus;
+        for (u64 read = 1; read <= reads; read++)
+            read_page(first + scramble(draw + read * 0x9e3779b97f4a7c15) % own * cpus, parts, tally);
         write_page(number, check_page(number, parts, tally) + 1, parts);
         tally->writes = ++writes;
     }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use decant_lab::inquest::apart;
 use decant_lab::testbed::Options;
-use decant_lab::{chaos, qemu};
+use decant_lab::{bench, chaos, qemu};
 
 /// Runs real agents, a controller and page-checking guests on one machine. Needs root.
 #[derive(Parser)]
@@ -113,9 +113,8 @@ pub enum Command {
         /// The guest's RAM; a run needs a little over three times as much
         #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u64).range(512..=65536))]
         memory_mib: u64,
-        /// Only the cases whose names begin so, such as `hot` or `hot, 25`
-        #[arg(long, value_name = "CASE")]
-        only: Option<String>,
+        #[command(flatten)]
+        selection: bench::Selection,
         /// Also draw the results in this SVG file
         #[arg(long, value_name = "FILE")]
         plot: Option<PathBuf>,

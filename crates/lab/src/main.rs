@@ -79,9 +79,9 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = qemu::stalls::measure(memory_gib, repeats.get(), testbed.options()?)?;
             print(&report, report.wrong_pages == 0, json)
         }
-        Command::Bench { repeats, memory_mib, only, plot, json, decant } => {
+        Command::Bench { repeats, memory_mib, selection, plot, json, decant } => {
             let options = Subject { plaintext: false, decant }.options()?;
-            let results = bench::bench(memory_mib, repeats, &only.unwrap_or_default(), &options)?;
+            let results = bench::bench(memory_mib, repeats, &selection, &options)?;
             let code = print(&results, results.ok, json)?;
             plot.map(|path| std::fs::write(path, bench::plot(&results))).transpose()?;
             Ok(code)

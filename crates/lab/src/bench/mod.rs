@@ -27,8 +27,6 @@ use crate::testbed::Options;
 pub enum Mover {
     /// decant with its defaults.
     Decant,
-    /// The same without TLS, as QEMU is run.
-    DecantPlaintext,
     /// QEMU's precopy over 16 channels, with that limit on its pause in milliseconds.
     Multifd(u64),
     /// The same with auto-converge, which slows the guest's vCPUs.
@@ -50,6 +48,10 @@ pub struct Trial {
     pub gbit: Option<f64>,
     /// Who moves it.
     pub mover: Mover,
+    /// Mutual TLS, or else plain TCP.
+    pub tls: bool,
+    /// QEMU's destination allocates all its RAM as it starts. decant never does.
+    pub prealloc: bool,
     /// Whether decant may use postcopy. It may not against auto-converge, which does without.
     pub postcopy: decant_api::Postcopy,
 }
@@ -59,6 +61,8 @@ pub struct Trial {
 pub struct Sample {
     /// From the request until the source may be switched off.
     pub total_s: f64,
+    /// The part of that before copying could begin, in which the destination's QEMU starts.
+    pub start_s: f64,
     /// From the source QEMU's `STOP` event to the destination's `RESUME`.
     pub pause_ms: f64,
     /// The longest that a vCPU stood still before that.
@@ -69,8 +73,8 @@ pub struct Sample {
     pub dirty_gb_s: f64,
     /// What the source's link carried.
     pub wire_gb: f64,
-    /// Used at both ends, vCPUs left out.
-    pub cpu_s: f64,
+    /// Used at both ends for each GiB that the guest has filled, vCPUs left out.
+    pub cpu_s_per_gib: f64,
     /// Checks that the guest failed, in a sweep of every page afterwards or on the way.
     pub wrong_pages: u64,
 }
@@ -95,18 +99,45 @@ pub struct Results {
     pub rows: Vec<Row>,
 }
 
-/// Runs every trial whose case begins with `only`, `repeats` times over.
-pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Result<Results> {
-    let trials = trials(memory_mib).filter(|trial| trial.case.starts_with(only));
+/// Which rows to run, and how.
+#[derive(Debug, clap::Args)]
+pub struct Selection {
+    /// Only the cases whose names begin so, such as `hot` or `hot, 25`; may be repeated
+    #[arg(long, value_name = "CASE")]
+    only: Vec<String>,
+    /// Only the movers whose names contain this, such as `multifd` or `TLS`; may be repeated
+    #[arg(long, value_name = "TEXT")]
+    mover: Vec<String>,
+    /// Have QEMU's destination allocate its RAM as it starts, so that `start s` shows both
+    #[arg(long)]
+    prealloc: bool,
+}
+
+impl Selection {
+    fn has(&self, trial: &Trial) -> bool {
+        (self.only.is_empty() || self.only.iter().any(|case| trial.case.starts_with(case)))
+            && (self.mover.is_empty() || self.mover.iter().any(|it| trial.label().contains(it)))
+    }
+}
+
+/// Runs the selected trials, `repeats` times over.
+pub fn bench(
+    memory_mib: u64,
+    repeats: u32,
+    selection: &Selection,
+    options: &Options,
+) -> Result<Results> {
+    let trials = trials(memory_mib, selection.prealloc).filter(|trial| selection.has(trial));
     let mut rows: Vec<_> =
         trials.map(|trial| Row { trial, samples: Vec::new(), unfinished: 0 }).collect();
     anyhow::ensure!(
         !rows.is_empty(),
-        "no case begins with `{only}`: try quiet, hot, overrun or small"
+        "no row matches: cases begin with quiet, hot, reading, overrun or small, and movers are \
+         named as in `decant, TLS` or `QEMU postcopy, plain`"
     );
     for repeat in 1..=repeats {
         for row in &mut rows {
-            progress(format_args!("{repeat}/{repeats}  {}: {}", row.trial.case, row.trial.mover));
+            progress(format_args!("{repeat}/{repeats}  {}: {}", row.trial.case, row.trial.label()));
             match run_apart(&row.trial, options)? {
                 Some(sample) => row.samples.push(sample),
                 None => row.unfinished += 1,
@@ -118,27 +149,40 @@ pub fn bench(memory_mib: u64, repeats: u32, only: &str, options: &Options) -> Re
 }
 
 /// The cases are like `workloads/`, and QEMU's modes are those that suit each best.
-fn trials(memory_mib: u64) -> impl Iterator<Item = Trial> {
-    use Mover::{AutoConverge, Decant, DecantPlaintext, Multifd, Postcopy, Xbzrle};
+fn trials(memory_mib: u64, prealloc: bool) -> impl Iterator<Item = Trial> {
+    use Mover::{AutoConverge, Decant, Multifd, Postcopy, Xbzrle};
     let hot = Work::new(memory_mib, memory_mib / 4, 2.0);
     let quiet = Work { gb_s: 0.006, ..hot };
     let small = Work { write_bytes: 128, ..hot };
-    let cases: [(_, _, _, &[Mover]); 7] = [
+    let reading = Work { reads: 10, ..hot };
+    let cases: [(_, _, _, &[Mover]); 10] = [
         ("quiet, 25 Gbit", quiet, Some(25.0), &[Multifd(10)]),
         ("hot, 25 Gbit", hot, Some(25.0), &[Multifd(30), Postcopy]),
+        ("reading, 25 Gbit", reading, Some(25.0), &[Multifd(30), Postcopy]),
         ("overrun, 10 Gbit", hot, Some(10.0), &[Postcopy]),
         ("overrun, no postcopy", hot, Some(10.0), &[AutoConverge(50)]),
         ("small writes, 10 Gbit", small, Some(10.0), &[Xbzrle(300), Postcopy]),
+        ("quiet, 100 Gbit", quiet, Some(100.0), &[Multifd(10)]),
+        ("hot, 100 Gbit", hot, Some(100.0), &[Multifd(30), Postcopy]),
         ("quiet, unthrottled", quiet, None, &[Multifd(10)]),
         ("hot, unthrottled", hot, None, &[Multifd(30), Postcopy]),
     ];
-    cases.into_iter().flat_map(|(case, work, gbit, peers)| {
-        let movers = [Decant, DecantPlaintext].into_iter().chain(peers.iter().copied());
+    cases.into_iter().flat_map(move |(case, work, gbit, peers)| {
+        let movers = [Decant].into_iter().chain(peers.iter().copied());
         let postcopy = match peers {
             [AutoConverge(_)] => decant_api::Postcopy::Never,
             _ => decant_api::Postcopy::Auto,
         };
-        movers.map(move |mover| Trial { case: case.into(), work, gbit, mover, postcopy })
+        let trial = move |mover, tls| Trial {
+            case: case.into(),
+            work,
+            gbit,
+            mover,
+            tls,
+            prealloc,
+            postcopy,
+        };
+        [true, false].into_iter().flat_map(move |tls| movers.clone().map(move |it| trial(it, tls)))
     })
 }
 
@@ -160,15 +204,16 @@ impl Row {
     }
 }
 
-impl std::fmt::Display for Mover {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Decant => write!(f, "decant, TLS"),
-            Self::DecantPlaintext => write!(f, "decant, plain TCP"),
-            Self::Multifd(limit) => write!(f, "QEMU multifd, {limit} ms"),
-            Self::AutoConverge(_) => write!(f, "QEMU auto-converge"),
-            Self::Xbzrle(limit) => write!(f, "QEMU XBZRLE, {limit} ms"),
-            Self::Postcopy => write!(f, "QEMU postcopy"),
-        }
+impl Trial {
+    /// Names its mover and its transport.
+    fn label(&self) -> String {
+        let mover = match self.mover {
+            Mover::Decant => "decant".into(),
+            Mover::Multifd(limit) => format!("QEMU multifd, {limit} ms"),
+            Mover::AutoConverge(_) => "QEMU auto-converge".into(),
+            Mover::Xbzrle(limit) => format!("QEMU XBZRLE, {limit} ms"),
+            Mover::Postcopy => "QEMU postcopy".into(),
+        };
+        format!("{mover}, {}", if self.tls { "TLS" } else { "plain" })
     }
 }

@@ -4,15 +4,17 @@ use super::{Mover, Results, Row, Sample};
 
 type Figure = fn(&Sample) -> f64;
 
-const PANELS: [(&str, Figure, usize); 3] = [
+const PANELS: [(&str, Figure, usize); 5] = [
     ("time, s", |sample| sample.total_s, 2),
     ("pause, ms", |sample| sample.pause_ms, 1),
-    ("work lost by the guest, s", |sample| sample.lost_work_s, 2),
+    ("stall, ms", |sample| sample.stall_ms, 1),
+    ("lost work, s", |sample| sample.lost_work_s, 2),
+    ("CPU-s a GiB", |sample| sample.cpu_s_per_gib, 2),
 ];
 
-const LABELS_WIDTH: f64 = 290.0;
-const PANEL_WIDTH: f64 = 220.0;
-const LONGEST_BAR: f64 = 165.0;
+const LABELS_WIDTH: f64 = 330.0;
+const PANEL_WIDTH: f64 = 170.0;
+const LONGEST_BAR: f64 = 120.0;
 const ROW_HEIGHT: f64 = 20.0;
 
 /// Bars are medians, and the line from each runs to its worst run.
@@ -26,7 +28,7 @@ pub fn plot(results: &Results) -> String {
         svg += &text(10.0, y + ROW_HEIGHT, "bold", &case[0].trial.case);
         for row in case {
             y += ROW_HEIGHT;
-            svg += &text(145.0, y, "normal", &row.trial.mover.to_string());
+            svg += &text(155.0, y, "normal", &row.trial.label());
             svg.extend((0..PANELS.len()).map(|panel| bar(results, row, panel, y)));
         }
     }
@@ -53,12 +55,11 @@ fn bar(results: &Results, row: &Row, panel: usize, y: f64) -> String {
     let samples = results.rows.iter().flat_map(|row| &row.samples);
     let scale = LONGEST_BAR / samples.map(figure).fold(f64::EPSILON, f64::max);
     let (width, end, top, middle) = (median * scale, x + worst * scale, y - 11.0, y - 4.0);
-    let colour = match row.trial.mover {
-        Mover::Decant => "#8c1d40",
-        Mover::DecantPlaintext => "#c9708c",
-        Mover::Multifd(_) | Mover::AutoConverge(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
-            "#9aa3ab"
-        }
+    let colour = match (row.trial.mover, row.trial.tls) {
+        (Mover::Decant, true) => "#8c1d40",
+        (Mover::Decant, false) => "#c9708c",
+        (_, true) => "#5c666f",
+        (_, false) => "#9aa3ab",
     };
     format!(
         "<rect x='{x}' y='{top}' width='{width:.1}' height='14' fill='{colour}'/>\n\

@@ -6,10 +6,11 @@ use comfy_table::{Table, presets::ASCII_MARKDOWN};
 
 use super::{Results, Row, Sample};
 
-const HEAD: [&str; 11] = [
+const HEAD: [&str; 12] = [
     "case",
     "mover",
     "time s",
+    "start s",
     "over wire limit",
     "pause ms",
     "stall ms",
@@ -28,7 +29,7 @@ impl fmt::Display for Results {
     }
 }
 
-fn cells(row: &Row) -> [String; 11] {
+fn cells(row: &Row) -> [String; 12] {
     let show = |figure: &dyn Fn(&Sample) -> f64, digits: usize, with_worst: bool| match row
         .summary(figure)
     {
@@ -44,15 +45,16 @@ fn cells(row: &Row) -> [String; 11] {
     };
     [
         row.trial.case.clone(),
-        row.trial.mover.to_string(),
+        row.trial.label(),
         show(&|it| it.total_s, 2, true) + &unfinished,
+        show(&|it| it.start_s, 2, false),
         row.trial.gbit.map(over_limit).unwrap_or_default(),
         show(&|it| it.pause_ms, 1, true),
         show(&|it| it.stall_ms, 1, true),
         show(&|it| it.lost_work_s, 2, true),
         show(&|it| it.dirty_gb_s, 2, false),
         show(&|it| it.wire_gb, 2, false),
-        show(&|it| it.cpu_s / bytes * f64::from(1 << 30), 2, false),
+        show(&|it| it.cpu_s_per_gib, 2, true),
         row.samples.iter().map(|sample| sample.wrong_pages).sum::<u64>().to_string(),
     ]
 }

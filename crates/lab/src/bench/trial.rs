@@ -1,5 +1,6 @@
 //! One run, measured in the same way whoever moves the guest.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,16 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use decant_api::{Goals, Milestone, Phase, Postcopy};
 use decant_vmm::Monitor;
+use rustix::process::Pid;
 use serde_json::Value;
 
 use super::native::Native;
 use super::{Mover, Sample, Trial};
 use crate::clock::{self, Seconds};
 use crate::qemu::metal::{self, Mailbox};
-use crate::qemu::{Rig, poll, reached};
+use crate::qemu::{Rig, poll, poll_every, reached};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
-use crate::testbed::{Host, Options};
+use crate::testbed::{Host, Options, cpu};
 
 /// A precopy that has not paused the guest by then is taken not to converge.
 pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
@@ -24,13 +26,16 @@ pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
 /// One that slows the guest is given longer, since that takes many rounds.
 const THROTTLED_PRECOPY_TIME: Duration = Duration::from_secs(120);
 
+const PAGES_PER_GIB: f64 = (1 << 18) as f64;
+
 /// A way to move the guest from host `a` to `b`, ready to go.
 pub(super) trait Contender {
-    /// Starts the move. Returns the destination QEMU's events, from before it resumes.
+    /// Starts the destination's QEMU and the move. Returns that QEMU's events, from before it resumes.
     fn start(&mut self) -> Result<Monitor>;
 
-    /// Waits until the source may be switched off. Returns when that was, and the guest's mailbox.
-    fn finish(&mut self) -> Result<(Seconds, Mailbox)>;
+    /// Waits until the source may be switched off. Returns the time from the start of the copying
+    /// until then, and the guest's mailbox.
+    fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)>;
 
     /// The processor time that it has used so far, vCPUs left out.
     fn cpu(&self) -> Seconds;
@@ -38,13 +43,13 @@ pub(super) trait Contender {
 
 /// Call it once, in a sandbox. `None` means that the move did not converge.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
-    let (plaintext, unthrottled) = (trial.mover != Mover::Decant, trial.gbit.is_none());
+    let (plaintext, unthrottled) = (!trial.tls, trial.gbit.is_none());
     let monitor = format!("-qmp {}", listen_at(Path::new(SANDBOXED_EVENTS)));
     let hosts: [(_, &[&str]); 2] = [("a", &[&monitor]), ("b", &[&monitor])];
     let options = Options { plaintext, unthrottled, ..options };
     let rig = Rig::start(&hosts, trial.gbit.unwrap_or(1.0), options)?;
     match trial.mover {
-        Mover::Decant | Mover::DecantPlaintext => {
+        Mover::Decant => {
             let mailbox = metal::boot(&rig, trial.work)?;
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
             let goals = Goals { postcopy: trial.postcopy, ..Goals::default() };
@@ -80,19 +85,20 @@ fn measure(
     let stall_ms = source.take_longest_stall()? * 1e3;
     drop(source);
     let resumed = time_of(&destination_events.await_event(|event| event["event"] == "RESUME")?)?;
-    let (ended, destination) = contender.finish()?;
+    let (copying, destination) = contender.finish()?;
     let (cpu_s, wire_bytes) = (contender.cpu() - cpu_before, sent_bytes()? - sent_before);
 
-    clock::sleep_until(ended + 1.0);
+    clock::sleep_until(copying.end + 1.0);
     let worked = (destination.written_gb()? - written_before) / trial.work.gb_s;
     Ok(Some(Sample {
-        total_s: ended - started,
+        total_s: copying.end - started,
+        start_s: copying.start - started,
         pause_ms: (resumed - paused) * 1e3,
         stall_ms,
         lost_work_s: (clock::now() - started - worked).max(0.0),
         dirty_gb_s,
         wire_gb: wire_bytes as f64 / 1e9,
-        cpu_s,
+        cpu_s_per_gib: cpu_s / (trial.work.pages() as f64 / PAGES_PER_GIB),
         wrong_pages: destination.sweep()?,
     }))
 }
@@ -113,16 +119,21 @@ impl Contender for Decant<'_> {
         connect_to_events(self.rig.testbed.host("b"))
     }
 
-    fn finish(&mut self) -> Result<(Seconds, Mailbox)> {
+    fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)> {
         let id = self.id.expect("it was started");
         let migration = self.rig.until(id, |migration| migration.phase == Phase::Completed)?;
         let ended = reached(&migration, Milestone::Ended).context("the move has no end")?;
+        let copying = reached(&migration, Milestone::Copying).context("the move copied nothing")?;
         self.rig.settle()?;
-        Ok((ended, Mailbox::on(self.rig, "b")?))
+        Ok((copying..ended, Mailbox::on(self.rig, "b")?))
     }
 
     fn cpu(&self) -> Seconds {
-        self.rig.testbed.hosts.iter().map(|host| host.agent.cpu()).sum()
+        let agents: Seconds = self.rig.testbed.hosts.iter().map(|host| host.agent.cpu()).sum();
+        // The destination's QEMU starts and loads its devices on its main thread.
+        let processes = self.rig.testbed.host("b").processes().unwrap_or_default();
+        let qemu = processes.into_iter().find(|&pid| sandboxed_events(pid).exists());
+        agents + qemu.and_then(|pid| cpu(format!("{pid}/task/{pid}"))).unwrap_or(0.0)
     }
 }
 
@@ -134,11 +145,14 @@ pub(super) fn events_socket(host: &str) -> PathBuf {
 /// Where a QEMU that an agent launched has that monitor, under its own root directory.
 const SANDBOXED_EVENTS: &str = "/tmp/events";
 
+fn sandboxed_events(pid: Pid) -> PathBuf {
+    format!("/proc/{pid}/root{SANDBOXED_EVENTS}").into()
+}
+
 /// Connects to that monitor of a host's one QEMU, whoever launched it.
 fn connect_to_events(host: &Host) -> Result<Monitor> {
     poll("QEMU to start", || {
-        let sandboxed = |pid| PathBuf::from(format!("/proc/{pid}/root{SANDBOXED_EVENTS}"));
-        let sockets = host.processes()?.into_iter().map(sandboxed);
+        let sockets = host.processes()?.into_iter().map(sandboxed_events);
         let mut sockets = sockets.chain([events_socket(&host.name)]);
         Ok(sockets.find_map(|socket| Monitor::connect(&socket, 20 * PRECOPY_TIME).ok()))
     })
@@ -148,8 +162,9 @@ pub(super) fn listen_at(socket: &Path) -> String {
     format!("unix:{},server=on,wait=off", socket.display())
 }
 
+/// It looks every millisecond, since the wait counts against QEMU's time.
 pub(super) fn connect(socket: &Path) -> Result<Monitor> {
-    poll("QEMU to start", || Ok(Monitor::connect(socket, 20 * PRECOPY_TIME).ok()))
+    poll_every(1e-3, "QEMU to start", || Ok(Monitor::connect(socket, 20 * PRECOPY_TIME).ok()))
 }
 
 pub(super) fn time_of(event: &Value) -> Result<Seconds> {

@@ -31,6 +31,7 @@ const CPUS: u64 = 0;
 const TICKS_OF_SLACK: u64 = 5;
 const SWEEPS_ORDERED: u64 = 6;
 const PARTS: u64 = 7;
+const READS: u64 = 8;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
@@ -54,12 +55,14 @@ pub struct Work {
     pub gb_s: f64,
     /// How much of a page a write changes, besides its version: a power of two from 8 to 4096.
     pub write_bytes: u64,
+    /// How many pages it reads for each that it writes, at random over all its RAM.
+    pub reads: u64,
 }
 
 impl Work {
     /// A guest that rewrites whole pages.
     pub const fn new(memory_mib: u64, hot_mib: u64, gb_s: f64) -> Self {
-        Self { memory_mib, hot_mib, gb_s, write_bytes: PAGE_BYTES }
+        Self { memory_mib, hot_mib, gb_s, write_bytes: PAGE_BYTES, reads: 0 }
     }
 
     /// The pages that the guest fills and checks.
@@ -122,6 +125,7 @@ impl Mailbox {
             self.write(word, value)?;
         }
         self.write(PARTS, PAGE_BYTES / work.write_bytes)?;
+        self.write(READS, work.reads)?;
         self.write(CPUS, VCPUS)?;
         ensure!(self.sweep()? == 0, "the guest found wrong pages before it had moved");
         Ok(())

@@ -124,14 +124,23 @@ impl Rig {
 }
 
 /// Repeats `attempt` until it finds something.
-pub fn poll<T>(what: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+pub fn poll<T>(what: &str, attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    poll_every(0.02, what, attempt)
+}
+
+/// The same, at another interval.
+pub fn poll_every<T>(
+    interval: Seconds,
+    what: &str,
+    mut attempt: impl FnMut() -> Result<Option<T>>,
+) -> Result<T> {
     let deadline = clock::now() + PATIENCE;
     loop {
         if let Some(found) = attempt().with_context(|| format!("waiting for {what}"))? {
             return Ok(found);
         }
         ensure!(clock::now() < deadline, "timed out waiting for {what}");
-        clock::sleep_until(clock::now() + 0.02);
+        clock::sleep_until(clock::now() + interval);
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use host::{Blow, Host, Records};
 pub use link::{Flows, Heal, Link};
-pub(crate) use netns::ip;
+pub(crate) use netns::{ip, tool};
 pub use options::Options;
 pub use trust::Trust;
 

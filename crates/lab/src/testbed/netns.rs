@@ -85,7 +85,7 @@ pub fn tool(program: &str, arguments: &str, input: &str) -> Result<String> {
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command
         .spawn()
-        .with_context(|| format!("running `{program}`: install iproute2 and nftables"))?;
+        .with_context(|| format!("running `{program}`: install iproute2, nftables and openssl"))?;
     child.stdin.take().expect("it was piped").write_all(input.as_bytes())?;
     let output = child.wait_with_output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);

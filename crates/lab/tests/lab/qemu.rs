@@ -15,7 +15,7 @@ use decant_lab::qemu::metal::{self, Work};
 use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
 use decant_lab::testbed::{Host, Options};
 
-use crate::support::{BUSY, PATIENCE, fleet, options, sandboxed_on, two_hosts};
+use crate::support::{BUSY, Cores, PATIENCE, fleet, lab, options, sandboxed_on, text, two_hosts};
 
 pub const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 
@@ -253,6 +253,45 @@ fn the_kvm_guest_notices_one_stale_page() {
         assert!(mailbox.sweep()? > 0);
         Ok(())
     });
+}
+
+#[test]
+fn the_reading_guest_checks_pages_that_it_never_writes() {
+    in_sandbox(|options| {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options)?;
+        if !has_kvm(&rig) {
+            return Ok(());
+        }
+        let mailbox = metal::boot(&rig, Work { reads: 10, ..Work::new(64, 2, 0.1) })?;
+        let ram = File::options().read(true).write(true).open(rig.ram("a")?)?;
+        let mut cold = vec![0; 8 << 20];
+        ram.read_exact_at(&mut cold, 32 << 20)?;
+        ram.write_all_at(&vec![0; cold.len()], 32 << 20)?;
+        let enough_gb = mailbox.written_gb()? + 0.001;
+        poll("the guest to work", || Ok((mailbox.written_gb()? > enough_gb).then_some(())))?;
+        // The sweep itself finds nothing wrong.
+        ram.write_all_at(&cold, 32 << 20)?;
+        assert!(mailbox.sweep()? > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_benchmark_moves_its_guest_with_decant_and_with_qemu_under_tls() {
+    let _cores = Cores::take(8);
+    let rows = ["--only", "reading", "--mover", "decant, TLS", "--mover", "postcopy, TLS"];
+    let mut bench = lab(&["bench", "--json", "--repeats", "1", "--memory-mib", "512"]);
+    let output = bench.args(rows).output().unwrap();
+    if !Path::new("/dev/kvm").exists() {
+        return assert!(text(&output).contains("no KVM"), "{}", text(&output));
+    }
+    assert!(output.status.success(), "{}", text(&output));
+    let results: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    for row in [&results["rows"][0], &results["rows"][1]] {
+        let figure = |key| row["samples"][0][key].as_f64().unwrap();
+        assert!(0.0 < figure("start_s") && figure("start_s") < figure("total_s"), "{row}");
+        assert!(figure("stall_ms") > 0.0 && figure("cpu_s_per_gib") > 0.0, "{row}");
+    }
 }
 
 /// As if write tracking had missed KVM's own writes since the guest booted.
