@@ -44,8 +44,8 @@ Another run in five has a guest that must be throttled, which used to take `--th
 | --- | --- | --- | --- | --- |
 | a9b7608 | 2102 | 100 | 22 | Two runs failed: a VM was lost as in A1, and a postcopy crawled for 31 s as in A5. |
 
-We expected more of the 20 network runs to fail. Slowing their links from 0.5 to 0.3 Gbit/s, in case faults came after the postcopy had ended, changed nothing: two of
-these 100 runs failed before as well. So the fleet files remain the sure test of each known bug.
+We expected more of the 20 network runs to fail. Slowing their links from 0.5 to 0.3 Gbit/s, in case faults came after the postcopy had ended, did not help: three of
+these 100 runs failed before. So the fleet files remain the sure test of each known bug.
 
 ## What chaos found earlier
 

@@ -33,12 +33,16 @@ pub struct Recipe {
     /// Give every run, not one in five, a VM that has to be throttled, and faults that strike meanwhile
     #[arg(long)]
     pub throttled: bool,
+    /// Give every run, not one in five, a long postcopy and faults of the network alone
+    #[arg(long, conflicts_with = "throttled")]
+    pub network: bool,
 }
 
 impl Recipe {
     fn arguments(self) -> Vec<String> {
-        let throttled = self.throttled.then(|| "--throttled".into());
-        ["--seed".into(), self.seed.to_string()].into_iter().chain(throttled).collect()
+        let flags = [(self.throttled, "--throttled"), (self.network, "--network")];
+        let flags = flags.into_iter().filter(|flag| flag.0).map(|flag| flag.1.into());
+        ["--seed".into(), self.seed.to_string()].into_iter().chain(flags).collect()
     }
 }
 
@@ -103,7 +107,11 @@ pub fn chaos(recipe: Recipe, runs: Range<u64>, jobs: usize, options: &Options) -
 
 /// Carries out one run, in the caller's sandbox.
 pub fn run_one(recipe: Recipe, run: u64, options: Options) -> Result<Report> {
-    let draw = if recipe.throttled { draw::throttled_fleet } else { draw::fleet };
+    let draw = match recipe {
+        Recipe { throttled: true, .. } => draw::throttled_fleet,
+        Recipe { network: true, .. } => draw::network_fleet,
+        _ => draw::fleet,
+    };
     let fleet = draw(recipe.seed, run);
     fs::write(options.logs.join("_fleet.txt"), format!("{fleet:#?}"))?;
     // Nothing is timed here, and many guests share the cores.

@@ -6,6 +6,8 @@ use decant_api::{Goals, Postcopy};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+pub use network::network_fleet;
+
 use crate::clock::Seconds;
 use crate::draw::{self, Generator};
 use crate::guest::Step;
@@ -24,7 +26,7 @@ const PAST_THE_GRACE: Seconds = GRACE + 2.0;
 pub fn fleet(seed: u64, run: u64) -> Fleet {
     match draw::hash([seed, run]) % 5 {
         0 => throttled_fleet(seed, run),
-        1 => network::fleet(Dice(draw::generator([seed, run]))),
+        1 => network_fleet(seed, run),
         _ => mixed_fleet(seed, run),
     }
 }

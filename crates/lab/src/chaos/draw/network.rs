@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 
 use super::Dice;
 use crate::clock::Seconds;
+use crate::draw;
 use crate::workload::Kind::{self, AgentCrash, Cut, DropLarge, Freeze, NoConnect, Reset};
 use crate::workload::{Channel, Connection, Fault, Fleet, Group, Guest, Host, Target, Trigger, Vm};
 
@@ -19,7 +20,8 @@ const GRACE: Seconds = 8.0;
 const THROUGHOUT: Seconds = 30.0;
 const VM: &str = "vm0";
 
-pub fn fleet(mut dice: Dice) -> Fleet {
+pub fn network_fleet(seed: u64, run: u64) -> Fleet {
+    let mut dice = Dice(draw::generator([seed, run]));
     let mut host = |name| {
         let delay_ms = dice.pick([0.0, 0.0, 2.0, 20.0]);
         Host { link_gbit: 0.3, delay_ms, ..Host::new(name, 1024) }
