@@ -43,9 +43,16 @@ Another run in five has a guest that must be throttled, which used to take `--th
 | engine | seed | runs | throttled VMs | result |
 | --- | --- | --- | --- | --- |
 | a9b7608 | 2102 | 100 | 22 | Two runs failed: a VM was lost as in A1, and a postcopy crawled for 31 s as in A5. |
+| `b800098`, which closes a connection only once its replacement has delivered | 880417 | 150 | 32 | No violation, no hang. |
+| The same, with `--network` | 553901 | 120 | 0 | No violation, no hang. |
+| `f68e9ab`, with `--throttled` | 730155 | 30 | 26 | No violation, no hang. |
 
 We expected more of the 20 network runs to fail. Slowing their links from 0.5 to 0.3 Gbit/s, in case faults came after the postcopy had ended, did not help: three of
 these 100 runs failed before. So the fleet files remain the sure test of each known bug.
+
+Chaos slows a connection for 1 s at most. Files that slowed some for 45 s or more found two faults of `b800098` that it cannot draw. With every bulk stream at 1% of
+the link, a postcopy crawls for as long as that lasts while the control and urgent connections idle, as at a9b7608. And with those two at 100 kbit/s, a guest
+waited up to 13 s for a page beside a healthy stream. Neither lost a VM.
 
 ## What chaos found earlier
 
