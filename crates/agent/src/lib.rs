@@ -97,6 +97,13 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         tracing::warn!("{warning}");
     }
     raise_descriptor_limit();
+    if let Err(error) = decant_memory::lock_own_memory() {
+        tracing::warn!(
+            %error,
+            "cannot lock the agent's memory, so moves may stall if this host swaps; \
+             give the agent CAP_IPC_LOCK"
+        );
+    }
     let files = Files::open(&config.state_dir, &config.memory_dir)?;
     let listener = TcpListener::bind(config.listen)
         .await

@@ -151,6 +151,21 @@ async fn a_vmm_is_told_its_migration_and_epoch() {
 }
 
 #[tokio::test]
+async fn an_agent_that_may_not_lock_its_memory_warns_and_takes_a_vm() {
+    let ([a, mut b], _certs) = hosts(["a", "b"]).await;
+    b.restart_under(&["prlimit", "--memlock=65536", "setpriv", "--bounding-set=-ipc_lock"]).await;
+    let has_warned = |host: &Host| {
+        fs::read_to_string(host.path("log")).unwrap().contains("cannot lock the agent's memory")
+    };
+    assert_eq!([&a, &b].map(has_warned), [false, true]);
+
+    let outgoing = plan(1, &a.api.start_vm(&spec("vm", 8)).await.unwrap(), &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    b.report_when(|report| states(report) == [VmState::Running]).await;
+}
+
+#[tokio::test]
 async fn only_the_end_of_a_vmms_log_is_kept() {
     let ([host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();

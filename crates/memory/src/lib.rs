@@ -10,6 +10,7 @@
 mod cachestat;
 mod check;
 mod final_bits;
+mod lock;
 mod mapping;
 mod procfs;
 mod ram;
@@ -24,6 +25,7 @@ use std::path::PathBuf;
 
 pub use check::{check_host, check_kernel, check_memory_dir};
 pub use final_bits::FinalBits;
+pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use ram::Ram;
 pub use realtime::make_thread_realtime;

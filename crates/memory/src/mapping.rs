@@ -79,6 +79,12 @@ impl Mapping {
         Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxPopulateWrite) }?)
     }
 
+    /// Lets the kernel swap these pages, even if the process has called `mlockall`.
+    pub(crate) fn unlock(&self) -> io::Result<()> {
+        // SAFETY: this is the range that `new` mapped, and the call changes no contents.
+        Ok(unsafe { mm::munlock(self.base.as_ptr().cast(), self.len) }?)
+    }
+
     fn pointer(&self, offset: usize, len: usize) -> *mut u8 {
         assert!(offset <= self.len && len <= self.len - offset, "access outside the mapping");
         self.base.as_ptr().wrapping_add(offset)

@@ -30,6 +30,7 @@ impl Ram {
         let open = || {
             let file = File::options().read(true).write(true).open(path)?;
             let mapping = Mapping::new(&file)?;
+            mapping.unlock()?;
             match Page::try_from(mapping.size() / PAGE_BYTES) {
                 Ok(pages) if mapping.size() % PAGE_BYTES == 0 => {
                     Ok(Self { file, mapping: Guarded::new(mapping), all: Span::new(0, pages) })

@@ -150,6 +150,15 @@ impl Host {
         self.report_when(|_| true).await
     }
 
+    /// Restarts the agent through `wrapper`, a command that ends by executing its arguments.
+    pub async fn restart_under(&mut self, wrapper: &[&str]) {
+        self.kill_agent();
+        let (agent, mut command) = (self.agent_command(), Command::new(wrapper[0]));
+        command.args(&wrapper[1..]).arg(agent.get_program()).args(agent.get_args());
+        self.agent = Some(command.env(CONFIG, self.path("config")).spawn().unwrap());
+        self.report_when(|_| true).await;
+    }
+
     pub async fn report_when(&self, condition: impl Fn(&Report) -> bool) -> Report {
         until(async || self.api.report().await.ok().filter(&condition)).await
     }

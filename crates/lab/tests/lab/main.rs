@@ -17,5 +17,6 @@ mod rollout;
 mod sabotage;
 mod stores;
 mod support;
+mod swap;
 mod throttle;
 mod workloads;

@@ -1,8 +1,10 @@
 //! Tracking and staging while the kernel swaps and migrates pages, on Debian's own kernel.
 
-use decant_memory::{HUGE_PAGE_BYTES, PAGE_BYTES};
+use decant_memory::{HUGE_PAGE_BYTES, PAGE_BYTES, Ram};
 use decant_nested::kernel::{self, Cgroup, Migrator};
 use decant_protocol::{CHUNK_PAGES, Span};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use crate::guest::{ALL, Guest, chunk};
 
@@ -34,6 +36,24 @@ fn a_page_in_mid_migration_is_no_hole() {
                 assert!(!guest.ram.is_hole(chunk(1)).unwrap());
             }
         });
+    });
+}
+
+/// With such a limit `mlockall` succeeds, and then a guest larger than the limit cannot be mapped.
+#[test]
+fn memory_is_not_locked_under_a_limit_that_binds() {
+    decant_nested::test("", || {
+        let limit = Rlimit { current: Some(4 << 30), maximum: Some(4 << 30) };
+        setrlimit(Resource::Memlock, limit).unwrap();
+        let mut sets = capabilities(None).unwrap();
+        sets.effective.remove(CapabilitySet::IPC_LOCK);
+        set_capabilities(None, sets).unwrap();
+
+        let locked = decant_memory::lock_own_memory();
+        let large = tempfile::NamedTempFile::new().unwrap();
+        large.as_file().set_len(8 << 30).unwrap();
+        Ram::open(large.path()).unwrap();
+        assert!(locked.is_err() && getrlimit(Resource::Memlock) == limit);
     });
 }
 
