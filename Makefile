@@ -7,7 +7,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench build demo package try-package test sabotage fuzz inquest paging openapi lint packages test-packages rust
+.PHONY: bench microbench build demo package try-package test sabotage fuzz inquest paging openapi lint packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -27,6 +27,11 @@ try-package: package
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot', see docs/bench.md.
 bench: build test-packages
 	$(SUDO) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
+
+# Each step of the page path on one core, in a minute. For some only: make microbench BENCH=deltas
+microbench: rust
+	cargo bench --locked -p decant-engine --bench page_path \
+		--config 'target."cfg(all())".runner = "$(SUDO) $(CURDIR)/scripts/with-huge-tmpfs"' -- $(BENCH)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint sabotage

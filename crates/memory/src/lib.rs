@@ -10,8 +10,11 @@
 mod cachestat;
 mod check;
 mod final_bits;
+mod hashers;
 mod lock;
 mod mapping;
+#[cfg(target_arch = "x86_64")]
+mod polyval;
 mod procfs;
 mod ram;
 mod realtime;
@@ -25,6 +28,7 @@ use std::path::PathBuf;
 
 pub use check::{check_host, check_kernel, check_memory_dir};
 pub use final_bits::FinalBits;
+pub use hashers::{fastest_hasher, hashers};
 pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use ram::Ram;

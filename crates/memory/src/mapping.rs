@@ -11,6 +11,8 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
+const CACHE_LINE_BYTES: usize = 64;
+
 /// A whole file, mapped shared for reading and writing.
 #[derive(Debug)]
 pub struct Mapping {
@@ -49,6 +51,14 @@ impl Mapping {
         let from = self.pointer(offset, into.len());
         // SAFETY: `from` is in bounds, and `into` cannot overlap memory that no slice points into.
         unsafe { ptr::copy_nonoverlapping(from, into.as_mut_ptr(), into.len()) }
+    }
+
+    /// Starts loading bytes into the cache. It never faults, so it fills no hole.
+    pub fn prefetch(&self, bytes: Range<usize>) {
+        let start = self.pointer(bytes.start, bytes.len());
+        for offset in (0..bytes.len()).step_by(CACHE_LINE_BYTES) {
+            prefetch_line(start.wrapping_add(offset));
+        }
     }
 
     /// Copies bytes in.
@@ -90,6 +100,16 @@ impl Mapping {
         self.base.as_ptr().wrapping_add(offset)
     }
 }
+
+#[cfg(target_arch = "x86_64")]
+fn prefetch_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch is only a hint, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const u8) {}
 
 impl Drop for Mapping {
     fn drop(&mut self) {

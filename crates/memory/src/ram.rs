@@ -52,6 +52,12 @@ impl Ram {
         self.mapping.access(|mapping| mapping.read(span.bytes().start, into));
     }
 
+    /// Starts loading a page into the cache, for a [`read`](Self::read) that follows soon. It does
+    /// nothing for a hole, or for a page that this mapping has never touched.
+    pub fn prefetch(&self, page: Page) {
+        self.mapping.access(|mapping| mapping.prefetch(Span::page(page).bytes()));
+    }
+
     /// Copies pages out with a system call, which is slower but fills no hole.
     pub fn read_sparse(&self, span: Span, into: &mut [u8]) {
         assert_eq!(into.len(), span.bytes().len());

@@ -9,6 +9,8 @@
 //! in one half of the key, and the digest is a polynomial of those 16 hashes in the other half. So two
 //! different pages, however the guest chose them, share a digest with a chance of at most 2^-123.
 
+use std::slice;
+
 use decant_sabotage::Sabotage;
 use polyval::Polyval;
 use polyval::universal_hash::{Reset, UniversalHash};
@@ -26,20 +28,38 @@ pub const BLOCK_BYTES: usize = 256;
 /// Blocks in a page.
 pub const BLOCKS: usize = PAGE_BYTES / BLOCK_BYTES;
 
+// The hashes of a page's blocks make exactly one block, whose hash is the page's digest.
+const _: () = assert!(BLOCKS * size_of::<Digest>() == BLOCK_BYTES);
+
 /// Random bytes, which the source draws for each attempt and which no guest may learn.
 pub type Key = [u8; 32];
 
 /// The keyed hash of a block, or of a whole page.
 pub type Digest = [u8; 16];
 
+/// The contents of a block.
+pub type Block = [u8; BLOCK_BYTES];
+
+/// One half of a [`Key`].
+pub type PolyvalKey = [u8; 16];
+
+/// POLYVAL under one key. `decant-memory` has faster ones than [`PortablePolyval`], for some CPUs.
+pub trait BlockHash: Send + Sync {
+    /// Hashes each block on its own, into the digest with the same index.
+    fn hash(&self, blocks: &[Block], digests: &mut [Digest]);
+}
+
+/// The `polyval` crate's POLYVAL, which runs on any CPU.
+pub struct PortablePolyval(Polyval);
+
 /// Hashes pages under one key.
-#[derive(Clone)]
 pub struct Hasher {
-    block: Polyval,
-    page: Polyval,
+    block: Box<dyn BlockHash>,
+    page: Box<dyn BlockHash>,
 }
 
 /// The hashes of one copy of a page.
+#[derive(Debug, PartialEq, Eq)]
 pub struct Hashes {
     blocks: [Digest; BLOCKS],
     page: Digest,
@@ -76,17 +96,40 @@ pub enum Mismatch {
     Digest,
 }
 
+impl PortablePolyval {
+    /// POLYVAL under `key`.
+    pub fn new(key: &PolyvalKey) -> Self {
+        Self(Polyval::new(key.into()))
+    }
+}
+
+impl BlockHash for PortablePolyval {
+    fn hash(&self, blocks: &[Block], digests: &mut [Digest]) {
+        let mut polyval = self.0.clone();
+        for (block, digest) in blocks.iter().zip(digests) {
+            polyval.update_padded(block);
+            *digest = polyval.clone().finalize().into();
+            polyval.reset();
+        }
+    }
+}
+
 impl Hasher {
-    /// A hasher for `key`.
+    /// A portable hasher for `key`. The engine uses `decant_memory::fastest_hasher`.
     pub fn new(key: &Key) -> Self {
-        let half = |index: usize| Polyval::new(&key.as_chunks::<16>().0[index].into());
+        Self::with(key, PortablePolyval::new)
+    }
+
+    /// A hasher for `key` that uses another implementation of POLYVAL.
+    pub fn with<P: BlockHash + 'static>(key: &Key, polyval: impl Fn(&PolyvalKey) -> P) -> Self {
+        let half = |index: usize| Box::new(polyval(&key.as_chunks().0[index]));
         Self { block: half(0), page: half(1) }
     }
 
     /// Hashes a copy. It must be the very bytes that are sent, and never the guest's live page.
     pub fn hash(&self, copy: &[u8; PAGE_BYTES]) -> Hashes {
-        let (mut polyval, blocks) = (self.block.clone(), copy.as_chunks::<BLOCK_BYTES>().0);
-        let blocks = std::array::from_fn(|index| digest(&mut polyval, &blocks[index]));
+        let mut blocks = [Digest::default(); BLOCKS];
+        self.block.hash(copy.as_chunks().0, &mut blocks);
         Hashes { page: self.page_digest(&blocks), blocks }
     }
 
@@ -103,10 +146,9 @@ impl Hasher {
         if is_checked && !is_right_base {
             return Err(Mismatch::Base);
         }
-        let mut polyval = self.block.clone();
         for (index, block) in delta.changed().zip(blocks.as_chunks::<BLOCK_BYTES>().0) {
             copy.as_chunks_mut().0[index] = *block;
-            hashes.blocks[index] = digest(&mut polyval, block);
+            self.block.hash(slice::from_ref(block), &mut hashes.blocks[index..=index]);
         }
         if is_checked && self.page_digest(&hashes.blocks) != delta.digest {
             return Err(Mismatch::Digest);
@@ -115,15 +157,10 @@ impl Hasher {
     }
 
     fn page_digest(&self, blocks: &[Digest; BLOCKS]) -> Digest {
-        digest(&mut self.page.clone(), blocks.as_flattened())
+        let mut digest = Digest::default();
+        self.page.hash(blocks.as_flattened().as_chunks().0, slice::from_mut(&mut digest));
+        digest
     }
-}
-
-fn digest(polyval: &mut Polyval, bytes: &[u8]) -> Digest {
-    polyval.update_padded(bytes);
-    let digest = polyval.clone().finalize().into();
-    polyval.reset();
-    digest
 }
 
 impl Hashes {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use decant_memory::{Error as MemoryError, FinalBits, GuestView, Ram};
-use decant_protocol::Span;
+use decant_protocol::{Page, Span};
 
 use super::stage::Memory;
 use crate::{Error, Guest};
@@ -48,6 +48,10 @@ impl Memory for GuestMemory {
 
     fn read(&self, span: Span, into: &mut [u8]) {
         self.ram.read(span, into);
+    }
+
+    fn prefetch(&self, page: Page) {
+        self.ram.prefetch(page);
     }
 
     fn write(&self, span: Span, contents: &[u8]) {

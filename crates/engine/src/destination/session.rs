@@ -89,7 +89,7 @@ impl Session {
                 link: arrival.link.clone(),
                 arrival: Arc::downgrade(arrival),
                 can_fail_over: hello.format.features().contains(FAILOVER),
-                hasher: hello.delta_key.as_ref().map(Hasher::new),
+                hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
                 telling: false.into(),
                 lanes: Mutex::default(),
                 emptied: Condvar::new(),

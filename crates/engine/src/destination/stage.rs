@@ -28,6 +28,8 @@ pub trait Memory {
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
     /// Copies pages out.
     fn read(&self, span: Span, into: &mut [u8]);
+    /// A hint that `page` will be read soon.
+    fn prefetch(&self, _page: Page) {}
     /// Copies pages in.
     fn write(&self, span: Span, contents: &[u8]);
     /// Stores zeros.
@@ -145,7 +147,8 @@ impl<M: Memory> Stage<M> {
             self.place_run(run, round, contents, placed)?;
         }
         let mut copy = [0; PAGE_BYTES];
-        for (page, delta, blocks) in pages.deltas() {
+        let mut deltas = pages.deltas().peekable();
+        while let Some((page, delta, blocks)) = deltas.next() {
             let hasher = hasher.ok_or(Malformed::Invalid("deltas were not agreed"))?;
             let span = Span::page(page);
             match self.base(page, round) {
@@ -155,6 +158,9 @@ impl<M: Memory> Stage<M> {
                     // Without the lock, so that streams hash side by side. If another writes the
                     // page meanwhile, the torn copy fails the delta's checks.
                     self.memory.read(span, &mut copy);
+                    if let Some(&(next, ..)) = deltas.peek() {
+                        self.memory.prefetch(next);
+                    }
                     match hasher.patch(&mut copy, delta, blocks) {
                         Ok(()) => {
                             self.place_run(Run { span, fill: Fill::Data }, round, &copy, placed)?

@@ -47,10 +47,18 @@ impl Reader {
     /// Reads a batch into a frame's body, with deltas if there is an encoder.
     pub fn read(&self, batch: &Batch, body: &mut Builder, encoder: Option<&Encoder>) {
         body.clear();
+        // Each page is fetched into the cache while the one before it is hashed.
+        let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
+        let mut next_pages = data.flat_map(|run| run.span.pages()).skip(1);
         for &run in &batch.runs {
             if run.fill == Fill::Data {
                 for page in run.span.split(1) {
-                    let copy = |into: &mut [u8]| self.read_page(page, into);
+                    let copy = |into: &mut [u8]| {
+                        self.read_page(page, into);
+                        if let Some(next) = next_pages.next() {
+                            self.ram.prefetch(next);
+                        }
+                    };
                     body.page_or_delta(page, self.elide_zeros, copy, |copy| {
                         encoder?.encode(batch, page.start, copy)
                     });
