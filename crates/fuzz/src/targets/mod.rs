@@ -15,7 +15,8 @@ mod handshake;
 mod message;
 mod pages;
 mod stage;
+mod tls;
 
 /// Every target.
 pub const TARGETS: &[Target] =
-    targets![attach, compression, deltas, frame, handover, handshake, message, pages, stage];
+    targets![attach, compression, deltas, frame, handover, handshake, message, pages, stage, tls];
