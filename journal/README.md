@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
+- [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
@@ -18,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The baseline](baseline.md) that later versions are measured against.
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
+- [Cheaper deltas](wide-hash.md): wide POLYVAL, prefetching, and the page path's micro-benchmarks.
 - [A goal for the brownout](brownout-goal.md): telling a guest that converges from one that cannot.
 - [The last scan](last-scan.md), in the pause or after it.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).

@@ -36,3 +36,12 @@ To see that each target can find something, we planted one bug for each and ran 
 
 The attach protocol had a `decode` that only tests called. The `read` that agents call allocated the claimed length, up to 64 MiB, before any of the body
 came. `decode` is gone, and `read` grows with what arrives.
+
+## TLS records, against rustls
+
+The `tls` target came later. It seals and opens each record twice under one key, with the engine's code and with rustls's cipher, and compares. The input is
+the plaintext, since a fuzzer could never forge a tag. It has run on 5 million random changes to its seeds, and not yet under libFuzzer.
+
+The 20,000 changes of `make test` find each of five planted bugs: a nonce that is used again, padding that is kept, a header that is not authenticated,
+a handshake message taken for data, and an alert's two bytes swapped. They also find one real difference. The engine bounds a record but not its plaintext,
+so it takes up to 239 bytes more than RFC 8446 allows. That fits the reader's buffers and needs the key, and the target names it as known.

@@ -68,3 +68,9 @@ The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine,
 | --- | --- | --- | --- |
 | A13 | The tests shared one process, so they ran four at a time, which hid A3. | [A process for each](engine-tests.md). | It is a fault of the tests, so no test shows it. Those that were wrong under load [were replaced](engine-tests.md#tests-that-were-replaced). |
 | D6 | The tests passed with deliberate bugs that corrupt memory. | New tests, in `tracking.rs` and `deltas.rs`. | They pass on a9b7608, which is right. [Each deliberate bug fails one](engine-tests.md#deliberate-bugs). |
+
+## A host that swaps
+
+| ID | what went wrong | fix | test, and how it fails on a9b7608 |
+| --- | --- | --- | --- |
+| `make paging` | A move failed after 10 s without a page. The agents were seen to wait for their own swapped memory. | [The agent locks its own memory](locked-memory.md), and never guest RAM. | `lab/tests/lab/swap.rs`: `swap_takes_guest_ram_in_mid_move_and_none_of_the_agents_memory` (18,328 KiB of the agent in swap). For a host that refuses: `agent/tests/agent.rs`: `an_agent_that_may_not_lock_its_memory_warns_and_takes_a_vm`; `memory/tests/traps/paging.rs`: `memory_is_not_locked_under_a_limit_that_binds`. |

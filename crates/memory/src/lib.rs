@@ -4,7 +4,8 @@
 //! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them
 //! from outside, through the [`GuestView`].
 //!
-//! The two system calls that throttling a guest needs are here too, because they are `unsafe`.
+//! Real-time scheduling, the locking of the agent's own memory and the SIMD hash for deltas are here
+//! too, because they are `unsafe`.
 #![allow(unsafe_code)]
 
 mod cachestat;

@@ -1,0 +1,56 @@
+# An agent on a host that swaps
+
+## The problem
+
+`make paging` swaps, migrates and compacts the hosts' memory without a break, and the agents are in the same cgroup as their guests. A reviewer
+saw one of three runs of its huge-page test fail at a9b7608, because no page arrived for 10 s. In slow moments of another run, the agents waited for
+their own swapped heap and for their mmap lock. On a real host, a guest in postcopy would wait with them.
+
+## Locking
+
+The agent calls `mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)` at its start, and `munlock` on each mapping of guest RAM before it touches a page of it.
+
+| option | |
+| --- | --- |
+| A cgroup with `memory.swap.max=0` | Not built. It needs a cgroup that the agent may not have, the guest RAM that a destination allocates would be charged to it, and code could still be dropped. |
+| `mlockall` without `MCL_ONFAULT` | Not built. It would fill each 2 MiB stack, and every hole in guest RAM as soon as that is mapped. |
+| `mlock` on chosen buffers | Not built. One swapped page of any stack or queue stalls a thread as well. |
+| **`mlockall` on fault** | Kept. `agent_peak_mib` is unchanged. |
+
+`RLIMIT_MEMLOCK` is a trap. Under a limit that is large but finite, `mlockall` succeeds, and every later `mmap` counts against the limit, so a large guest
+could not be mapped at all. The agent therefore locks only if no limit binds it, and otherwise warns. The packaged unit runs as root, whose `CAP_IPC_LOCK`
+lifts the limit. We did not add `LimitMEMLOCK=infinity`, because the VMMs would inherit it.
+
+## A locked heap must still shrink
+
+jemalloc returns free memory with `MADV_DONTNEED`, which the kernel refuses for locked pages. With the lock alone, `twenty_moves_leak_nothing` fails: each
+agent's heap grows from about 33 MiB to about 70. We built two cures. Medians of 21 moves of a 512 MiB `oltp`, in turn, on a busy machine:
+
+| | downtime, ms (quartiles) | `agent_peak_mib` | wire ratio |
+| --- | --- | --- | --- |
+| a9b7608, not locked | 2.8 (2.6 to 3.4) | 46.5 | 1.12 |
+| jemalloc's `retain:false`, which frees with `munmap` | 4.6 (4.4 to 5.2) | 58.5 | 1.17 |
+| **Replace `madvise`, and pass `MADV_DONTNEED_LOCKED`** | 2.7 (2.5 to 3.2) | 46.5 | 1.12 |
+
+We expected the documented option to cost nothing, and it passed every test. But with it each growth of the heap is an `mmap`, which is our guess at the
+longer downtime. Replacing a function of the C library is less pretty, but leaves the allocator's behaviour exactly as it was. jemalloc's extent hooks
+could do the same, but would have to be set on each of its arenas, of which there are four for each core.
+
+## The mmap lock
+
+We sampled the kernel stacks of the agents' blocked threads every 0.3 s, through one run of the huge-page test each, side by side. Both runs passed.
+The locked agent was the one with `retain:false`, which takes the mmap lock more often than the one that we kept.
+
+| threads waited for | a9b7608: seconds in all; longest | locked |
+| --- | --- | --- |
+| The agent's own memory, in swap | 22; 0.6 | **never seen** |
+| The agent's mmap lock | 17; 1.2 | 16; 0.3 |
+| A page that was being migrated | 13; 0.7 | 10; 0.8 |
+| Guest RAM, in swap | 55; 1.3 | 57; 2.0 |
+| The whole test | 273 | 237 |
+
+A new thread's `mmap` still queues behind `MADV_POPULATE_WRITE`, but no such wait lasted from one sample to the next, so we left it. Neither way round it
+is simple. `fallocate` takes the inode's lock, which a VMM can hold. A plain store takes no mmap lock, but on a full tmpfs it raises `SIGBUS`, where a move
+should wait for room.
+
+We never saw the 10 s stall ourselves, so we cannot say that swapped heap caused it. We can say that this wait is gone.
