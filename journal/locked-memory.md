@@ -29,7 +29,7 @@ agent's heap grows from about 33 MiB to about 70. We built two cures. Medians of
 | | downtime, ms (quartiles) | `agent_peak_mib` | wire ratio |
 | --- | --- | --- | --- |
 | a9b7608, not locked | 2.8 (2.6 to 3.4) | 46.5 | 1.12 |
-| jemalloc's `retain:false`, which frees with `munmap` | 4.6 (4.4 to 5.2) | 58.5 | 1.17 |
+| jemalloc's `retain:false`, which frees with `munmap` (built in bbfa971, removed in 9658987) | 4.6 (4.4 to 5.2) | 58.5 | 1.17 |
 | **Replace `madvise`, and pass `MADV_DONTNEED_LOCKED`** | 2.7 (2.5 to 3.2) | 46.5 | 1.12 |
 
 We expected the documented option to cost nothing, and it passed every test. But with it each growth of the heap is an `mmap`, which is our guess at the
