@@ -50,6 +50,10 @@ Another run in five has a guest that must be throttled, which used to take `--th
 We expected more of the 20 network runs to fail. Slowing their links from 0.5 to 0.3 Gbit/s, in case faults came after the postcopy had ended, did not help: three of
 these 100 runs failed before. So the fleet files remain the sure test of each known bug.
 
+Those clean runs did not show that the engine was right. Run 31 of seed 1 passed once and then lost its VM, and did so again in 10 of 40 replays on a busy machine. Only its
+urgent connection carries large packets, and a cut of 3.4 s stalls them all. Traces showed two causes. The destination closed the old urgent connection as soon as a
+replacement greeted it. And the old control connection was trusted again for a pong whose ping had gone before its stuck batch, and became the only carrier.
+
 Chaos slows a connection for 1 s at most. Files that slowed some for 45 s or more found two faults of `b800098` that it cannot draw. With every bulk stream at 1% of
 the link, a postcopy crawls for as long as that lasts while the control and urgent connections idle, as at a9b7608. And with those two at 100 kbit/s, a guest
 waited up to 13 s for a page beside a healthy stream. Neither lost a VM.
