@@ -32,3 +32,31 @@ With a process each, the tests were then run 32 at a time beside 30 busy loops o
 | `a_guest_does_not_wait_for_the_bulk_streams…`, in 2 runs of 3 | It held batches on every connection. Retransmissions now reach the control connection after 600 ms, so it blocked the last way that the fetch's answer had. A guest that faulted 300 ms late showed it on an idle machine. | A batch on the control connection is held back without blocking what follows. The page can still come only as an answer. |
 | `a_new_session_pings_without_waiting…`, in 3 of 8 | If the verdicts overtook the commit in the tap, the guest was whole and the move completed after 6 pings. | The cut starts at the commit or the first verdict. |
 | `a_leaving_guest_that_truncates…`, in 1 of 3 | Scans and round trips alone took 88 ms, so the default pause of 50 ms could not be met, and the engine rightly said so. | A test's pause goal is 5 s unless it sets its own. |
+
+After that, ten runs under the same load passed all 101 tests.
+
+## Deliberate bugs
+
+**The problem.** A review put bugs into the page path, and the tests passed with most. No test had a write that tracking cannot see, or a guest busy enough for rounds to follow without a gap.
+
+The new tests know the engine only by the wire and the guest. The guest writes when it sees a copy of a page go by, so load does not change the order, and it never writes that page again, which would
+cover up a loss. Each bug was put in by hand and is not kept, since it belongs to code that will change. Each test was run ten times with its bug, and failed ten times.
+
+| bug | the test that fails |
+| --- | --- |
+| Pages are queued before the wait for the disks | `a_page_is_read_only_after_the_disk_has_finished_writing_it` |
+| Only a scan's last group of chunks can call for that wait | The same |
+| A panic whenever a round follows without a gap | `rounds_that_follow_without_a_gap_lose_no_write` |
+| Such a round keeps the number of the one before | The same |
+| Such a round starts with a scan under way | The same |
+| Holes are found before tracking starts | `a_hole_that_is_filled_while_tracking_starts_arrives` |
+| The key for deltas is a constant | `each_attempt_has_its_own_key_for_deltas` |
+| A late copy overwrites a newer one | `a_round_5_copy_held_back_until_round_6_was_sent_does_not_win` |
+
+**What failed.**
+
+- A round that starts with a scan under way had never been shown to corrupt, and the first test missed it in 10 runs of 10. A log showed why: the chunk's second scan came before its first read.
+  It takes a chunk that is last in both rounds, a full link, and a wait for the disks that drains the queue. With waits of 2, 10 and 40 ms the test caught it in 1 of 10, 17 of 18 and 0 of 6 runs, at various
+  rates. So it waits 10 ms, and moves the guest at two rates. That bug and the one of holes are races, so catching them is likely, not certain.
+- The old tests of deltas caught the bug of the last group by accident, and their replacements did not. The disk's test caught it in 4 runs of 16, until its guest was made mostly holes, so that one scan covers many chunks.
+- The first test of A2 healed its cut only when a new session was accepted. The fix opens no new session while the old one can recover, so the cut never healed. It now lasts 4 s, as in the finding, and still fails on a9b7608.
