@@ -101,7 +101,12 @@ impl Ram {
 
     /// The stretches that are not holes, in order.
     pub fn data(&self) -> Result<Vec<Span>, Error> {
-        cachestat::extents(self.file.as_fd(), self.all).map_err(Error::NoCachestat)
+        self.data_in(self.all)
+    }
+
+    /// The same within `span`.
+    pub fn data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
+        cachestat::extents(self.file.as_fd(), span).map_err(Error::NoCachestat)
     }
 
     pub(crate) fn id(&self) -> io::Result<FileId> {

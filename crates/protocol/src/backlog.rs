@@ -16,6 +16,11 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
 use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 
+/// The number of a wait for the guest's disks. A later ticket covers every earlier one, and the
+/// default has passed from the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
 /// The pages of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Batch {
@@ -25,6 +30,8 @@ pub struct Batch {
     pub runs: Vec<Run>,
     /// It was lost or refused before, so its pages must go whole and not as deltas.
     pub is_retransmission: bool,
+    /// Until this has passed, a disk read may still be landing in its pages.
+    pub ticket: Ticket,
     pages: u32,
     data_pages: u32,
 }
@@ -32,7 +39,14 @@ pub struct Batch {
 impl Batch {
     /// A batch of no pages.
     pub fn empty(round: Round) -> Self {
-        Self { round, runs: Vec::new(), is_retransmission: false, pages: 0, data_pages: 0 }
+        Self {
+            round,
+            runs: Vec::new(),
+            is_retransmission: false,
+            ticket: Ticket::default(),
+            pages: 0,
+            data_pages: 0,
+        }
     }
 
     /// How many pages are to be read for it.
@@ -76,6 +90,7 @@ pub struct Backlog {
     in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
     last_batch: BatchId,
     batch_limit: u32,
+    ticket: Ticket,
 }
 
 impl Backlog {
@@ -93,6 +108,7 @@ impl Backlog {
             in_flight: BTreeMap::new(),
             last_batch: BatchId::default(),
             batch_limit: MAX_DATA_PAGES,
+            ticket: Ticket::default(),
         }
     }
 
@@ -175,6 +191,11 @@ impl Backlog {
         self.batch_limit = pages;
     }
 
+    /// The pages that are cut from now on must not be read until `ticket` has passed.
+    pub fn hold_until(&mut self, ticket: Ticket) {
+        self.ticket = self.ticket.max(ticket);
+    }
+
     /// Queues the pages of `span` that are owed, and says how many of them are to be read.
     /// Each round may cut a page once.
     pub fn cut(&mut self, span: Span) -> u32 {
@@ -187,12 +208,15 @@ impl Backlog {
         self.owed.remove(span);
         let data = runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span.len()).sum();
         for mut run in runs {
-            if let Some(last) = self.queued.back_mut().filter(|last| last.round == self.round) {
-                run.span = last.add(run, self.batch_limit);
-            }
             while !run.span.is_empty() {
-                run.span =
-                    self.queued.push_back_mut(Batch::empty(self.round)).add(run, self.batch_limit);
+                if let Some(last) = self.queued.back_mut().filter(|last| last.round == self.round) {
+                    let rest = last.add(run, self.batch_limit);
+                    if rest != run.span {
+                        (run.span, last.ticket) = (rest, self.ticket);
+                        continue;
+                    }
+                }
+                self.queued.push_back(Batch::empty(self.round));
             }
         }
         data
@@ -275,9 +299,9 @@ impl Backlog {
         stretches
     }
 
-    /// Gives the verdict on a stretch in which the last scan found `written`: the batch that tells
-    /// the destination which staged copies to keep. It must be [launched](Self::launch) at once.
-    pub fn judge(&mut self, stretch: Span, written: &[Span]) -> Batch {
+    /// The last scan found `written` in a stretch. Queues the verdict: the batch that tells the
+    /// destination which staged copies to keep.
+    pub fn judge(&mut self, stretch: Span, written: &[Span]) {
         self.unjudged -= 1;
         written.iter().for_each(|&span| self.written(span));
         let mut verdict = Batch::empty(Round::FINAL);
@@ -287,7 +311,7 @@ impl Backlog {
                 "a verdict fits a frame"
             );
         }
-        verdict
+        self.queued.extend((!verdict.runs.is_empty()).then_some(verdict));
     }
 
     /// These pages went in answer to a fetch. If that arrives, the destination completes before
@@ -321,6 +345,11 @@ mod tests {
         std::iter::from_fn(|| backlog.take().map(|batch| backlog.launch(STREAM, batch))).collect()
     }
 
+    fn judge(backlog: &mut Backlog, stretch: Span, written: &[Span]) -> Batch {
+        backlog.judge(stretch, written);
+        backlog.take().unwrap()
+    }
+
     fn kept(verdict: &Batch) -> Vec<Span> {
         verdict.runs.iter().map(|run| run.span).collect()
     }
@@ -346,9 +375,22 @@ mod tests {
         assert_eq!(backlog.pause(), [ALL]);
         assert_eq!(backlog.placed(sent[1]), None, "too late: it may have been dropped");
         backlog.fetched(Span::page(70));
-        let verdict = backlog.judge(ALL, &[Span::page(199)]);
+        let verdict = judge(&mut backlog, ALL, &[Span::page(199)]);
         assert_eq!(kept(&verdict), [Span::new(0, 64), Span::new(128, 199)]);
         assert_eq!(backlog.owed().len(), 65);
+    }
+
+    #[test]
+    fn a_batch_waits_for_the_disks_of_its_latest_page_and_no_later() {
+        let mut backlog = Backlog::new(PageSet::empty(200));
+        backlog.limit_batches(64);
+        for (ticket, span) in [(1, Span::new(0, 70)), (3, Span::new(70, 128)), (2, Span::page(128))]
+        {
+            backlog.hold_until(Ticket(ticket));
+            backlog.cut(span);
+        }
+        let tickets: Vec<_> = std::iter::from_fn(|| backlog.take()).map(|it| it.ticket.0).collect();
+        assert_eq!(tickets, [1, 3, 3]);
     }
 
     #[test]
@@ -361,7 +403,7 @@ mod tests {
         backlog.placed(id);
         backlog.pause();
         let written: Vec<_> = all.split(1).step_by(2).collect();
-        assert_eq!(backlog.judge(all, &written).runs.len(), MAX_RUNS);
+        assert_eq!(judge(&mut backlog, all, &written).runs.len(), MAX_RUNS);
     }
 
     #[test]
@@ -369,7 +411,7 @@ mod tests {
         let mut backlog = Backlog::new(PageSet::empty(200));
         launch_all(&mut backlog).into_iter().for_each(|id| drop(backlog.placed(id)));
         backlog.pause();
-        let verdict = backlog.judge(ALL, &[]);
+        let verdict = judge(&mut backlog, ALL, &[]);
         let lost = backlog.launch(STREAM, verdict.clone());
         backlog.retransmit(|stream| stream == STREAM);
         let again = Batch { is_retransmission: true, ..verdict };
@@ -393,7 +435,7 @@ mod tests {
         assert_eq!((again.round, again.is_retransmission), (Round::FIRST, true));
         assert_eq!(again.runs, [Run { span: Span::page(7), fill: Fill::Data }]);
         backlog.pause();
-        assert_eq!(kept(&backlog.judge(ALL, &[])), [Span::new(0, 7), Span::new(8, 200)]);
+        assert_eq!(kept(&judge(&mut backlog, ALL, &[])), [Span::new(0, 7), Span::new(8, 200)]);
     }
 
     #[test]

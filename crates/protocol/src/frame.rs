@@ -4,7 +4,7 @@
 //!  0  magic "DCNT"        8  migration  u64    28  body length    u32
 //!  4  kind          u8   16  epoch      u64    32  body CRC-32C   u32
 //!  5  round         u8   24  batch      u32    36  header CRC-32C u32
-//!  6  zero          u16
+//!  6  flags         u16
 //! ```
 //!
 //! Integers are little-endian. The header has a checksum of its own, so that a length is trusted
@@ -17,6 +17,12 @@ use crate::{BatchId, Round, pages};
 
 /// Bytes in a header.
 pub const HEADER_BYTES: usize = 40;
+
+/// The feature that lets a body go without its checksum where TLS proves it.
+pub const TLS_INTEGRITY: &str = "tls-integrity";
+
+/// The one flag: the body has no checksum.
+const UNCHECKED: u16 = 1;
 
 const MAGIC: [u8; 4] = *b"DCNT";
 
@@ -93,7 +99,7 @@ pub struct Expected {
     pub header: Header,
     /// How long the body is.
     pub body_bytes: usize,
-    body_checksum: u32,
+    body_checksum: Option<u32>,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -102,7 +108,7 @@ struct Wire {
     magic: [u8; 4],
     kind: u8,
     round: u8,
-    zero: U16,
+    flags: U16,
     migration: U64,
     epoch: U64,
     batch: U32,
@@ -125,17 +131,26 @@ impl Header {
 
     /// The bytes to send before `body`.
     pub fn seal(self, body: &[u8]) -> [u8; HEADER_BYTES] {
-        assert!(body.len() <= self.kind.max_bytes(), "an oversized {:?} frame", self.kind);
+        self.encode(body.len(), Some(checksum(body)))
+    }
+
+    /// The same, with [`TLS_INTEGRITY`] and on a connection that has TLS.
+    pub fn seal_unchecked(self, body_bytes: usize) -> [u8; HEADER_BYTES] {
+        self.encode(body_bytes, None)
+    }
+
+    fn encode(self, body_bytes: usize, body_checksum: Option<u32>) -> [u8; HEADER_BYTES] {
+        assert!(body_bytes <= self.kind.max_bytes(), "an oversized {:?} frame", self.kind);
         let mut wire = Wire {
             magic: MAGIC,
             kind: self.kind as u8,
             round: self.round.0,
-            zero: U16::ZERO,
+            flags: if body_checksum.is_some() { 0 } else { UNCHECKED }.into(),
             migration: self.label.migration.into(),
             epoch: self.label.epoch.into(),
             batch: self.batch.0.into(),
-            body_bytes: (body.len() as u32).into(),
-            body_checksum: checksum(body).into(),
+            body_bytes: (body_bytes as u32).into(),
+            body_checksum: body_checksum.unwrap_or(0).into(),
             checksum: U32::ZERO,
         };
         wire.checksum = wire.own_checksum().into();
@@ -152,7 +167,7 @@ impl Header {
             return Err(Malformed::Checksum);
         }
         // A field that a later release may use must stop this one, not be ignored by it.
-        if wire.zero != 0 {
+        if wire.flags.get() & !UNCHECKED != 0 {
             return Err(Malformed::Invalid("a reserved field is set"));
         }
         let kind = Kind::ALL.into_iter().find(|&kind| kind as u8 == wire.kind);
@@ -166,14 +181,16 @@ impl Header {
         let label = Label { migration: wire.migration.get(), epoch: wire.epoch.get() };
         let (round, batch) = (Round(wire.round), BatchId(wire.batch.get()));
         let header = Header { kind, label, round, batch };
-        Ok(Expected { header, body_bytes, body_checksum: wire.body_checksum.get() })
+        let body_checksum = (wire.flags != UNCHECKED).then_some(wire.body_checksum.get());
+        Ok(Expected { header, body_bytes, body_checksum })
     }
 }
 
 impl Expected {
-    /// Checks the body.
-    pub fn verify(&self, body: &[u8]) -> Result<(), Malformed> {
-        let intact = body.len() == self.body_bytes && checksum(body) == self.body_checksum;
+    /// Checks the body. It may lack a checksum only if TLS has authenticated it.
+    pub fn verify(&self, body: &[u8], is_authenticated: bool) -> Result<(), Malformed> {
+        let intact = body.len() == self.body_bytes
+            && self.body_checksum.map_or(is_authenticated, |expected| checksum(body) == expected);
         if intact { Ok(()) } else { Err(Malformed::Checksum) }
     }
 }
@@ -196,7 +213,7 @@ mod tests {
     fn open(frame: &[u8]) -> Result<Header, Malformed> {
         let (header, body) = frame.split_first_chunk().unwrap();
         let expected = Header::open(*header, &[Kind::Pages])?;
-        expected.verify(body).map(|()| expected.header)
+        expected.verify(body, false).map(|()| expected.header)
     }
 
     #[test]
@@ -208,6 +225,13 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(open(&damaged).is_err(), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn a_body_without_a_checksum_is_taken_only_from_tls() {
+        let expected = Header::open(HEADER.seal_unchecked(6), &[Kind::Pages]).unwrap();
+        assert_eq!(expected.verify(b"a body", true), Ok(()));
+        assert_eq!(expected.verify(b"a body", false), Err(Malformed::Checksum));
     }
 
     #[test]

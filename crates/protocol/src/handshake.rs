@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, StreamId, compression, delta, message};
+use crate::{PAGE_BYTES, StreamId, compression, delta, frame, message};
 
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
@@ -56,6 +56,7 @@ impl Format {
                 message::JOINT_ANSWERS,
                 message::FAILOVER,
                 delta::FEATURE,
+                frame::TLS_INTEGRITY,
             ]
             .map(String::from)
             .into(),

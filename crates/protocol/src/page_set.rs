@@ -79,6 +79,25 @@ impl PageSet {
         }
     }
 
+    /// Keeps only the pages that are also in `other`.
+    pub fn intersect(&mut self, other: &Self) {
+        self.combine(other, |own, other| own & other);
+    }
+
+    /// Removes the pages that are in `other`.
+    pub fn subtract(&mut self, other: &Self) {
+        self.combine(other, |own, other| own & !other);
+    }
+
+    fn combine(&mut self, other: &Self, combine: impl Fn(u64, u64) -> u64) {
+        assert_eq!(self.pages, other.pages);
+        self.words
+            .iter_mut()
+            .zip(&other.words)
+            .for_each(|(own, &other)| *own = combine(*own, other));
+        self.len = self.words.iter().map(|word| word.count_ones()).sum();
+    }
+
     /// The stretches of `span` that are in the set, in order.
     pub fn runs(&self, span: Span) -> impl Iterator<Item = Span> {
         let run_from = move |from| {

@@ -40,7 +40,7 @@ fn bytes(name: &str) -> Vec<u8> {
 fn open(frame: &[u8]) -> (Header, &[u8]) {
     let (header, body) = frame.split_first_chunk().unwrap();
     let expected = Header::open(*header, &Kind::ALL).unwrap();
-    expected.verify(body).unwrap();
+    expected.verify(body, false).unwrap();
     (expected.header, body)
 }
 

@@ -24,6 +24,8 @@ pub enum Sabotage {
     BulkOverFinal,
     /// Every page passes for clean at the pause.
     LastScanSkipped,
+    /// A chunk that was never write-protected passes for clean, as the kernel may say of one.
+    UnarmedChunkTrusted,
     /// A page that became zero keeps its old contents.
     ZeroMarkerDropped,
     /// The source runs its guest again after the commit.

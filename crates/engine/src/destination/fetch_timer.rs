@@ -1,28 +1,24 @@
 //! Notices an urgent connection that has stopped answering. Time is an argument.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+/// When each unanswered fetch was sent. The source answers in order.
 #[derive(Default)]
-pub struct FetchTimer {
-    unanswered: u32,
-    /// The last answer, or the first fetch since there was none to wait for.
-    since: Option<Instant>,
-}
+pub struct FetchTimer(VecDeque<Instant>);
 
 impl FetchTimer {
     pub fn on_fetch(&mut self, now: Instant) {
-        self.unanswered += 1;
-        self.since.get_or_insert(now);
+        self.0.push_back(now);
     }
 
-    pub fn on_answer(&mut self, pages: u32, now: Instant) {
-        self.unanswered = self.unanswered.saturating_sub(pages);
-        self.since = (self.unanswered > 0).then_some(now);
+    pub fn on_answer(&mut self, pages: usize) {
+        self.0.drain(..pages.min(self.0.len()));
     }
 
-    /// For how long fetches have waited with no answer to any.
+    /// How long the oldest fetch has waited. A trickle of answers does not hide a long queue.
     pub fn waited(&self, now: Instant) -> Duration {
-        self.since.map_or(Duration::ZERO, |since| now - since)
+        self.0.front().map_or(Duration::ZERO, |&since| now - since)
     }
 }
 
@@ -31,14 +27,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn runs_only_while_fetches_wait_and_none_is_answered() {
+    fn times_the_oldest_unanswered_fetch() {
         let (mut timer, start) = (FetchTimer::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         (0..3).for_each(|fetch| timer.on_fetch(at(200 * fetch)));
         assert_eq!(timer.waited(at(500)).as_millis(), 500);
-        timer.on_answer(2, at(600));
-        assert_eq!(timer.waited(at(1100)).as_millis(), 500);
-        timer.on_answer(1, at(1200));
+        timer.on_answer(2);
+        assert_eq!(timer.waited(at(1100)).as_millis(), 700);
+        timer.on_answer(2);
         assert_eq!(timer.waited(at(9000)), Duration::ZERO);
     }
 }

@@ -5,7 +5,6 @@
 //! control connection. Fetches go on the urgent connection, or on the control connection while there
 //! is no urgent one that answers.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -49,7 +48,8 @@ pub struct Session {
 #[derive(Default)]
 struct Lanes {
     closed: bool,
-    open: BTreeMap<Lane, Sender>,
+    /// A new urgent connection closes no older one, which may be the only one that carries pages.
+    open: Vec<(Lane, Sender)>,
     control: Option<Sender>,
     urgent: Urgent,
 }
@@ -105,9 +105,7 @@ impl Session {
         if lanes.closed || lanes.open.len() >= 2 + 2 * usize::from(MAX_STREAMS) {
             return Err(Refusal::Session);
         }
-        if let Some(replaced) = lanes.open.insert(hello.lane, sender.clone()) {
-            replaced.close();
-        }
+        lanes.open.push((hello.lane, sender.clone()));
         drop(lanes);
         arrival.ear.hear();
         Ok(session)
@@ -204,7 +202,7 @@ impl Session {
     fn close(&self) {
         let lanes =
             std::mem::replace(&mut *self.lanes.lock(), Lanes { closed: true, ..Lanes::default() });
-        lanes.open.values().for_each(Sender::close);
+        lanes.open.iter().for_each(|(_, sender)| sender.close());
     }
 
     fn arrival(&self) -> Option<Arc<Arrival>> {
@@ -244,6 +242,10 @@ impl Session {
     }
 
     fn move_control(&self, sender: &Sender) {
+        // The source repeats itself at each stall.
+        if self.lanes.lock().control.as_ref().is_some_and(|control| control.is_same(sender)) {
+            return;
+        }
         self.reroute(|lanes| lanes.control = Some(sender.clone()));
         // The old connection may have lost these.
         self.tell_step();
@@ -291,9 +293,9 @@ impl Session {
             }
             (ToDestination::MoveControl, _) => self.move_control(sender),
             (ToDestination::Retire(stream), _) => {
-                if let Some(retired) = self.lanes.lock().open.get(&Lane::Bulk(stream)) {
-                    retired.close();
-                }
+                let lanes = self.lanes.lock();
+                let retired = lanes.open.iter().filter(|(lane, _)| *lane == Lane::Bulk(stream));
+                retired.for_each(|(_, sender)| sender.close());
             }
             (ToDestination::Step(..), Some(arrival)) if arrival.is_inbox_full() => {
                 return Err(Malformed::Invalid("it repeats its step without end"));
@@ -356,7 +358,7 @@ impl Session {
         if let Urgent::Open(urgent, timer) = &mut self.lanes.lock().urgent
             && urgent.is_same(sender)
         {
-            timer.on_answer(answered, Instant::now());
+            timer.on_answer(answered);
         }
         // The source sends a page as a final delta only once.
         refused.into_iter().for_each(|page| _ = self.fetch(page));
@@ -366,7 +368,7 @@ impl Session {
 
 impl Lanes {
     fn remove(&mut self, sender: &Sender) {
-        self.open.retain(|_, other| !other.is_same(sender));
+        self.open.retain(|(_, other)| !other.is_same(sender));
         self.control.take_if(|control| control.is_same(sender));
         if matches!(&self.urgent, Urgent::Open(urgent, _) | Urgent::Stalled(urgent) if urgent.is_same(sender))
         {

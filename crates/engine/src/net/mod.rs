@@ -1,30 +1,31 @@
 //! Frames over TCP, with or without TLS.
 
-mod parcel;
+mod poller;
 mod reader;
 mod records;
 mod socket;
 mod tls;
+mod writer;
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label, Malformed};
+use decant_protocol::frame::{Expected, HEADER_BYTES, Header, Kind, Label, Malformed};
 use decant_protocol::handshake::{self, Hello, Reply};
 use decant_protocol::{Buffer, message};
 use decant_trust::{Identity, Principal};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::parcel::Parcel;
+pub use self::poller::Poller;
 use self::reader::Reader;
-use self::records::Key;
 pub use self::socket::listen;
 use self::socket::{Socket, Wait};
+use self::writer::Writer;
 use crate::link::SocketQueues;
 use crate::silence;
 
@@ -42,21 +43,30 @@ pub enum Error {
     Malformed(#[from] Malformed),
 }
 
+impl Error {
+    /// Whether a connection that is [non-blocking](Connection::non_blocking) has nothing more to read.
+    pub fn would_block(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::WouldBlock)
+    }
+}
+
 /// The sending half of a connection, which threads may share. It can also close the whole.
 #[derive(Clone)]
 pub struct Sender {
     socket: Arc<Socket>,
     /// Held while a frame is sealed and written, which keeps frames whole and in order.
-    key: Arc<Mutex<Option<Key>>>,
+    writer: Arc<Mutex<Writer>>,
     label: Label,
+    /// Whether frames of pages leave their checksum out.
+    relies_on_tls: bool,
     wait: Wait,
 }
 
-/// A frame that is ready for its socket.
-pub struct Sealed<'a> {
-    sender: &'a Sender,
-    parcel: Parcel<'a>,
-    _key: MutexGuard<'a, Option<Key>>,
+/// Sends messages without waiting, and without keeping the socket open.
+pub struct WeakSender {
+    socket: Weak<Socket>,
+    writer: Weak<Mutex<Writer>>,
+    label: Label,
 }
 
 /// The receiving half of a connection.
@@ -64,6 +74,10 @@ pub struct Receiver {
     reader: Reader,
     label: Label,
     wait: Wait,
+    /// The frame that is being read: its header, what that says, and how much of either has come.
+    header: [u8; HEADER_BYTES],
+    expected: Option<Expected>,
+    filled: usize,
     body: Buffer,
     max_body_bytes: usize,
 }
@@ -125,11 +139,15 @@ impl Connection {
                 (Some(sending_key), reader, peer)
             }
         };
-        let sender = Sender { socket, key: Arc::new(key.into()), label, wait };
+        let writer = Arc::new(Writer::new(key).into());
+        let sender = Sender { socket, writer, label, relies_on_tls: false, wait };
         let receiver = Receiver {
             reader,
             label,
             wait,
+            header: [0; _],
+            expected: None,
+            filled: 0,
             body: Buffer::default(),
             max_body_bytes: SMALL_FRAME_BYTES,
         };
@@ -162,6 +180,18 @@ impl Connection {
         self
     }
 
+    /// From now on, never waits. A read that would is taken up again by the next, and what a write
+    /// leaves over goes with [`Sender::flush`].
+    pub fn non_blocking(mut self) -> Self {
+        (self.sender.wait, self.receiver.wait) = (Wait::Never, Wait::Never);
+        self
+    }
+
+    /// From now on, if the connection has TLS, frames of pages go without a checksum.
+    pub fn rely_on_tls(&mut self) {
+        self.sender.relies_on_tls = self.peer.is_some();
+    }
+
     /// From now on, waits for ever to receive.
     pub fn without_read_timeout(mut self) -> Self {
         self.receiver.wait = Wait::Each(None);
@@ -186,14 +216,34 @@ impl Sender {
 
     /// Sends a frame, whole, and gives its size. It may leave `body` encrypted.
     pub fn frame(&self, header: Header, body: &mut Buffer) -> Result<usize, Error> {
-        self.seal(header, body)?.finish()
+        let is_checked =
+            !self.relies_on_tls || matches!(header.kind, Kind::Handshake | Kind::Message);
+        let header = if is_checked { header.seal(body) } else { header.seal_unchecked(body.len()) };
+        let written = self.writer.lock().write(&self.socket, header, body, self.wait);
+        // Half a frame may have gone, so nothing can follow it.
+        written.inspect_err(|_| self.close())?;
+        Ok(HEADER_BYTES + body.len())
     }
 
-    /// Checksums and encrypts a frame. No other can be sent until this one has been.
-    pub fn seal<'a>(&'a self, header: Header, body: &'a mut Buffer) -> Result<Sealed<'a>, Error> {
-        let mut key = self.key.lock();
-        let parcel = Parcel::new(header, body, key.as_mut()).inspect_err(|_| self.close())?;
-        Ok(Sealed { sender: self, parcel, _key: key })
+    /// Call this when the socket has become writable. Says whether it has room for a frame.
+    pub fn flush(&self) -> bool {
+        let mut writer = self.writer.lock();
+        if writer.unsent_bytes() == 0 {
+            return true;
+        }
+        _ = writer.flush(&self.socket, self.wait).inspect_err(|_| self.close());
+        drop(writer);
+        self.has_room()
+    }
+
+    /// The bytes that wait for room in the socket.
+    pub fn unsent_bytes(&self) -> usize {
+        self.writer.lock().unsent_bytes()
+    }
+
+    /// Has `poller` report this connection as `token`.
+    pub fn watch(&self, poller: &Poller, token: u32, reads: bool) -> Result<(), Error> {
+        Ok(poller.add(&self.socket, token, reads)?)
     }
 
     /// Limits what the socket holds that TCP has not sent, to about two frames of `frame_bytes`.
@@ -203,12 +253,7 @@ impl Sender {
 
     /// Whether the socket would take a whole frame now.
     pub fn has_room(&self) -> bool {
-        self.socket.await_room(Some(Duration::ZERO))
-    }
-
-    /// Waits until the socket would take a whole frame, or the connection has ended.
-    pub fn await_room(&self) {
-        self.socket.await_room(None);
+        self.unsent_bytes() == 0 && self.socket.has_room()
     }
 
     pub fn queues(&self) -> SocketQueues {
@@ -229,6 +274,11 @@ impl Sender {
         self.frame(Header::plain(kind, self.label), &mut body.into()).map(drop)
     }
 
+    pub fn downgrade(&self) -> WeakSender {
+        let (socket, writer) = (Arc::downgrade(&self.socket), Arc::downgrade(&self.writer));
+        WeakSender { socket, writer, label: self.label }
+    }
+
     /// Whether both send on one connection.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.socket, &other.socket)
@@ -240,22 +290,13 @@ impl Sender {
     }
 }
 
-impl Sealed<'_> {
-    pub fn bytes(&self) -> usize {
-        HEADER_BYTES + self.parcel.body.len()
-    }
-
-    /// Writes as much as the socket takes without waiting. [`finish`](Self::finish) tells of errors.
-    pub fn start(&mut self) {
-        _ = self.parcel.write(&self.sender.socket, Wait::Never);
-    }
-
-    /// Writes the rest, and gives the frame's size.
-    pub fn finish(mut self) -> Result<usize, Error> {
-        let Sender { socket, wait, .. } = self.sender;
-        // Half a frame may have gone, so nothing can follow it.
-        self.parcel.write(socket, *wait).inspect_err(|_| socket.close())?;
-        Ok(self.bytes())
+impl WeakSender {
+    /// If the connection has failed, its reader finds that out.
+    pub fn tell(&self, message: &impl Serialize) {
+        if let Some((socket, writer)) = self.socket.upgrade().zip(self.writer.upgrade()) {
+            let label = self.label;
+            Sender { socket, writer, label, relies_on_tls: false, wait: Wait::Never }.tell(message);
+        }
     }
 }
 
@@ -283,21 +324,32 @@ impl Receiver {
     }
 
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
-        let mut header = [0; HEADER_BYTES];
-        self.reader.read_exact(&mut header, self.wait)?;
-        let expected = Header::open(header, kinds)?;
+        let expected = match self.expected {
+            Some(expected) => expected,
+            None => self.read_header(kinds)?,
+        };
+        while self.filled < expected.body_bytes {
+            // The buffer grows only as the body really comes, whatever length the header claims.
+            let room =
+                self.body.refill(self.filled, (expected.body_bytes - self.filled).min(1 << 20));
+            self.filled += self.reader.read(room, self.wait)?;
+        }
+        self.body.truncate(expected.body_bytes);
+        (self.expected, self.filled) = (None, 0);
+        expected.verify(&self.body, self.reader.is_authenticated())?;
+        Ok((expected.header, &self.body))
+    }
+
+    fn read_header(&mut self, kinds: &[Kind]) -> Result<Expected, Error> {
+        while self.filled < HEADER_BYTES {
+            self.filled += self.reader.read(&mut self.header[self.filled..], self.wait)?;
+        }
+        let expected = Header::open(self.header, kinds)?;
         if expected.body_bytes > self.max_body_bytes {
             return Err(Malformed::Invalid("it is too long for this connection").into());
         }
-        // The buffer grows only as the body really comes, whatever length the header claims.
-        self.body.truncate(0);
-        while self.body.len() < expected.body_bytes {
-            let filled = self.body.len();
-            let more = self.body.refill(filled, (expected.body_bytes - filled).min(1 << 20));
-            self.reader.read_exact(more, self.wait)?;
-        }
-        expected.verify(&self.body)?;
-        Ok((expected.header, &self.body))
+        self.filled = 0;
+        Ok(*self.expected.insert(expected))
     }
 }
 

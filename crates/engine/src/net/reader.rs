@@ -39,16 +39,13 @@ impl Reader {
         !(self.spare.unread.is_empty() && self.intake.pending.unread.is_empty())
     }
 
-    pub fn read_exact(&mut self, mut into: &mut [u8], wait: Wait) -> io::Result<()> {
-        while !into.is_empty() {
-            let len = self.read(into, wait)?;
-            into = &mut into[len..];
-        }
-        Ok(())
+    /// Whether TLS has proved every byte that this gives.
+    pub fn is_authenticated(&self) -> bool {
+        self.key.is_some()
     }
 
     /// Fills some of `into`, all of which is sure to come.
-    fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
+    pub fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
         let Some(key) = &mut self.key else { return self.intake.read(into, wait) };
         if self.spare.unread.is_empty() {
             let record = self.intake.record(into.len(), wait)?;

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -70,6 +70,12 @@ fn create(address: SocketAddr) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
+    }
+}
+
 impl Socket {
     pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<Self> {
         let this = Self::new(create(address)?.into())?;
@@ -128,9 +134,9 @@ impl Socket {
         }
     }
 
-    /// Says whether a write would not wait, after waiting up to `timeout` for that.
-    pub fn await_room(&self, timeout: Option<Duration>) -> bool {
-        !self.sleep(PollFlags::OUT, timeout).unwrap_or(false)
+    /// Whether a write would not wait. If it would, `epoll` reports when that changes.
+    pub fn has_room(&self) -> bool {
+        !self.sleep(PollFlags::OUT, Some(Duration::ZERO)).unwrap_or(false)
     }
 
     pub fn queues(&self) -> SocketQueues {

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use decant_protocol::BatchId;
-use decant_protocol::backlog::Batch;
-use decant_protocol::frame::Malformed;
+use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{Reason, ToDestination, ToSource};
@@ -16,35 +14,16 @@ use parking_lot::Mutex;
 
 use super::deltas::Encoder;
 use crate::link::Flow;
-use crate::net::{self, Connection};
+use crate::net::{self, Connection, WeakSender};
 use crate::silence::{self, Ear};
 use crate::{Error, Host, Move};
-
-/// Work for a connection's writer.
-pub enum Job {
-    Send(BatchId, Batch),
-    /// Give verdicts until there are none left to give.
-    Scan,
-    Tell(ToDestination),
-    Stop,
-}
-
-/// Sends messages on a control connection, without waiting for the network.
-pub struct Control(pub crossbeam_channel::Sender<Job>);
-
-impl Control {
-    /// If the connection has failed, the session finds that out by itself.
-    pub fn tell(&self, message: ToDestination) {
-        _ = self.0.send(Job::Tell(message));
-    }
-}
 
 /// What the source's other threads tell the driver.
 pub enum Input {
     /// The destination has accepted this host, and the other connections are being opened.
-    Accepted { control: Control, has_deltas: bool },
+    Accepted { control: WeakSender, has_deltas: bool },
     /// This control connection works.
-    Connected(Control),
+    Connected(WeakSender),
     /// No control connection does.
     Disconnected(Error),
     /// The destination told its step.
@@ -145,10 +124,10 @@ impl Dialer {
     }
 
     /// Tells the destination the outcome, if it can be reached at the first try.
-    pub fn part(&self, control: Option<Control>, farewell: ToDestination) {
+    pub fn part(&self, control: Option<WeakSender>, farewell: ToDestination) {
         match control {
             // The destination closes the connection, so that nothing unread makes it a reset.
-            Some(control) => control.tell(farewell),
+            Some(control) => control.tell(&farewell),
             None => {
                 if let Ok(Opening { mut control, .. }) = self.open_session() {
                     control.sender.tell(&farewell);
@@ -170,7 +149,7 @@ impl Dialer {
             delta_key: Some(self.deltas.key),
         };
         let identity = self.host.settings.identity.as_ref();
-        let (connection, reply) = Connection::dial(
+        let (mut connection, reply) = Connection::dial(
             self.address,
             &attempt.destination,
             identity,
@@ -180,6 +159,9 @@ impl Dialer {
         self.host.close_if_revoked(&connection, &self.this);
         let features = format.agree(&reply?)?;
         self.on_heard();
+        if features.contains(TLS_INTEGRITY) {
+            connection.rely_on_tls();
+        }
         let local = connection.sender.local_address().map_err(net::Error::from)?;
         self.this.add_connection(lane, local);
         Ok((connection, features))

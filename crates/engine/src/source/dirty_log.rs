@@ -1,71 +1,120 @@
 //! Which pages the leaving guest has dirtied. Any thread may ask.
+//!
+//! A chunk is *armed* (`UFFDIO_WRITEPROTECT`) only just before its first read, so hot memory keeps
+//! its huge mappings, and costs the guest no fault, until the cold memory has gone. A chunk that is
+//! a hole is never armed. From then on `PAGEMAP_SCAN` lists an armed chunk's dirty pages.
+//!
+//! # The hazard
+//!
+//! The page tables know nothing of writes to a chunk that is not armed, and some kernels call such
+//! a chunk clean. So they are never asked: **in an unarmed chunk, every page that is not a hole is
+//! dirty.** A page that is still a hole has never been written.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use decant_memory::{Error as MemoryError, Tracker};
+use decant_memory::{Error as MemoryError, Ram, Tracker};
+use decant_protocol::backlog::Ticket;
 use decant_protocol::{CHUNK_PAGES, Span};
+use decant_sabotage::Sabotage;
 
 use super::disk_barrier::DiskBarrier;
 use crate::{Error, Guest};
 
-/// The most threads that share a walk over the guest's page tables.
+/// The most threads that share a scan of all memory, and the fewest pages worth one: 1 GiB.
 const WALKERS: u32 = 8;
-
-/// The fewest pages that are worth a thread: 256 MiB.
-const WALK_PAGES: u32 = 128 * CHUNK_PAGES;
+const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
 
 pub struct DirtyLog {
-    pub tracker: Tracker,
     pub disks: Arc<DiskBarrier>,
-    all: Span,
+    tracker: Tracker,
+    ram: Ram,
+    /// For each chunk.
+    is_armed: Vec<AtomicBool>,
 }
 
 impl DirtyLog {
     pub fn new(guest: &Guest, disks: Arc<DiskBarrier>) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
-        Ok(Self { tracker, disks, all: ram.all() })
+        let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
+        Ok(Self { disks, tracker, ram, is_armed })
     }
 
-    /// Write-protects every page, 2 GiB at a time.
-    ///
-    /// KVM merges the ranges of overlapping calls, and keeps vCPUs out of the merged range until no
-    /// call is left. So the walkers all finish one stretch before any of them starts on the next.
-    pub fn arm(&self) -> Result<(), Error> {
-        for stretch in self.all.split(WALKERS * WALK_PAGES) {
-            walk(stretch, |part| self.tracker.arm(part))?;
+    pub fn is_armed(&self, chunk: Span) -> bool {
+        self.is_armed[chunk.chunk()].load(Ordering::Acquire)
+    }
+
+    /// The dirty pages of `span`, which is whole chunks. It costs the guest nothing.
+    pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
+        let mut dirty = Vec::new();
+        for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
+            dirty.extend(match is_armed {
+                true => self.tracker.written(run)?,
+                false if Sabotage::UnarmedChunkTrusted.is_on() => Vec::new(),
+                false => self.ram.data_in(run)?,
+            });
         }
-        self.await_device_writes()
+        Ok(dirty)
     }
 
-    /// Call this between protecting pages and reading them. A device that was already writing to
-    /// one will not dirty it again.
-    pub fn await_device_writes(&self) -> Result<(), Error> {
-        let ticket = self.disks.request();
-        while !self.disks.is_passed(ticket) {
-            self.disks.wait(ticket, Duration::from_secs(1))?;
+    /// The same for all memory, on several threads.
+    pub fn all_dirty(&self) -> Result<Vec<Span>, MemoryError> {
+        let all = self.ram.all();
+        let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
+        let first = parts.next();
+        std::thread::scope(|scope| {
+            let others: Vec<_> = parts.map(|part| scope.spawn(move || self.dirty(part))).collect();
+            let mut dirty = first.map_or(Ok(Vec::new()), |part| self.dirty(part))?;
+            for other in others {
+                dirty.extend(other.join().expect("a walker panicked")?);
+            }
+            Ok(dirty)
+        })
+    }
+
+    /// The dirty pages of `chunks`, which it write-protects, so that they count as clean from now
+    /// on. They may be read once the ticket has passed. Two threads must not take one chunk at once.
+    pub fn take_dirty(&self, chunks: &[Span]) -> Result<(Vec<Span>, Ticket), MemoryError> {
+        let mut dirty = Vec::new();
+        // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
+        for (run, is_armed) in self.runs(chunks.iter().copied()) {
+            dirty.extend(if is_armed { self.tracker.take_written(run)? } else { self.arm(run)? });
         }
-        Ok(())
+        let ticket = if dirty.is_empty() { Ticket::default() } else { self.disks.request() };
+        Ok((dirty, ticket))
     }
 
-    /// Every page dirtied since it was last protected.
-    pub fn dirty(&self) -> Result<Vec<Span>, Error> {
-        Ok(walk(self.all, |part| self.tracker.written(part))?.concat())
+    /// Arms the chunks of `span` that are not holes, and gives their data.
+    fn arm(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
+        let mut chunks = Vec::new();
+        for chunk in span.split(CHUNK_PAGES) {
+            chunks.extend((!self.ram.is_hole(chunk)?).then_some(chunk));
+        }
+        let mut data = Vec::new();
+        for (run, _) in self.runs(chunks) {
+            self.tracker.arm(run)?;
+            for chunk in run.split(CHUNK_PAGES) {
+                self.is_armed[chunk.chunk()].store(true, Ordering::Release);
+            }
+            // After arming, so that a hole that is filled from now on shows as dirty.
+            data.extend(self.ram.data_in(run)?);
+        }
+        Ok(data)
     }
-}
 
-/// Visits `span` in parts, side by side.
-fn walk<T: Send>(
-    span: Span,
-    visit: impl Fn(Span) -> Result<T, MemoryError> + Sync,
-) -> Result<Vec<T>, MemoryError> {
-    let size = span.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES);
-    let (mut parts, visit) = (span.split(size), &visit);
-    let first = parts.next();
-    std::thread::scope(|scope| {
-        let others: Vec<_> = parts.map(|part| scope.spawn(move || visit(part))).collect();
-        let others = others.into_iter().map(|other| other.join().expect("a walker panicked"));
-        first.map(visit).into_iter().chain(others).collect()
-    })
+    /// Joins each chunk to the one before, if that is its neighbour and both are armed or neither.
+    fn runs(&self, chunks: impl IntoIterator<Item = Span>) -> Vec<(Span, bool)> {
+        let mut runs: Vec<(Span, bool)> = Vec::new();
+        for chunk in chunks {
+            let is_armed = self.is_armed(chunk);
+            match runs.last_mut() {
+                Some((run, was_armed)) if (run.end, *was_armed) == (chunk.start, is_armed) => {
+                    run.end = chunk.end
+                }
+                _ => runs.push((chunk, is_armed)),
+            }
+        }
+        runs
+    }
 }

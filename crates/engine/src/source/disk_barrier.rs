@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use decant_protocol::backlog::Ticket;
 use decant_vmm::Vmm;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -17,10 +18,6 @@ use crate::Error;
 
 /// One move's barrier. Dropping it ends its thread, once any call to the VMM has returned.
 pub struct DiskBarrier(Arc<Shared>);
-
-/// The number of the drain that its holder waits for. A later ticket covers every earlier one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
 
 /// How long the drains have taken. One that is under way counts towards all three.
 #[derive(Clone, Copy, Debug, Default)]

@@ -11,14 +11,14 @@ use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::{MAX_STATE_BYTES, ToDestination};
 
-use super::dialer::{Control, Dialer, Input};
+use super::dialer::{Dialer, Input};
 use super::disk_barrier::{DiskBarrier, Waits};
 use super::outbox::Outbox;
 use super::throttle::Throttle;
 use super::transfer_rate::TransferRate;
 use super::{held, precopy, session};
 use crate::silence::{self, Silence, TICK};
-use crate::{Custody, Error, Guest, Host, Move, record};
+use crate::{Custody, Error, Guest, Host, Move, net, record};
 
 /// A paused guest that is not committed resumes after this much silence.
 const SILENT_PAUSE: Duration = Duration::from_secs(1);
@@ -47,14 +47,15 @@ pub struct Driver {
     inputs: Receiver<Input>,
     silence: Silence,
     transfer_rate: TransferRate,
-    control: Option<Control>,
+    control: Option<net::WeakSender>,
     precopy: Option<JoinHandle<()>>,
     is_queued: bool,
     is_copying: bool,
     precopied: bool,
     is_stalled: bool,
-    /// Since when another move has kept this one off the link.
-    held_since: Option<Instant>,
+    /// Rises while another move keeps this one off the link, and falls while none does.
+    held: Duration,
+    checked_at: Instant,
     /// What the destination has told.
     loaded: bool,
     running: bool,
@@ -97,7 +98,8 @@ impl Driver {
             is_copying: false,
             precopied: false,
             is_stalled: false,
-            held_since: None,
+            held: Duration::ZERO,
+            checked_at: Instant::now(),
             loaded: false,
             running: false,
             paused_at: None,
@@ -258,10 +260,14 @@ impl Driver {
     /// Slowing the guest gains nothing while its pages cannot be sent.
     fn lift_throttle_if_blocked(&mut self, without_progress: Duration) {
         let flow = &self.dialer.flow;
-        self.held_since = flow.is_held().then(|| self.held_since.unwrap_or_else(Instant::now));
-        let held = self.held_since.map_or(Duration::ZERO, |since| since.elapsed());
-        let blocked = without_progress.max(held);
-        self.throttle.set_lifted(blocked > LIFT_THROTTLE_AFTER + 2 * flow.min_rtt());
+        let limit = LIFT_THROTTLE_AFTER + 2 * flow.min_rtt();
+        let since = std::mem::replace(&mut self.checked_at, Instant::now()).elapsed();
+        // A short gap in the other move's traffic does not bring the throttle back.
+        self.held = match flow.is_held() {
+            true => (self.held + since).min(3 * limit),
+            false => self.held.saturating_sub(since),
+        };
+        self.throttle.set_lifted(without_progress.max(self.held) > limit);
     }
 
     fn advance(&mut self) {
@@ -286,7 +292,7 @@ impl Driver {
             _ => {}
         }
         if let Some(outbox) = self.outbox.as_ref().filter(|_| self.step == Step::Committed) {
-            // The last scan wakes every stream on both hosts, which would delay the handover's few
+            // The last scan wakes every worker on both hosts, which would delay the handover's few
             // threads. So it waits until the guest runs, unless that is slow in coming.
             if self.running || self.paused_at.is_none_or(|at| at.elapsed() > TICK) {
                 outbox.push_missing();
@@ -317,7 +323,7 @@ impl Driver {
         self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
     }
 
-    fn start_precopy(&mut self, control: Control, has_deltas: bool) {
+    fn start_precopy(&mut self, control: net::WeakSender, has_deltas: bool) {
         if self.step == Step::Precopy && self.precopy.is_none() {
             let throttle = self.throttle.clone();
             let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
@@ -390,7 +396,7 @@ impl Driver {
             return Err(Error::StateTooBig(state.len()));
         }
         self.outbox().pause();
-        self.control.as_ref().expect("checked before pausing").tell(ToDestination::State(state));
+        self.control.as_ref().expect("checked before pausing").tell(&ToDestination::State(state));
         if !self.is_postcopy_allowed() {
             self.outbox().push_missing();
         }
@@ -416,7 +422,7 @@ impl Driver {
 
     fn tell(&self) {
         if let Some(control) = &self.control {
-            control.tell(ToDestination::Step(self.step, None));
+            control.tell(&ToDestination::Step(self.step, None));
         }
     }
 

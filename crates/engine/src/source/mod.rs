@@ -1,16 +1,21 @@
 //! The side that a guest leaves.
 //!
 //! ```text
-//! precopy ── rounds ──> scanner ── batches ──> outbox ──> streams ──┐
-//!    │                                           ^                  │ one session
-//!    └─ switchover ─> driver ── pause ───────────┘   acks, fetches ─┘ after another
+//! precopy ── plans rounds ──> outbox <── scan, send ── workers ──> connections ──> destination
+//!    │                          ^                                      │ one session after another
+//!    └─ switchover ─> driver ───┘ pause      acks, fetches <── replies ┘
 //! ```
 //!
 //! The [`driver`] alone changes the handover's step, and pauses or resumes the VMM.
 //!
-//! Locks are taken in this order: the session's [`pool`], the [`outbox`], the link. None is held
-//! over a scan, a call to the VMM or a write to a socket.
+//! A move's threads are the driver; precopy, which surveys and decides; the session, which polls the
+//! sockets; the urgent connection's reader; the disk barrier; and up to eight workers, of which as
+//! many run as the link needs.
+//!
+//! The session's [`connections`] may be locked before the link, and the [`outbox`] before the disk
+//! barrier or the [`parking`]. Neither is held over a scan, a call to the VMM or a write to a socket.
 
+mod connections;
 mod deltas;
 mod dialer;
 mod dirty_log;
@@ -18,16 +23,18 @@ mod disk_barrier;
 mod driver;
 pub mod held;
 mod outbox;
+mod parking;
 mod policy;
 mod pool;
 mod precopy;
 mod reader;
+mod replies;
+mod rounds;
 mod sampler;
-mod scanner;
 mod session;
-mod streams;
 mod throttle;
 mod transfer_rate;
+mod worker;
 
 use std::sync::Arc;
 

@@ -1,7 +1,8 @@
 //! Runs the rounds of precopy, until the policy ends them.
 //!
 //! Now and then it surveys what the guest has written. A survey protects nothing, so it costs the
-//! guest nothing; it tells the policy how things stand, and puts the hottest chunks last.
+//! guest nothing; it tells the policy how things stand, and puts the hottest chunks last. The dirty
+//! log knows only the chunks that have been sent, so the heat of the others comes from the sampler.
 
 use std::time::{Duration, Instant};
 
@@ -11,13 +12,13 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
 use super::deltas::Encoder;
-use super::dialer::Control;
-use super::outbox::{Outbox, Survey};
+use super::outbox::{Outbox, Survey, Totals};
 use super::policy::{Decision, Outlook, Policy};
+use super::rounds::Planned;
 use super::sampler::Sampler;
-use super::scanner;
 use super::throttle::Throttle;
 use crate::link::Flow;
+use crate::net::WeakSender;
 use crate::silence::TICK;
 use crate::{Error, Move};
 
@@ -41,7 +42,7 @@ pub struct Precopy<'a> {
     deltas: Option<&'a Encoder>,
     policy: Policy,
     sampler: Sampler,
-    /// How long the quickest survey took.
+    /// How long a scan of all memory takes.
     scan: Duration,
     began: Instant,
     round: Round,
@@ -51,54 +52,59 @@ pub struct Precopy<'a> {
     leeway: u64,
 }
 
+/// What a survey makes of one chunk.
+struct Estimate {
+    planned: Planned,
+    /// How many of its pages the guest has dirtied: since it was sent, or since precopy began.
+    dirty: u32,
+    /// Coarse, so that chunks that are about as hot stay in address order. A nursery is above all.
+    heat: u32,
+}
+
 /// Copies memory while the guest runs, and says why it is time to switch over.
 pub fn run(
     this: &Move,
     outbox: &Outbox,
     flow: &Flow,
-    control: &Control,
+    control: &WeakSender,
     throttle: &Throttle,
     deltas: Option<&Encoder>,
 ) -> Result<String, Error> {
-    let data = outbox.arm()?;
-    control.tell(ToDestination::Allocate(data.clone()));
-    let data_pages = data.iter().map(|span| u64::from(span.len())).sum();
-    outbox.plan(Round::FIRST, outbox.all().split(CHUNK_PAGES).collect());
+    let holes = outbox.reader.holes()?;
+    let data: Vec<_> = holes.gaps(outbox.all()).collect();
+    control.tell(&ToDestination::Allocate(data.clone()));
+    let data_pages = u64::from(outbox.all().len() - holes.len());
+    let chunks = outbox.all().split(CHUNK_PAGES);
+    let plan =
+        chunks.map(|chunk| Planned { chunk, pages: chunk.len() - holes.count(chunk) }).collect();
+    outbox.start(holes, plan);
 
     let began = Instant::now();
-    let mut is_brief = false;
-    let reason = std::thread::scope(|scope| {
-        crate::spawn_scoped(scope, "scanner", || scanner::run(outbox));
-        let read = |page, into: &mut _| outbox.reader.copy(page, into);
-        let mut precopy = Precopy {
-            this,
-            outbox,
-            flow,
-            throttle,
-            deltas,
-            policy: Policy::new(this.attempt().goals, data_pages),
-            sampler: Sampler::new(
-                &data,
-                if deltas.is_some() { BLOCK_BYTES } else { PAGE_BYTES },
-                began,
-                read,
-            ),
-            round: Round::FIRST,
-            scan: Duration::MAX,
-            began,
-            round_began: (began, 0),
-            leeway: 0,
-        };
-        let reason = precopy.rounds();
-        precopy.end_round();
-        is_brief = precopy.policy.is_brief();
-        reason.and_then(|reason| outbox.hold().map(|()| reason)).inspect_err(|_| outbox.close())
-    })?;
-    // The scanner has stopped, and its last scan may have failed.
-    outbox.hold()?;
-    flow.begin_handover(is_brief);
+    let block_bytes = if deltas.is_some() { BLOCK_BYTES } else { PAGE_BYTES };
+    let mut precopy = Precopy {
+        this,
+        outbox,
+        flow,
+        throttle,
+        deltas,
+        policy: Policy::new(this.attempt().goals, data_pages),
+        sampler: Sampler::new(&data, block_bytes, began, |page, into| {
+            outbox.reader.copy(page, into)
+        }),
+        round: Round::FIRST,
+        scan: Duration::MAX,
+        began,
+        round_began: (began, 0),
+        leeway: 0,
+    };
+    let reason = precopy.rounds();
+    precopy.end_round();
+    // Also after a failure, so that no scan is left to hide a write from the next attempt.
+    let held = outbox.hold();
+    let reason = reason.and_then(|reason| held.map(|()| reason))?;
+    flow.begin_handover(precopy.policy.is_brief());
     // The guest is not paused unless pages are known to get through.
-    while !outbox.await_placed() {}
+    while !outbox.await_acks() {}
     flow.await_drained_link();
     Ok(reason)
 }
@@ -124,17 +130,16 @@ impl Precopy<'_> {
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
+                self.sampler.update(began, |page, into| self.outbox.reader.copy(page, into));
                 if let Some(reason) = self.review(progress.is_drained)? {
                     return Ok(reason);
                 }
-                self.sampler
-                    .update(Instant::now(), |page, into| self.outbox.reader.copy(page, into));
                 if let Some((deltas, pages)) = self.deltas.zip(self.sampler.partly_changed_pages())
                     && progress.sent > FIRST_GAP
                 {
                     deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
                 }
-                // A huge guest is not kept under survey for their sake.
+                // Surveys made only to report progress may take at most 2% of the time.
                 due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
             }
         }
@@ -145,16 +150,23 @@ impl Precopy<'_> {
         // If the pause is promised, it is worth an idle link to know it exactly.
         let postcopy = self.this.attempt().goals.postcopy;
         let is_promised = postcopy == Postcopy::Never;
-        let straggling = round_over && is_promised && !self.outbox.await_placed();
+        let straggling = round_over && is_promised && !self.outbox.await_acks();
         let (elapsed, round) = (self.began.elapsed(), self.round);
-        let Survey { written, stale, missing, unsent, queued, sent, delivered, first, resent } =
-            self.outbox.survey()?;
-        self.scan = self.scan.min(self.began.elapsed() - elapsed);
-        self.leeway = missing.saturating_sub(16 * u64::from(written.len())) / 4;
-        let heat = |chunk| heat(&written, &self.sampler, chunk);
-        let coldest = self.outbox.reorder(heat);
-        let cold_left =
-            round == Round::FIRST && coldest.is_some_and(|it| written.count(it) < it.len() / 4);
+        let Survey { stale, unsent_holes, unsent, queued, totals } = self.outbox.survey()?;
+        let Totals { sent, delivered, first, resent } = totals;
+        // In the first round there is more to scan each time, as more is armed.
+        let scan = self.began.elapsed() - elapsed;
+        self.scan = if round == Round::FIRST { scan } else { self.scan.min(scan) };
+        let missing = u64::from(stale.len()) + queued;
+        let chunks: Vec<_> =
+            self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
+        let dirty: u64 = chunks.iter().map(|it| u64::from(it.dirty)).sum();
+        self.leeway = missing.saturating_sub(16 * dirty) / 4;
+        let coldest = self
+            .outbox
+            .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));
+        let cold_left = round == Round::FIRST
+            && coldest.is_some_and(|it| chunks[it.chunk()].dirty < it.len() / 4);
         let outlook = Outlook {
             elapsed,
             sent,
@@ -189,7 +201,7 @@ impl Precopy<'_> {
                 return Err(Error::NotConverging { rounds: round.0, pause, fixed });
             }
             Decision::Continue if round_over => {
-                self.outbox.plan(round.next(), coldest_first(&stale, heat));
+                self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 self.end_round();
                 self.round = round.next();
                 if let Err(error) = self.throttle.set(self.policy.throttle_percent()) {
@@ -198,17 +210,25 @@ impl Precopy<'_> {
                 }
             }
             // A busy guest would gain on a link that stood idle during the survey between two rounds.
-            Decision::Continue
-                if postcopy == Postcopy::Auto
-                    && u64::from(written.len()) > queued.max(FIRST_GAP) =>
-            {
-                self.outbox.plan_next(coldest_first(&stale, heat));
+            Decision::Continue if postcopy == Postcopy::Auto && dirty > queued.max(FIRST_GAP) => {
+                self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 // What else goes stale in the first round then goes again before a nursery goes at all.
                 self.outbox.postpone(|chunk| self.sampler.is_nursery(chunk));
             }
             Decision::Continue => {}
         }
         Ok(None)
+    }
+
+    fn estimate(&self, chunk: Span, stale: &PageSet) -> Estimate {
+        let pages = stale.count(chunk);
+        let dirty = match self.outbox.dirty_log().is_armed(chunk) {
+            true => pages,
+            false => (f64::from(pages) * self.sampler.dirty_share(chunk)).ceil() as u32,
+        };
+        let heat =
+            (dirty + 1).ilog2() + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
+        Estimate { planned: Planned { chunk, pages }, dirty, heat }
     }
 
     fn end_round(&mut self) {
@@ -222,15 +242,9 @@ impl Precopy<'_> {
     }
 }
 
-/// The chunks that hold any of `pages`.
-fn coldest_first(pages: &PageSet, heat: impl Fn(Span) -> u32) -> Vec<Span> {
-    let chunks = pages.bounds().split(CHUNK_PAGES);
-    let mut chunks: Vec<_> = chunks.filter(|&chunk| pages.count(chunk) > 0).collect();
-    chunks.sort_by_cached_key(|&chunk| heat(chunk));
-    chunks
-}
-
-/// Coarse, so that chunks that are about as hot stay in address order. A nursery is above all others.
-fn heat(written: &PageSet, sampler: &Sampler, chunk: Span) -> u32 {
-    (written.count(chunk) + 1).ilog2() + if sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 }
+/// The chunks that have anything to send.
+fn coldest_first(mut chunks: Vec<Estimate>, unsent_holes: &PageSet) -> Vec<Planned> {
+    chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
+    chunks.sort_by_key(|it| it.heat);
+    chunks.into_iter().map(|it| it.planned).collect()
 }

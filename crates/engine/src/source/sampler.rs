@@ -17,8 +17,12 @@ const SAMPLES: u64 = 1024;
 /// The most of a small guest that is sampled is one page in this many.
 const MIN_STRIDE: u64 = 16;
 
-/// Pages are compared no more often than this, since it takes a millisecond or two.
-const INTERVAL: Duration = Duration::from_millis(50);
+/// Pages are compared no more often than this, since it takes up to a millisecond.
+const INTERVAL: Duration = Duration::from_millis(10);
+
+/// A chunk's heat is the mean over windows of this many samples around it. The wide ones rank the
+/// chunks that are far from any write as the coldest, while few samples have changed yet.
+const HEAT_WINDOWS: [usize; 3] = [5, 21, 85];
 
 /// A chunk is judged by this many samples around it.
 const NEIGHBOURS: usize = 5;
@@ -36,6 +40,8 @@ struct Sample {
 pub struct Sampler {
     /// In address order.
     samples: Vec<Sample>,
+    /// For each place in `samples`, and the end: how many before it have ever changed.
+    changed_before: Vec<u32>,
     /// How many pages each of those stands for.
     stride: u64,
     /// The unit in which a changed page is sent again.
@@ -66,7 +72,14 @@ impl Sampler {
             .map(|page| Sample { page, copy: [0; PAGE_BYTES], changes: 0, bytes: 0 })
             .collect();
         samples.iter_mut().for_each(|sample| read(sample.page, &mut sample.copy));
-        Self { samples, stride, block_bytes, began: now, compared: now }
+        Self {
+            changed_before: vec![0; samples.len() + 1],
+            samples,
+            stride,
+            block_bytes,
+            began: now,
+            compared: now,
+        }
     }
 
     /// Compares the pages with their copies, if that is due.
@@ -86,12 +99,32 @@ impl Sampler {
                 *copy = live;
             }
         }
+        for (index, sample) in self.samples.iter().enumerate() {
+            self.changed_before[index + 1] =
+                self.changed_before[index] + u32::from(sample.changes > 0);
+        }
+    }
+
+    /// The share of the pages around `chunk` that the guest has dirtied since sampling began.
+    pub fn dirty_share(&self, chunk: Span) -> f64 {
+        let (middle, count) = (self.nearest(chunk), self.samples.len());
+        let share = |window: usize| {
+            let (start, end) =
+                (middle.saturating_sub(window / 2), count.min(middle + window / 2 + 1));
+            f64::from(self.changed_before[end] - self.changed_before[start])
+                / (end - start).max(1) as f64
+        };
+        HEAT_WINDOWS.map(share).iter().sum::<f64>() / HEAT_WINDOWS.len() as f64
+    }
+
+    fn nearest(&self, chunk: Span) -> usize {
+        self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2)
     }
 
     /// Whether most pages around `chunk` have been rewritten nearly whole, as in a garbage collector's
     /// nursery. A copy of such a page is soon stale, and is no base for a delta.
     pub fn is_nursery(&self, chunk: Span) -> bool {
-        let middle = self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2);
+        let middle = self.nearest(chunk);
         let around =
             self.samples.iter().skip(middle.saturating_sub(NEIGHBOURS / 2)).take(NEIGHBOURS);
         around.filter(|it| it.is_rewritten()).count() > NEIGHBOURS / 2
@@ -142,6 +175,11 @@ mod tests {
             assert_eq!(writes.resent_share, share);
             let partly_changed = sampler.partly_changed_pages().unwrap();
             assert_eq!((partly_changed + 5000) / 10_000, if share < 1.0 { 10 } else { 0 });
+            let shares = [0, 595_000, 650_000].map(|page| sampler.dirty_share(Span::page(page)));
+            assert!(
+                shares[0] == 0.0 && (0.01..0.25).contains(&shares[1]) && shares[2] == 1.0,
+                "{shares:?}"
+            );
             let is_nursery =
                 [0, 650_000].map(|page| sampler.is_nursery(Span::new(page, page + 512)));
             assert_eq!(is_nursery, [false, share == 1.0]);

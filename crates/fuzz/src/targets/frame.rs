@@ -26,7 +26,7 @@ fn open(header: [u8; HEADER_BYTES], rest: &[u8]) -> Option<()> {
     assert!(expected.body_bytes <= kind.max_bytes());
     assert!(Kind::ALL.iter().all(|&it| Header::open(header, &[it]).is_ok() == (it == kind)));
     let body = &rest[..rest.len().min(expected.body_bytes)];
-    expected.verify(body).ok()?;
+    expected.verify(body, false).ok()?;
     assert_eq!(expected.header.seal(body), header);
     Some(())
 }

@@ -96,8 +96,7 @@ impl World {
                     true => kernel.runs(stretch).collect(),
                     false => vec![stretch],
                 };
-                let verdict = backlog.judge(stretch, &written);
-                self.launch(scenario, verdict);
+                backlog.judge(stretch, &written);
             }
             Work::Push => {
                 backlog.limit_batches(scenario.stride.min(MAX_DATA_PAGES));

@@ -176,8 +176,8 @@ impl Brownout {
     }
 }
 
-/// How much sending may be left to postcopy. It aims at half the goal, because a guest that has waited
+/// How much sending may be left to postcopy. It aims at a third of the goal, because a guest that has waited
 /// is late with its work until it has caught up. No round shortens the `scan`.
 fn allowance(goal: Duration, scan: Duration) -> Duration {
-    (goal / 2).saturating_sub(scan).max(goal / 10)
+    (goal / 3).saturating_sub(scan).max(goal / 10)
 }

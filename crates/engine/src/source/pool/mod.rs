@@ -65,6 +65,8 @@ pub struct Pool {
     bulk_redial: Backoff,
     urgent_redial: Backoff,
     control: StreamId,
+    /// The newest urgent connection, which is the one that the destination uses.
+    urgent: Option<StreamId>,
     control_down_since: Option<Instant>,
     /// The latest dial showed that the destination no longer has this session.
     is_refused: bool,
@@ -94,6 +96,8 @@ struct Member {
     waiting_since: Instant,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
+    /// That ping went before the stall, maybe ahead of the stuck frames, so its pong proves nothing.
+    is_ping_stale: bool,
     /// It was a straggler, so until then it gets work only if most others are slow too.
     resting_until: Instant,
 }
@@ -128,6 +132,7 @@ impl Member {
             waiting_since: now,
             pinged_at: None,
             is_pong_due: false,
+            is_ping_stale: false,
             resting_until: now,
         }
     }
@@ -158,6 +163,7 @@ impl Pool {
             bulk_redial: Backoff::new(now),
             urgent_redial: Backoff::new(now),
             control,
+            urgent: None,
             control_down_since: None,
             is_refused: false,
             in_flight: BTreeMap::new(),
@@ -205,10 +211,15 @@ impl Pool {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = false;
         // A stalled connection that never delivered is worth no more than this new one.
-        if lane != Lane::Urgent
-            && let Some(failed) = self.find_stream(|it| it.is_on_probation && it.is_stalled)
-        {
+        let failed = self.open.iter().find(|&(&other, it)| {
+            let is_same_kind = (it.lane == Lane::Urgent) == (lane == Lane::Urgent);
+            is_same_kind && it.is_on_probation && it.is_stalled && other != self.control
+        });
+        if let Some((&failed, _)) = failed {
             self.close(failed, now);
+        }
+        if lane == Lane::Urgent {
+            self.urgent = Some(id);
         }
         self.open.insert(id, Member::new(lane, id >= self.first_replacement, now));
     }
@@ -235,8 +246,7 @@ impl Pool {
 
     /// The destination's fetches on the urgent connection go unanswered.
     pub fn on_urgent_stalled(&mut self, now: Instant) {
-        let urgent = self.open.iter().rfind(|(_, member)| member.lane == Lane::Urgent);
-        if let Some(id) = urgent.map(|(&id, _)| id) {
+        if let Some(id) = self.urgent.filter(|id| self.open.contains_key(id)) {
             self.stall(id, now);
         }
     }
@@ -280,7 +290,12 @@ impl Pool {
     /// Gives the RTT, if this is the control connection's pong.
     pub fn on_pong(&mut self, id: StreamId, now: Instant) -> Option<Duration> {
         let member = self.open.get_mut(&id).filter(|member| member.is_pong_due)?;
-        (member.is_pong_due, member.is_stalled) = (false, false);
+        (member.is_pong_due, member.is_stalled) =
+            (false, std::mem::take(&mut member.is_ping_stale));
+        if member.is_stalled {
+            self.ping(id, Duration::ZERO, now);
+            return None;
+        }
         let (rtt, is_trusted) = (now - member.pinged_at?, member.is_trusted());
         if self.control_down_since.is_none() {
             return (id == self.control).then_some(rtt);
@@ -311,6 +326,7 @@ impl Pool {
         }
         let member = self.open.get_mut(&id).expect("it is open");
         if !std::mem::take(&mut member.batches).is_empty() {
+            member.is_ping_stale = member.is_pong_due;
             self.actions.push_back(Action::Retransmit(id));
         }
         if std::mem::replace(&mut member.is_stalled, true) {
@@ -336,8 +352,8 @@ impl Pool {
         *self.redial(lane) = Backoff::new(now);
         let proven = self.bulk_streams().filter(|(_, it)| !it.is_on_probation).count();
         if lane != Lane::Urgent && id != self.control && proven > self.streams {
-            let stalled = self.find_stream(|it| it.is_stalled && !it.is_on_probation);
-            self.close(stalled.unwrap_or(id), now);
+            let stalled = self.bulk_streams().find(|(_, it)| it.is_stalled && !it.is_on_probation);
+            self.close(stalled.map_or(id, |(stalled, _)| stalled), now);
         }
     }
 
@@ -351,7 +367,7 @@ impl Pool {
 
     fn dial_what_is_missing(&mut self, now: Instant) {
         let has_urgent = self.dialing.values().any(|&lane| lane == Lane::Urgent)
-            || self.open.values().any(|it| it.lane == Lane::Urgent && !it.is_stalled);
+            || self.urgent.and_then(|id| self.open.get(&id)).is_some_and(|it| !it.is_stalled);
         if !has_urgent && now >= self.urgent_redial.next {
             self.dial(|_| Lane::Urgent);
         }
@@ -382,6 +398,10 @@ impl Pool {
 
     pub fn is_control_up(&self) -> bool {
         self.control_down_since.is_none()
+    }
+
+    pub fn batches_in_flight(&self, id: StreamId) -> usize {
+        self.open.get(&id).map_or(0, |member| member.batches.len())
     }
 
     /// Whether a connection replaces one that failed.
@@ -450,8 +470,7 @@ impl Pool {
         let open = self.open.iter().map(|(&id, member)| (id, member));
         open.filter(|&(id, member)| id != self.control && member.lane != Lane::Urgent)
     }
-
-    fn find_stream(&self, matches: impl Fn(&Member) -> bool) -> Option<StreamId> {
-        self.bulk_streams().find(|(_, member)| matches(member)).map(|(id, _)| id)
-    }
 }
+
+#[cfg(test)]
+mod tests;

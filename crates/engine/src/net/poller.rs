@@ -1,0 +1,45 @@
+//! Waits for many connections at once, with edge-triggered `epoll`.
+
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+
+use super::socket::Socket;
+
+pub struct Poller(OwnedFd);
+
+/// A connection has become ready. It is reported again only after a read or a write would block.
+pub struct Event {
+    pub token: u32,
+    pub is_readable: bool,
+    pub is_writable: bool,
+}
+
+impl Poller {
+    pub fn new() -> std::io::Result<Self> {
+        Ok(Self(epoll::create(CreateFlags::CLOEXEC)?))
+    }
+
+    /// Watches a socket until it is dropped: for room to write, and for bytes to read if `reads`.
+    pub fn add(&self, socket: &Socket, token: u32, reads: bool) -> std::io::Result<()> {
+        let reads = if reads { EventFlags::IN } else { EventFlags::empty() };
+        let flags = reads | EventFlags::OUT | EventFlags::ET;
+        Ok(epoll::add(&self.0, socket, EventData::new_u64(token.into()), flags)?)
+    }
+
+    /// The kernel rounds `timeout` up to a millisecond.
+    pub fn wait(&self, timeout: Duration) -> impl Iterator<Item = Event> + use<> {
+        let mut events = Vec::with_capacity(64);
+        let timeout = Timespec::try_from(timeout).ok();
+        // It fails only if a signal interrupts it, which is as good as a timeout.
+        _ = epoll::wait(&self.0, spare_capacity(&mut events), timeout.as_ref());
+        events.into_iter().map(|epoll::Event { flags, data, .. }| Event {
+            token: data.u64() as u32,
+            is_readable: flags.intersects(EventFlags::IN | EventFlags::ERR | EventFlags::HUP),
+            is_writable: flags.contains(EventFlags::OUT),
+        })
+    }
+}

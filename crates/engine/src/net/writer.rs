@@ -1,0 +1,77 @@
+//! The bytes that go to a socket, with or without TLS. A frame is encrypted where it lies, and
+//! copied only if the socket does not take all of it.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice};
+
+use decant_protocol::frame::HEADER_BYTES;
+
+use super::records::{CONTENT_BYTES, Key};
+use super::socket::{Socket, Wait};
+
+pub struct Writer {
+    key: Option<Key>,
+    /// What the socket had no room for. It goes before any later frame.
+    unsent: VecDeque<u8>,
+}
+
+impl Writer {
+    pub fn new(key: Option<Key>) -> Self {
+        Self { key, unsent: VecDeque::new() }
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Writes a frame, in one call if the socket has room. With [`Wait::Never`], whatever the socket
+    /// does not take is kept for [`flush`](Self::flush).
+    pub fn write(
+        &mut self,
+        socket: &Socket,
+        mut header: [u8; HEADER_BYTES],
+        body: &mut [u8],
+        wait: Wait,
+    ) -> io::Result<()> {
+        let mut wrappings = Vec::new();
+        if let Some(key) = &mut self.key {
+            for piece in [&mut header[..]].into_iter().chain(body.chunks_mut(CONTENT_BYTES)) {
+                wrappings.push(key.seal(piece).map_err(io::Error::other)?);
+            }
+        }
+        let mut slices: Vec<_> = if wrappings.is_empty() {
+            vec![IoSlice::new(&header), IoSlice::new(body)]
+        } else {
+            let pieces = [&header[..]].into_iter().chain(body.chunks(CONTENT_BYTES));
+            let records = pieces.zip(&wrappings);
+            records
+                .flat_map(|(piece, it)| [&it.header, piece, &it.tail])
+                .map(IoSlice::new)
+                .collect()
+        };
+        let mut rest = &mut slices[..];
+        self.flush(socket, wait)?;
+        while !rest.is_empty() && self.unsent.is_empty() {
+            match socket.write(rest, wait) {
+                Ok(written) => IoSlice::advance_slices(&mut rest, written),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        rest.iter().for_each(|slice| self.unsent.extend(&**slice));
+        Ok(())
+    }
+
+    /// Writes as much of what was kept as the socket takes.
+    pub fn flush(&mut self, socket: &Socket, wait: Wait) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            let (front, back) = self.unsent.as_slices();
+            match socket.write(&[IoSlice::new(front), IoSlice::new(back)], wait) {
+                Ok(written) => drop(self.unsent.drain(..written)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+use super::*;
+
+const CONTROL: StreamId = StreamId(0);
+const URGENT: StreamId = StreamId(1);
+const STREAM: StreamId = StreamId(2);
+
+/// A session of one stream, on a fake clock. Every dial succeeds, and only `answering` answer pings.
+struct Rig {
+    pool: Pool,
+    now: Instant,
+    answering: Vec<StreamId>,
+    actions: Vec<Action>,
+    last_batch: BatchId,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let now = Instant::now();
+        let pool = Pool::new(CONTROL, 1, true, Duration::ZERO, now);
+        let answering = vec![CONTROL, URGENT];
+        let mut rig = Self { pool, now, answering, actions: Vec::new(), last_batch: BatchId(0) };
+        rig.run(10);
+        rig
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms / 10 {
+            self.now += Duration::from_millis(10);
+            self.pool.on_tick(Duration::ZERO, self.now);
+            while let Some(action) = self.pool.poll_action() {
+                match action {
+                    Action::Dial(id, _) => self.pool.on_dialed(id, self.now),
+                    Action::Ping(id) if self.answering.contains(&id) => {
+                        _ = self.pool.on_pong(id, self.now)
+                    }
+                    _ => self.actions.push(action),
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, stream: StreamId) -> BatchId {
+        self.last_batch.0 += 1;
+        assert!(self.pool.on_sent(stream, self.last_batch, 1, self.now));
+        self.last_batch
+    }
+
+    fn carriers(&self, is_retransmission: bool) -> Vec<StreamId> {
+        self.pool.carriers(is_retransmission, self.now)
+    }
+
+    fn closed(&self) -> Vec<StreamId> {
+        let closed =
+            |action: &Action| if let Action::Close(id) = *action { Some(id) } else { None };
+        self.actions.iter().filter_map(closed).collect()
+    }
+}
+
+#[test]
+fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
+    let (mut rig, [useless, good]) = (Rig::new(), [StreamId(3), StreamId(4)]);
+    rig.send(STREAM);
+    rig.run(400);
+    assert!(rig.actions.contains(&Action::Retransmit(STREAM)));
+    assert_eq!((rig.carriers(false), rig.carriers(true)), (vec![useless, URGENT], vec![URGENT]));
+    rig.send(useless);
+    assert_eq!(rig.carriers(false), [URGENT]);
+    rig.run(600);
+    assert_eq!(rig.closed(), [useless]);
+    let batch = rig.send(good);
+    rig.pool.on_ack(batch, rig.now);
+    rig.run(10);
+    assert_eq!((rig.closed(), rig.carriers(true)), (vec![useless, STREAM], vec![good]));
+}
+
+#[test]
+fn a_stream_recovers_by_a_ping_that_went_after_its_stuck_batch_and_by_no_earlier_one() {
+    let mut rig = Rig::new();
+    rig.pool.ping(STREAM, Duration::ZERO, rig.now);
+    rig.send(STREAM);
+    rig.run(400);
+    rig.pool.on_pong(STREAM, rig.now);
+    assert_eq!(rig.carriers(true), [URGENT]);
+    rig.pool.on_pong(STREAM, rig.now);
+    assert_eq!(rig.carriers(true), [STREAM]);
+}
+
+#[test]
+fn a_silent_control_connection_is_replaced_but_not_closed() {
+    let mut rig = Rig::new();
+    rig.answering = vec![STREAM];
+    rig.run(1200);
+    assert_eq!((rig.pool.control(), rig.pool.is_control_up()), (STREAM, true));
+    assert!(rig.actions.contains(&Action::MoveControl(STREAM)) && rig.closed().is_empty());
+}
+
+#[test]
+fn a_freeze_of_this_host_times_nothing_out() {
+    let mut rig = Rig::new();
+    rig.answering.clear();
+    rig.send(STREAM);
+    rig.run(10);
+    rig.now += Duration::from_secs(5);
+    rig.run(200);
+    assert!(rig.pool.is_control_up() && !rig.actions.contains(&Action::Retransmit(STREAM)));
+}

@@ -1,0 +1,153 @@
+//! Which chunks precopy scans next, and how far ahead of the sends. No I/O.
+
+use decant_protocol::Span;
+use decant_protocol::backlog::Ticket;
+
+/// The fewest batches that are kept queued, so that workers seldom wait for a scan.
+const MIN_LOOKAHEAD: u64 = 16;
+
+/// Scanning a chunk costs about as much as sending this many pages, however few are dirty.
+const SCAN_COST_PAGES: u32 = 32;
+
+/// More scans at once would seldom leave a gap, and KVM keeps vCPUs waiting until there is one.
+const MAX_SCANS: u32 = 4;
+
+/// A chunk of a round, and how many of its pages are expected to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Planned {
+    pub chunk: Span,
+    pub pages: u32,
+}
+
+pub struct Rounds {
+    /// What this round has yet to scan, last first.
+    plan: Vec<Planned>,
+    next: Option<Vec<Planned>>,
+    /// A scan starts when no more than this many batches are queued, and adds about as many.
+    lookahead: u64,
+    /// A wait for the disks that is being timed, and how many batches had been sent when it began.
+    timed: Option<(Ticket, u64)>,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self { plan: Vec::new(), next: None, lookahead: MIN_LOOKAHEAD, timed: None }
+    }
+}
+
+impl Rounds {
+    pub fn start(&mut self, mut plan: Vec<Planned>) {
+        plan.reverse();
+        self.plan = plan;
+    }
+
+    pub fn plan(&mut self) -> &mut Vec<Planned> {
+        &mut self.plan
+    }
+
+    pub fn plan_next(&mut self, plan: Vec<Planned>) {
+        self.next = Some(plan);
+    }
+
+    /// Takes chunks off this round's plan, if another round is planned.
+    pub fn postpone(&mut self, is_postponed: impl Fn(Span) -> bool) {
+        if self.next.is_some() {
+            self.plan.retain(|planned| !is_postponed(planned.chunk));
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.plan.is_empty() && self.next.is_none()
+    }
+
+    /// Starts the next round if its first scan is due, and says whether it did.
+    pub fn roll_over(&mut self, queued_batches: usize) -> bool {
+        let is_due = self.plan.is_empty() && queued_batches as u64 <= self.lookahead;
+        self.next.take_if(|_| is_due).map(|next| self.start(next)).is_some()
+    }
+
+    /// The chunks to scan now, in address order, given how many `scans` are under way.
+    pub fn next_scan(
+        &mut self,
+        queued_batches: usize,
+        scans: u32,
+        batch_pages: u32,
+    ) -> Option<Vec<Span>> {
+        if self.plan.is_empty()
+            || scans >= MAX_SCANS
+            || queued_batches as u64 > self.lookahead >> (2 * scans)
+        {
+            return None;
+        }
+        let (mut chunks, mut pages) = (Vec::new(), 0);
+        while pages < self.lookahead * u64::from(batch_pages)
+            && let Some(planned) = self.plan.pop()
+        {
+            chunks.push(planned.chunk);
+            pages += u64::from(planned.pages.max(SCAN_COST_PAGES));
+        }
+        chunks.sort_unstable_by_key(|chunk| chunk.start);
+        Some(chunks)
+    }
+
+    /// A scan has ended, and its pages wait for `ticket`.
+    pub fn on_ticket(&mut self, ticket: Ticket, sent_batches: u64) {
+        self.timed.get_or_insert((ticket, sent_batches));
+    }
+
+    /// The queue should outlast a wait for the disks twice over. If it ran dry, all of it was sent
+    /// during the wait, so the lookahead doubles.
+    pub fn time_disks(&mut self, has_passed: impl Fn(Ticket) -> bool, sent_batches: u64) {
+        if let Some((_, before)) = self.timed.take_if(|&mut (ticket, _)| has_passed(ticket)) {
+            let sent_while_waiting = sent_batches.saturating_sub(before);
+            self.lookahead =
+                (2 * sent_while_waiting).max(self.lookahead * 3 / 4).max(MIN_LOOKAHEAD);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_protocol::CHUNK_PAGES;
+
+    use super::*;
+
+    fn plan(pages: &[u32]) -> Vec<Planned> {
+        let chunks = Span::new(0, u32::MAX).split(CHUNK_PAGES);
+        chunks.zip(pages).map(|(chunk, &pages)| Planned { chunk, pages }).collect()
+    }
+
+    #[test]
+    fn a_scan_takes_many_sparse_chunks_but_few_hot_ones_and_only_when_the_queue_is_low() {
+        let mut rounds = Rounds::default();
+        rounds.start(plan(&[[1; 64], [512; 64]].concat()));
+        assert_eq!(rounds.next_scan(17, 0, 128), None);
+        assert_eq!(rounds.next_scan(16, 1, 128), None);
+        assert_eq!([0; 2].map(|_| rounds.next_scan(16, 0, 128).unwrap().len()), [64, 4]);
+    }
+
+    #[test]
+    fn the_next_round_starts_only_once_this_one_has_been_scanned() {
+        let mut rounds = Rounds::default();
+        rounds.start(plan(&[1]));
+        rounds.plan_next(plan(&[1, 1]));
+        assert!(!rounds.roll_over(0));
+        rounds.next_scan(0, 0, 128);
+        assert!(!rounds.roll_over(17) && rounds.roll_over(16));
+        assert_eq!(rounds.next_scan(0, 0, 128).unwrap().len(), 2);
+        assert!(rounds.is_finished());
+    }
+
+    #[test]
+    fn the_lookahead_grows_until_a_slow_disk_no_longer_idles_the_link_and_shrinks_again() {
+        let mut rounds = Rounds::default();
+        let mut after_waits = |link_could_send: u64| {
+            for _ in 0..16 {
+                rounds.on_ticket(Ticket(1), 0);
+                rounds.time_disks(|_| true, link_could_send.min(rounds.lookahead));
+            }
+            rounds.lookahead
+        };
+        assert_eq!([300, 1].map(&mut after_waits), [600, MIN_LOOKAHEAD]);
+    }
+}

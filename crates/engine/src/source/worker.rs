@@ -1,0 +1,203 @@
+//! The threads that take pages from the guest to a socket.
+//!
+//! ```text
+//! arm or scan chunks ─> wait for the disks ─> lease a stream ─> read once, hash, encode ─> seal ─> write
+//! ```
+//!
+//! One worker does all of that for a frame, so the frame stays in one core's cache, and it never
+//! blocks in a write. Only as many run as it takes to keep the sockets full: a worker that finds no
+//! stream with room parks, and one that finds most of them empty wakes another.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use decant_protocol::backlog::Batch;
+use decant_protocol::compression::{self, Codec};
+use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
+use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
+use decant_protocol::{BatchId, PAGE_BYTES, delta};
+use parking_lot::Mutex;
+
+use super::connections::{Connections, Lease};
+use super::dialer::Dialer;
+use super::outbox::{Outbox, Task};
+use crate::silence::TICK;
+
+/// How many workers a move has. Each can fill about 15 Gbit/s.
+pub static COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 8));
+
+/// Shorter frames would cost more in system calls than they save a fault.
+const MIN_FRAME_BYTES: usize = 32 << 10;
+const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
+
+/// This many frames that wait for the link's scheduler are enough to keep a paced link busy.
+const MAX_WAITING_FRAMES: usize = 2;
+
+/// What one session's workers share.
+pub struct Workers<'a> {
+    pub dialer: &'a Dialer,
+    pub outbox: &'a Outbox,
+    pub connections: Mutex<Connections>,
+    pub features: BTreeSet<String>,
+    is_stopped: AtomicBool,
+    are_sockets_full: AtomicBool,
+    waiting_frames: AtomicUsize,
+    /// Of the pages read lately, after zero pages were left out and the rest encoded.
+    wire_bytes_per_page: AtomicUsize,
+}
+
+/// One worker's buffers.
+struct Buffers {
+    builder: Builder,
+    codec: Option<Codec>,
+}
+
+impl<'a> Workers<'a> {
+    pub fn new(
+        dialer: &'a Dialer,
+        outbox: &'a Outbox,
+        connections: Connections,
+        features: BTreeSet<String>,
+    ) -> Self {
+        Self {
+            dialer,
+            outbox,
+            connections: connections.into(),
+            features,
+            is_stopped: false.into(),
+            are_sockets_full: false.into(),
+            waiting_frames: 0.into(),
+            wire_bytes_per_page: PAGE_BYTES.into(),
+        }
+    }
+
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Relaxed);
+        self.outbox.parking.wake_all();
+    }
+
+    /// A stream has room again. A worker that is running will find it without being told.
+    pub fn wake_if_all_parked(&self) {
+        self.outbox.parking.wake_above(*COUNT - 1);
+    }
+
+    /// Runs one worker until the session ends.
+    pub fn run(&self) {
+        let codec = self.features.contains(compression::FEATURE).then(Codec::default);
+        let mut buffers = Buffers { builder: Builder::default(), codec };
+        loop {
+            let epoch = self.outbox.parking.epoch();
+            if self.is_stopped.load(Relaxed) {
+                return self.set_sockets_full(false);
+            }
+            if self.waiting_frames.load(Relaxed) >= MAX_WAITING_FRAMES || !self.work(&mut buffers) {
+                self.outbox.parking.park(epoch);
+            }
+        }
+    }
+
+    /// Does the next task, and says whether there was one that could be done.
+    fn work(&self, buffers: &mut Buffers) -> bool {
+        let frame_bytes = self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+        let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
+        match self.outbox.next_task(batch_pages.min(MAX_DATA_PAGES as usize) as u32) {
+            Some(Task::Scan(chunks)) => self.outbox.scan(&chunks),
+            Some(Task::LastScan(stretch)) => self.outbox.last_scan(stretch),
+            Some(Task::AwaitDisks(ticket)) => {
+                self.set_sockets_full(false);
+                // The driver ends a move whose disks fail.
+                return self.outbox.dirty_log().disks.wait(ticket, TICK).is_ok();
+            }
+            Some(Task::Send { is_retransmission }) => {
+                return self.lease_and_send(is_retransmission, frame_bytes, buffers);
+            }
+            None => {
+                self.set_sockets_full(false);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The stream comes first, so that pages are read as late as they can be, and a slow stream gets few.
+    fn lease_and_send(
+        &self,
+        is_retransmission: bool,
+        frame_bytes: usize,
+        buffers: &mut Buffers,
+    ) -> bool {
+        let (lease, backpressure) =
+            self.connections.lock().lease(is_retransmission, Instant::now());
+        self.set_sockets_full(backpressure.is_full);
+        let Some(lease) = lease else { return false };
+        if let Some((id, batch, has_more)) = self.outbox.launch(lease.stream) {
+            if has_more && backpressure.is_starving && self.waiting_frames.load(Relaxed) == 0 {
+                self.outbox.parking.wake_one();
+            }
+            lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
+            self.send(&lease, id, &batch, buffers);
+        }
+        let has_room = lease.sender.has_room();
+        self.connections.lock().release(&lease, has_room);
+        true
+    }
+
+    fn send(&self, lease: &Lease, id: BatchId, batch: &Batch, buffers: &mut Buffers) {
+        let (Dialer { this, flow, .. }, Buffers { builder, codec }) = (self.dialer, buffers);
+        if !self.read_pages(batch, builder) {
+            return;
+        }
+        let plain = builder.finish();
+        let codec = codec.as_mut().filter(|_| flow.is_link_bound());
+        let (kind, body) = match codec.and_then(|codec| codec.pack(plain)) {
+            Some(packed) => (Kind::PackedPages, packed),
+            None => (Kind::Pages, plain),
+        };
+        let bytes = HEADER_BYTES + body.len();
+        self.on_encoded(batch, body.len());
+        // A list of clean pages is small and the guest waits for it. Pings must not wait either.
+        if batch.data_pages() > 0 && !lease.is_control {
+            self.waiting_frames.fetch_add(1, Relaxed);
+            flow.await_turn(bytes);
+            self.waiting_frames.fetch_sub(1, Relaxed);
+        }
+        if !self.connections.lock().pool.on_sent(lease.stream, id, bytes, Instant::now()) {
+            return self.outbox.retransmit(|stream| stream == lease.stream);
+        }
+        let header = Header { kind, label: this.label(), round: batch.round, batch: id };
+        // A write that fails closes the connection, and the session finds that out.
+        this.count_sent(lease.sender.frame(header, body).unwrap_or(0));
+    }
+
+    /// Says whether the pages may be sent. While they were read, the guest may have been resumed, or
+    /// the RAM file truncated.
+    pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
+        let Dialer { this, deltas, flow, .. } = self.dialer;
+        let is_encoded = self.features.contains(delta::FEATURE)
+            && deltas.is_wanted(batch, || flow.is_link_bound());
+        self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
+        this.count_pages(body);
+        !(this.is_released() || self.outbox.is_closed()) && self.outbox.reader.check().is_ok()
+    }
+
+    fn on_encoded(&self, batch: &Batch, bytes: usize) {
+        self.outbox.count_encoded(batch, bytes);
+        if let Some(per_page) = bytes.checked_div(batch.data_pages() as usize) {
+            // A race between two workers only loses a sample.
+            let smoothed = (7 * self.wire_bytes_per_page.load(Relaxed) + per_page) / 8;
+            self.wire_bytes_per_page.store(smoothed.clamp(1, PAGE_BYTES), Relaxed);
+        }
+    }
+
+    fn set_sockets_full(&self, are_full: bool) {
+        if self.are_sockets_full.load(Relaxed) != are_full {
+            // The lock keeps two changes in order.
+            let _order = self.connections.lock();
+            self.are_sockets_full.store(are_full, Relaxed);
+            self.dialer.flow.set_sockets_full(are_full);
+        }
+    }
+}
