@@ -10,7 +10,7 @@ use decant_engine::Custody;
 use decant_protocol::PAGE_BYTES;
 use decant_vmm::Error;
 
-use crate::pair::{Flag, Pair, until};
+use crate::pair::{FILLED, Flag, Pair, until};
 use crate::wiretap::Fate;
 
 /// The disk works while memory is armed, and hangs in the first round, until the flag is raised.
@@ -107,4 +107,20 @@ fn a_vmm_that_stops_answering_at_the_pause_is_shown_as_the_stall_and_the_move_en
     pair.old.disk_locked.store(false, SeqCst);
     assert!(pair.stayed(&moves).message.contains("could not pause"));
     assert!(resumed.is_raised());
+}
+
+#[test]
+fn a_guest_that_cannot_be_throttled_stays_and_the_status_says_why() {
+    let mut pair = Pair::new(Postcopy::Never);
+    pair.attempt.goals.max_pause_ms = 50;
+    *pair.old.on_protect.lock() = Some(Box::new(|guest| {
+        std::thread::sleep(Duration::from_millis(200));
+        (0..FILLED).for_each(|page| guest.write(page, 1));
+        Ok(())
+    }));
+    let moves = pair.start(|_| Fate::Pass);
+    assert_eq!(pair.stayed(&moves).kind, FailureKind::NotConverging);
+    let figures = moves.out.migration().figures;
+    assert_eq!(figures.peak_throttle_percent, 0);
+    assert!(figures.throttle_refusal.unwrap().contains("it is the test's own process"));
 }
