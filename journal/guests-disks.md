@@ -1,6 +1,6 @@
 # A move must not harm the guest's disks
 
-All figures are from a machine with a load of about 50 on its 32 cores.
+All figures are from a very busy machine, with a load of 40 to 190 on its 32 cores.
 
 ## The problem
 
@@ -30,6 +30,28 @@ The tracer attaches for each slice, and detaches after it. A thread that stayed 
 It is 80 lines of C, embedded and run from a memfd. A fork of the agent would copy its page tables and hold its sockets open, and a subcommand would not exist in other programs that use the crate.
 
 A VMM that speaks the attach protocol names its vCPU threads. One that names none is not throttled, and the status says why.
+
+### The run-up to the pause
+
+At first the throttle still ended just before the request to pause, as it had to when it stopped the whole process. We expected the same pauses as before, and they were a little longer; we did not find out why.
+But the thread that takes the request is no longer stopped, so the throttle can now outlast the request by 1 ms, and the vCPUs no longer dirty pages at full speed while that thread wakes.
+`overrun-never` cut to 768 MiB, 14 runs of each in turn:
+
+| | median pause, ms | runs over the goal of 50 | longest |
+| --- | --- | --- | --- |
+| `SIGSTOP` (a9b7608) | 37 | 4 | 64 |
+| The tracer, ended before the request (a1b2f52) | 44 | 3 | 57 |
+| **The tracer, ended 1 ms after it** (chosen) | 36 | 1 | 52 |
+
+Cut to 6 GiB, with the same 2 GiB of hot memory:
+
+| | runs | pause, ms | worst second | lost work, s |
+| --- | --- | --- | --- | --- |
+| a9b7608 | 9 | 16-50 | 0.28-0.48 | 3.2-3.9 |
+| a1b2f52 | 10 | 22-116, three over 50 | 0.39-0.51 | 3.3-4.5 |
+| Chosen | 4 | 19-35 | 0.44-0.49 | 3.5-3.8 |
+
+### Lifting it
 
 The throttle is lifted when the move has sent nothing for 100 ms and two RTTs: another move has the link, the link is cut, or a disk is slow. We did not lift it at once,
 since each handover of another move holds the link for a moment, and a guest that is 90% throttled would undo a round's gain in that time. That was reasoned, not measured.

@@ -63,6 +63,8 @@ stopped for four fifths of the time. Getting there takes five rounds.
 
 ## The run-up
 
+The throttle now [ends just after the request to pause](guests-disks.md#the-run-up-to-the-pause). With signals that was not possible.
+
 Ending the throttle at first waited for the slicing thread, and the pause came only after that. The guest worked off its backlog flat out for 2 or 3 ms, and turned 1,151 missing pages into 7,411 before it was paused.
 Now nothing is waited for between the last `SIGCONT` and the request to pause, and the forecast allows a millisecond of full speed. QEMU takes 4 ms to set up
 its own migration before it stops the guest, so a throttled QEMU is sent `stop` first.

@@ -32,6 +32,10 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The throttle is lifted when the move has been unable to send for this long, plus two RTTs.
 const LIFT_THROTTLE_AFTER: Duration = Duration::from_millis(100);
 
+/// The throttle outlasts the request to pause by this much, so that the vCPUs do not dirty pages at
+/// full speed while the VMM reads it. No longer, since they have to run in order to pause.
+const PAUSE_HEAD_START: Duration = Duration::from_millis(1);
+
 /// How often a queued move asks whether its turn has come.
 const QUEUE_POLL: Duration = Duration::from_millis(5);
 
@@ -386,11 +390,10 @@ impl Driver {
     fn pause(&mut self, guest: &Guest) -> Result<(), Error> {
         self.this.set_phase(Phase::Handover);
         self.this.mark(Milestone::Paused);
-        let _watch = show_stall_until_dropped(self.this.clone());
+        let _watch = watch_pause(self.this.clone(), self.throttle.clone());
         (self.paused_at, self.may_be_paused) = (Some(Instant::now()), true);
-        // No sooner, since whatever the guest writes from here on lengthens the pause.
-        self.throttle.end();
         guest.vmm.pause()?;
+        self.throttle.end();
         let state = guest.vmm.save()?;
         if state.len() > MAX_STATE_BYTES {
             return Err(Error::StateTooBig(state.len()));
@@ -503,10 +506,13 @@ impl Driver {
     }
 }
 
-/// Shows a stall on the VMM in the status, for a driver that is about to wait for the VMM.
-fn show_stall_until_dropped(this: Move) -> Sender<()> {
+/// Acts for a driver that waits for the VMM to pause, until the result is dropped: ends the
+/// throttle, and shows a stall if the wait is long.
+fn watch_pause(this: Move, throttle: Arc<Throttle>) -> Sender<()> {
     let (began, (watch, dropped)) = (Instant::now(), crossbeam_channel::bounded(0));
-    crate::spawn("stall", move || {
+    crate::spawn("pause", move || {
+        _ = dropped.recv_timeout(PAUSE_HEAD_START);
+        throttle.end();
         while dropped.recv_timeout(10 * TICK) == Err(RecvTimeoutError::Timeout) {
             this.show_stall(began.elapsed(), Some(StallCause::Vmm));
         }
