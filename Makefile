@@ -7,7 +7,16 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
-.PHONY: bench microbench build demo package try-package test sabotage fuzz inquest paging openapi lint packages test-packages rust
+DENY_VERSION := 0.22.3
+DENY_ROOT := target/cargo-deny-$(DENY_VERSION)
+
+define LINT
+cargo fmt --all --check
+cargo clippy --workspace --all-targets --locked -- -D warnings
+RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
+endef
+
+.PHONY: bench microbench build demo package try-package check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -33,8 +42,14 @@ microbench: rust
 	cargo bench --locked -p decant-engine --bench page_path \
 		--config 'target."cfg(all())".runner = "$(SUDO) $(CURDIR)/scripts/with-huge-tmpfs"' -- $(BENCH)
 
+# The lints and the quick tests. It installs nothing and needs no root, so it leaves out the unit test that sets a `trusted.` xattr.
+check:
+	$(LINT)
+	cargo test --workspace --locked --quiet --lib --bins \
+		$(addprefix --test ,fake_agents gate golden handshake hashers openapi revocation serve) -- --skip witness::
+
 # The lab's tests start the `decant` that the first line builds.
-test: test-packages lint sabotage
+test: test-packages lint deny sabotage
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
@@ -66,8 +81,12 @@ openapi: rust
 	DECANT_RENEW=1 cargo test --locked -p decant-api --test openapi
 
 lint: rust
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	$(LINT)
+
+# The dependencies' licences, duplicates and sources. An unoptimised cargo-deny builds sooner, and is quick enough.
+deny: rust
+	test -x $(DENY_ROOT)/bin/cargo-deny || cargo install --locked --debug --root $(DENY_ROOT) cargo-deny@$(DENY_VERSION)
+	$(DENY_ROOT)/bin/cargo-deny --locked check licenses bans sources
 
 packages:
 	@scripts/install-packages build-essential ca-certificates curl iproute2 nftables

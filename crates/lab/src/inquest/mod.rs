@@ -1,8 +1,8 @@
 //! A second opinion on the promises. It shares the testbed with the rest of the lab, but neither
 //! its guest, its history nor its verdict.
 //!
-//! One fleet lives through the whole inquest. [`operators`] move, cancel, stop, boot and drain without
-//! a break, the [`nemesis`] strikes, each [`guest`] keeps a [`diary`], and the [`judge`] reads it all.
+//! One fleet lives through the whole inquest. `operators` move, cancel, stop, boot and drain without
+//! a break, the `nemesis` strikes, each `guest` keeps a `diary`, and the `judge` reads it all.
 //! The same guest, operators and judge also work on machines that are [`apart`].
 
 pub mod apart;

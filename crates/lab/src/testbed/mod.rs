@@ -1,6 +1,6 @@
 //! A fleet on one machine: hosts, links, agents, a controller and guests.
 //!
-//! A testbed lives in a [sandbox](crate::sandbox), one in each, and is taken down with it.
+//! A testbed lives in a [`sandbox`], one in each, and is taken down with it.
 
 mod control;
 mod cores;

@@ -1,7 +1,7 @@
 //! When to stop precopy, from measured rates. It is pure: [`precopy`](super::precopy) does the I/O.
 //!
 //! The [`meter`] makes rates of an [`Outlook`]. [`brownout`] decides if postcopy is allowed, and
-//! [`never`] if it is not.
+//! [`mod@never`] if it is not.
 
 mod brownout;
 mod meter;

@@ -252,7 +252,7 @@ async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Rep
     leader.once_durable(Json(leader.read(|fleet| fleet.migration(id))?)).await
 }
 
-/// Like [`watch`], but watchers stop at the end of a migration, so that is held back until it has
+/// Like [`watch()`], but watchers stop at the end of a migration, so that is held back until it has
 /// its figures and is durable.
 async fn watch_migration(
     Leading(leader): Leading,

@@ -5,8 +5,8 @@
 //!            recorder ───────────── UDP ────────── witness ── book ─┘  on each machine
 //! ```
 //!
-//! Faults come from outside, by any means. The [`recorder`] learns of them as silences and restarts, and
-//! copies each host's book as it grows. It also bounds each host's clock against its own ([`clocks`]).
+//! Faults come from outside, by any means. The `recorder` learns of them as silences and restarts, and
+//! copies each host's book as it grows. It also bounds each host's clock against its own (`clocks`).
 
 mod clocks;
 mod host;
