@@ -54,3 +54,17 @@ is simple. `fallocate` takes the inode's lock, which a VMM can hold. A plain sto
 should wait for room.
 
 We never saw the 10 s stall ourselves, so we cannot say that swapped heap caused it. We can say that this wait is gone.
+
+## `make paging`
+
+Its two tests are unchanged. They passed once with `retain:false`, in 269 s. Then we ran `make paging` three times at 89b4da7, on 32 shared cores:
+
+| run | load | result |
+| --- | --- | --- |
+| 1 | 164 at its start | **Failed.** Small pages passed. The other test's emulated machine never finished booting, so no program of ours ran in it. We ended it after ten minutes. |
+| 2 | 40 to 65 | Passed, in 127 s. |
+| 3 | 29 to 40 | Passed, in 129 s. |
+
+So that is two passes running, and not three. In the hung machine, Linux reported RCU stalls from its first seconds, and that CPU 1 got no timer interrupts.
+We could not make it happen again in 53 boots on starved cores, and have not fixed it. Those boots did show that Linux's calibration of its timers
+goes wrong there (once it measured 9 ms for 100), which is our guess at the cause.
