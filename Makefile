@@ -78,7 +78,7 @@ fuzz: rust
 
 # Renews docs/openapi after a change to the API.
 openapi: rust
-	DECANT_RENEW=1 cargo test --locked -p decant-api --test openapi
+	DECANT_RENEW=1 cargo test --locked --workspace --test openapi
 
 lint: rust
 	$(LINT)

@@ -8,14 +8,16 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
-use axum::routing::{delete, get, post};
 use decant_api::agent::{
     Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Release, Report,
     Stamp,
 };
-use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState, openapi};
+use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
 use decant_engine::Move;
-use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, audited, lines, revocation_routes};
+use decant_http::routes::{METRICS, OPENAPI, agent as route};
+use decant_http::{
+    Caller, Json, Path, Refusal, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
+};
 use decant_trust::{Identity, Principal};
 use futures_util::{Stream, StreamExt};
 
@@ -30,20 +32,20 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
     let gate = agent.gate.clone();
     let revocations = revocation_routes(identity.clone());
     let routes = Router::new()
-        .route("/v1/report", get(report))
-        .route("/v1/watch", get(watch))
-        .route("/v1/deltas", get(deltas))
-        .route("/v1/stamp", get(stamp))
-        .route("/v1/vms", post(start))
-        .route("/v1/vms/{name}", delete(stop))
-        .route("/v1/vms/{name}/release", post(release))
-        .route("/v1/vms/{name}/console/{from}", get(console))
-        .route("/v1/incoming", post(incoming))
-        .route("/v1/outgoing", post(outgoing))
-        .route("/v1/migrations/{id}/cancel", post(cancel))
-        .route("/v1/migrations/{id}/postcopy", post(postcopy))
-        .route("/v1/openapi.json", get(async |_: Reader| Json(openapi::agent())))
-        .route("/metrics", get(move |caller, agent| scrape(caller, agent, identity.clone())))
+        .on(route::REPORT, report)
+        .on(route::WATCH, watch)
+        .on(route::DELTAS, deltas)
+        .on(route::STAMP, stamp)
+        .on(route::START_VM, start)
+        .on(route::STOP_VM, stop)
+        .on(route::RELEASE_VM, release)
+        .on(route::CONSOLE, console)
+        .on(route::INCOMING, incoming)
+        .on(route::OUTGOING, outgoing)
+        .on(route::CANCEL, cancel)
+        .on(route::POSTCOPY, postcopy)
+        .on(OPENAPI, async |_: Reader| Json(route::openapi()))
+        .on(METRICS, move |caller, agent| scrape(caller, agent, identity.clone()))
         .with_state(agent);
     audited(gate.guard(routes).merge(revocations), drop)
 }

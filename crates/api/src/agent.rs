@@ -1,7 +1,7 @@
 //! The agent's API. Operators may read; only controllers may command. Every command is safe to
 //! repeat.
 //!
-//! Its routes are listed in [`crate::openapi`].
+//! Its routes are listed in `decant_http::routes`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

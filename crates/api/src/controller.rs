@@ -1,6 +1,6 @@
 //! The controller's API, for operators.
 //!
-//! Its routes are listed in [`crate::openapi`].
+//! Its routes are listed in `decant_http::routes`.
 
 use std::net::SocketAddr;
 

@@ -6,7 +6,6 @@ pub mod controller;
 mod delta;
 pub mod events;
 mod migration;
-pub mod openapi;
 pub mod overview;
 mod problem;
 mod revocation;

@@ -1,7 +1,7 @@
 //! The controller's API for rollouts, which take hosts through drain, patch and return. There is
 //! one at a time.
 //!
-//! Its routes are listed in [`crate::openapi`].
+//! Its routes are listed in `decant_http::routes`.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

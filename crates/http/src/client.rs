@@ -83,42 +83,22 @@ impl Client {
         Self { fence: Some(json(fence)), ..self }
     }
 
-    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
-        self.call(Method::GET, path, &()).await
-    }
-
-    pub async fn post<T: DeserializeOwned>(
-        &self,
-        path: &[&str],
-        body: &impl Serialize,
-    ) -> Result<T, Error> {
-        self.call(Method::POST, path, body).await
-    }
-
-    /// `path` is what follows `/v1`. In both directions, `()` stands for no body.
-    pub async fn call<T: DeserializeOwned>(
+    /// In both directions, `()` stands for no body.
+    pub async fn call<T: Answer>(
         &self,
         method: Method,
-        path: &[&str],
+        path: &str,
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        let answer = self.send(method, path, body).await?;
-        self.read(answer).await
-    }
-
-    pub async fn watch<T>(&self, path: &[&str]) -> Result<Watch<T>, Error> {
-        let body = self.send(Method::GET, path, &()).await?;
-        Ok(Watch { client: self.clone(), body, unread: Vec::new(), searched: 0, item: PhantomData })
+        T::read(self, self.send(method, path, body).await?).await
     }
 
     async fn send(
         &self,
         method: Method,
-        path: &[&str],
+        path: &str,
         body: &impl Serialize,
     ) -> Result<Incoming, Error> {
-        let path: String =
-            path.iter().map(|part| format!("/{}", utf8_percent_encode(part, ESCAPED))).collect();
         let mut body = json(body);
         if body == "null" {
             body.clear();
@@ -130,7 +110,7 @@ impl Client {
         }
         let request = request
             .method(method)
-            .uri(format!("http://{}/v1{path}", self.connector.address))
+            .uri(format!("http://{}{path}", self.connector.address))
             .header(CONTENT_TYPE, "application/json")
             .body(body.into())
             .map_err(|error| self.unanswered(&error))?;
@@ -154,15 +134,9 @@ impl Client {
         if response.status().is_success() {
             Ok(response.into_body())
         } else {
-            let problem: Problem = self.read(response.into_body()).await?;
+            let problem = Problem::read(self, response.into_body()).await?;
             Err(Error::Refused(Problem { message: shorten(&problem.message), ..problem }))
         }
-    }
-
-    async fn read<T: DeserializeOwned>(&self, body: Incoming) -> Result<T, Error> {
-        let whole = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
-        let bytes = whole.map_err(|error| self.unanswered(&*error))?.to_bytes();
-        self.parse(if bytes.is_empty() { b"null" } else { &bytes })
     }
 
     fn parse<T: DeserializeOwned>(&self, json: &[u8]) -> Result<T, Error> {
@@ -186,6 +160,36 @@ impl Client {
         }
         Error::Unanswered { server, cause, sent }
     }
+}
+
+/// What a response's body is read as: one JSON value, or a [`Watch`].
+pub(crate) trait Answer: Sized {
+    async fn read(client: &Client, body: Incoming) -> Result<Self, Error>;
+}
+
+impl<T: DeserializeOwned> Answer for T {
+    async fn read(client: &Client, body: Incoming) -> Result<Self, Error> {
+        let whole = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+        let bytes = whole.map_err(|error| client.unanswered(&*error))?.to_bytes();
+        client.parse(if bytes.is_empty() { b"null" } else { &bytes })
+    }
+}
+
+impl<T> Answer for Watch<T> {
+    async fn read(client: &Client, body: Incoming) -> Result<Self, Error> {
+        Ok(Self {
+            client: client.clone(),
+            body,
+            unread: Vec::new(),
+            searched: 0,
+            item: PhantomData,
+        })
+    }
+}
+
+/// Percent-encodes a parameter of a path.
+pub(crate) fn escape(parameter: impl ToString) -> String {
+    utf8_percent_encode(&parameter.to_string(), ESCAPED).to_string()
 }
 
 /// The cause that is worth showing: the layers round it say only that a request failed.

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use decant_api::{Problem, ProblemKind};
 use hyper::Method;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
-use crate::client::{Client, Error, Watch};
+use crate::client::{Answer, Client, Error};
 
 /// How long to wait for an election.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -31,54 +31,27 @@ impl Failover {
         self.current.load(Relaxed) % self.clients.len()
     }
 
-    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
-        self.call(Method::GET, path, &()).await
-    }
-
-    pub async fn post<T: DeserializeOwned>(
-        &self,
-        path: &[&str],
-        body: &impl Serialize,
-    ) -> Result<T, Error> {
-        self.call(Method::POST, path, body).await
-    }
-
-    pub async fn call<T: DeserializeOwned>(
+    /// Asks each controller in turn until one leads. A request that may have been carried out is
+    /// repeated only if its method is safe.
+    pub async fn call<T: Answer>(
         &self,
         method: Method,
-        path: &[&str],
+        path: &str,
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        self.ask(method.is_safe(), |client| client.call(method.clone(), path, body)).await
-    }
-
-    pub async fn watch<T>(&self, path: &[&str]) -> Result<Watch<T>, Error> {
-        self.ask(true, |client| client.watch(path)).await
-    }
-
-    /// A request that may have been carried out is put to the next controller only if it is
-    /// `harmless`.
-    async fn ask<'a, T, F>(
-        &'a self,
-        harmless: bool,
-        ask: impl Fn(&'a Client) -> F,
-    ) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
         let started = Instant::now();
         loop {
             let (first, count) = (self.current.load(Relaxed), self.clients.len());
             let (mut follower, mut silent) = (None, None);
             for index in (first..first + count).map(|index| index % count) {
-                let outcome = ask(&self.clients[index]).await;
+                let outcome = self.clients[index].call(method.clone(), path, body).await;
                 match &outcome {
                     Err(Error::Refused(Problem { kind: ProblemKind::NotLeader, .. })) => {
                         follower = Some(outcome);
                     }
                     Err(Error::Unanswered { sent, .. }) => {
                         self.current.store(index + 1, Relaxed);
-                        if *sent && !harmless {
+                        if *sent && !method.is_safe() {
                             return outcome;
                         }
                         silent = Some(outcome);

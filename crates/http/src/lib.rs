@@ -1,30 +1,28 @@
-//! Serves and calls the HTTP API of `decant-api`.
+//! Serves and calls the HTTP API: its [`routes`] are here, and its types in `decant-api`.
 //!
 //! Wherever an `Option<Identity>` is asked for, `Some` is mutual TLS and `None` is plain TCP.
 
-mod agent;
 mod audit;
 mod client;
 mod connect;
-mod controller;
 mod failover;
 mod gate;
 mod handler;
 mod metrics;
 mod revocations;
+pub mod routes;
 mod server;
 
 use std::time::Duration;
 
-pub use agent::AgentClient;
 pub use audit::{AUDIT, audited};
 pub use client::{Error, Watch, innermost};
 pub use connect::certificate_expiry;
-pub use controller::ControllerClient;
 pub use gate::Gate;
 pub use handler::{Caller, Json, Path, Refusal, Reply, lines};
 pub use metrics::Scrape;
 pub use revocations::{revocation_list, revocation_routes};
+pub use routes::{RouterExt, agent::AgentClient, controller::ControllerClient};
 pub use server::serve;
 
 /// Both ends of a quiet connection ping this often.

@@ -2,15 +2,16 @@
 
 use axum::Router;
 use axum::extract::{FromRequest, Request, State};
-use axum::routing::get;
 use decant_api::{ProblemKind, RevocationList};
 use decant_trust::{Crl, Identity, Principal};
 
-use crate::{Caller, Json, Refusal, Reply};
+use crate::routes::agent::{OFFER_REVOCATIONS, REVOCATIONS};
+use crate::{Caller, Json, Refusal, Reply, RouterExt};
 
-/// The routes. A list carries the authority's signature, so a controller need not lead to take one.
+/// The routes, which are the same in both APIs. A list carries the authority's signature, so a
+/// controller need not lead to take one.
 pub fn revocation_routes(identity: Option<Identity>) -> Router {
-    Router::new().route("/v1/revocations", get(show).put(accept)).with_state(identity)
+    Router::new().on(REVOCATIONS, show).on(OFFER_REVOCATIONS, accept).with_state(identity)
 }
 
 /// The list that `identity` enforces, as the API gives it.

@@ -94,7 +94,7 @@ impl Command {
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return rehearse(session, &name).await,
             Self::Drain { name, max_brownout, wait, .. } if wait.no_wait => {
-                controller.drain_with(&name, StartDrain { max_brownout_ms: max_brownout }).await?
+                controller.drain_with(&name, &StartDrain { max_brownout_ms: max_brownout }).await?
             }
             Self::Drain { name, max_brownout, patient, wait, .. } => {
                 let request = StartDrain { max_brownout_ms: max_brownout };
@@ -127,7 +127,7 @@ async fn drain(
     let earlier = session.controller.host_migrations(name).await?;
     let stale = earlier.iter().filter(|it| it.phase.is_over()).map(|it| it.id).collect();
     let started = Instant::now();
-    session.controller.drain_with(name, request).await?;
+    session.controller.drain_with(name, &request).await?;
     let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
     let host = wait.on(follow(session, name, patient, stale), goes_on.clone()).await?;
 

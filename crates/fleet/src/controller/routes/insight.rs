@@ -6,10 +6,11 @@ use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::Response;
 use axum::routing::get;
+use decant_api::MigrationId;
 use decant_api::events::Event;
 use decant_api::overview::{Overview, Sample};
-use decant_api::{MigrationId, openapi};
-use decant_http::{Caller, Json, Path, Refusal, Reply, Scrape, lines};
+use decant_http::routes::{METRICS, OPENAPI, controller as route};
+use decant_http::{Caller, Json, Path, Refusal, Reply, RouterExt, Scrape, lines};
 use futures_util::StreamExt;
 
 use super::{Leading, Operator, Seat, metrics};
@@ -37,12 +38,12 @@ const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'"
 
 pub(super) fn router(setup: Setup) -> Router<Seat> {
     let api = Router::new()
-        .route("/metrics", get(move |caller, seat| scrape(caller, seat, setup.clone())))
-        .route("/v1/openapi.json", get(async |_: Operator| Json(openapi::controller())))
-        .route("/v1/overview", get(overview))
-        .route("/v1/events", get(list_events))
-        .route("/v1/events/watch", get(watch_events))
-        .route("/v1/migrations/{id}/samples", get(samples));
+        .on(METRICS, move |caller, seat| scrape(caller, seat, setup.clone()))
+        .on(OPENAPI, async |_: Operator| Json(route::openapi()))
+        .on(route::OVERVIEW, overview)
+        .on(route::EVENTS, list_events)
+        .on(route::WATCH_EVENTS, watch_events)
+        .on(route::SAMPLES, samples);
     PAGE.into_iter().fold(api, |router, (path, kind, text)| {
         let headers =
             [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];

@@ -11,14 +11,14 @@ use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
-use axum::routing::{delete, get, post};
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
 };
 use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
+use decant_http::routes::controller as route;
 use decant_http::{
-    AgentClient, Caller, Json, Path, Refusal, Reply, audited, lines, revocation_routes,
+    AgentClient, Caller, Json, Path, Refusal, Reply, RouterExt, audited, lines, revocation_routes,
 };
 use decant_trust::Principal;
 use futures_util::stream;
@@ -39,25 +39,29 @@ type Seat = watch::Receiver<Option<Arc<Leader>>>;
 
 pub(super) fn router(seat: Seat, setup: Setup) -> Router {
     let routes = Router::new()
-        .route("/v1/hosts", get(hosts))
-        .route("/v1/hosts/{name}", get(host).put(add_host).delete(remove_host))
-        .route("/v1/hosts/{name}/watch", get(watch_host))
-        .route("/v1/hosts/{name}/migrations", get(host_migrations))
-        .route("/v1/hosts/{name}/cordon", post(|at, name| amend(at, name, Fleet::cordon)))
-        .route("/v1/hosts/{name}/uncordon", post(|at, name| amend(at, name, Fleet::uncordon)))
-        .route("/v1/hosts/{name}/drain", get(drain_plan).post(drain))
-        .route("/v1/vms", get(vms).post(start_vm))
-        .route("/v1/vms/{name}", delete(stop_vm))
-        .route("/v1/vms/{name}/stop-if-failed", post(stop_failed_vm))
-        .route("/v1/vms/{name}/console/{from}", get(console))
-        .route("/v1/vms/{name}/migrate", post(migrate_vm))
-        .route("/v1/vms/{name}/migrate/dry-run", post(plan_move))
-        .route("/v1/vms/{name}/release", post(release_vm))
-        .route("/v1/migrations", get(migrations))
-        .route("/v1/migrations/{id}", get(migration))
-        .route("/v1/migrations/{id}/watch", get(watch_migration))
-        .route("/v1/migrations/{id}/cancel", post(cancel))
-        .route("/v1/migrations/{id}/postcopy", post(postcopy))
+        .on(route::HOSTS, hosts)
+        .on(route::HOST, host)
+        .on(route::ADD_HOST, add_host)
+        .on(route::REMOVE_HOST, remove_host)
+        .on(route::WATCH_HOST, watch_host)
+        .on(route::HOST_MIGRATIONS, host_migrations)
+        .on(route::CORDON, |at, name| amend(at, name, Fleet::cordon))
+        .on(route::UNCORDON, |at, name| amend(at, name, Fleet::uncordon))
+        .on(route::DRAIN_PLAN, drain_plan)
+        .on(route::DRAIN, drain)
+        .on(route::VMS, vms)
+        .on(route::START_VM, start_vm)
+        .on(route::STOP_VM, stop_vm)
+        .on(route::STOP_VM_IF_FAILED, stop_failed_vm)
+        .on(route::CONSOLE, console)
+        .on(route::MIGRATE_VM, migrate_vm)
+        .on(route::PLAN_MOVE, plan_move)
+        .on(route::RELEASE_VM, release_vm)
+        .on(route::MIGRATIONS, migrations)
+        .on(route::MIGRATION, migration)
+        .on(route::WATCH_MIGRATION, watch_migration)
+        .on(route::CANCEL, cancel)
+        .on(route::POSTCOPY, postcopy)
         .merge(rollout::router())
         .merge(insight::router(setup.clone()))
         .with_state(seat)

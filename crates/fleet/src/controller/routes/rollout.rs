@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::Response;
-use axum::routing::{get, post};
 use decant_api::ProblemKind;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
-use decant_http::{Json, Path, Refusal, Reply};
+use decant_http::routes::controller as route;
+use decant_http::{Json, Path, Refusal, Reply, RouterExt};
 
 use super::{Leading, Seat, watch};
 use crate::controller::leader::now_ms;
@@ -21,13 +21,14 @@ const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);
 pub(super) fn router() -> Router<Seat> {
     let pause = |fleet: &mut Fleet| fleet.pause_rollout("an operator paused it");
     Router::new()
-        .route("/v1/rollout", get(status).post(start))
-        .route("/v1/rollout/watch", get(watch_rollout))
-        .route("/v1/rollout/dry-run", post(dry_run))
-        .route("/v1/rollout/pause", post(move |at| amend(at, pause)))
-        .route("/v1/rollout/resume", post(|at| amend(at, Fleet::resume_rollout)))
-        .route("/v1/rollout/abort", post(|at| amend(at, |fleet| fleet.abort_rollout(now_ms()))))
-        .route("/v1/rollout/done/{host}", post(done))
+        .on(route::ROLLOUT, status)
+        .on(route::START_ROLLOUT, start)
+        .on(route::WATCH_ROLLOUT, watch_rollout)
+        .on(route::DRY_RUN, dry_run)
+        .on(route::PAUSE_ROLLOUT, move |at| amend(at, pause))
+        .on(route::RESUME_ROLLOUT, |at| amend(at, Fleet::resume_rollout))
+        .on(route::ABORT_ROLLOUT, |at| amend(at, |fleet| fleet.abort_rollout(now_ms())))
+        .on(route::PATCH_DONE, done)
 }
 
 async fn status(Leading(leader): Leading) -> Reply<Rollout> {

@@ -2,11 +2,11 @@
 
 use std::{env, fs};
 
-use decant_api::openapi;
+use decant_http::routes::{agent, controller};
 
 #[test]
 fn the_checked_in_documents_are_up_to_date() {
-    for (name, document) in [("controller", openapi::controller()), ("agent", openapi::agent())] {
+    for (name, document) in [("controller", controller::openapi()), ("agent", agent::openapi())] {
         let path = format!("{}/../../docs/openapi/{name}.json", env!("CARGO_MANIFEST_DIR"));
         let generated = format!("{document:#}\n");
         if env::var_os("DECANT_RENEW").is_some() {

@@ -1,20 +1,20 @@
-//! Lets a route be described in one line.
+//! Builds an OpenAPI document. The schemas are derived from the API's types.
 
+use decant_api::{MigrationId, Problem};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use crate::Problem;
+use super::{METRICS, OPENAPI, Route};
 
 const JSON: &str = "application/json";
 
 pub struct Document(Value);
 
-/// A route that joins its document once its answer is named.
+/// A route's description, which is added to its document when the answer's type is given.
 #[must_use]
-pub struct Route<'a> {
+pub struct Operation<'a> {
     document: &'a mut Document,
-    method: &'static str,
-    path: &'static str,
+    route: Route,
     operation: Value,
 }
 
@@ -37,34 +37,19 @@ impl Document {
     /// Adds the routes that both servers have.
     pub fn finish(mut self) -> Value {
         let metrics = content("text/plain", json!({ "type": "string" }));
-        self.get("/metrics", "Scrape metrics")
+        self.operation(METRICS, "Scrape metrics")
             .answers("Prometheus's format. A monitor's certificate may ask for this.", metrics);
         let document = content(JSON, json!({ "type": "object" }));
-        self.get("/v1/openapi.json", "Show this document").answers("The document.", document);
+        self.operation(OPENAPI, "Show this document").answers("The document.", document);
         self.0
     }
 
-    pub fn get(&mut self, path: &'static str, summary: &str) -> Route<'_> {
-        self.route("get", path, summary)
-    }
-
-    pub fn put(&mut self, path: &'static str, summary: &str) -> Route<'_> {
-        self.route("put", path, summary)
-    }
-
-    pub fn post(&mut self, path: &'static str, summary: &str) -> Route<'_> {
-        self.route("post", path, summary)
-    }
-
-    pub fn delete(&mut self, path: &'static str, summary: &str) -> Route<'_> {
-        self.route("delete", path, summary)
-    }
-
-    fn route(&mut self, method: &'static str, path: &'static str, summary: &str) -> Route<'_> {
-        let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
+    pub fn operation(&mut self, route: Route, summary: &str) -> Operation<'_> {
+        let names =
+            route.path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         let parameters = names.map(|name| {
             let schema = match name {
-                "id" => self.refer::<crate::MigrationId>(),
+                "id" => self.refer::<MigrationId>(),
                 "from" => json!({ "type": "integer", "minimum": 0 }),
                 _ => json!({ "type": "string" }),
             };
@@ -75,7 +60,7 @@ impl Document {
             "parameters": parameters.collect::<Value>(),
             "responses": { "default": { "$ref": "#/components/responses/Problem" } },
         });
-        Route { document: self, method, path, operation }
+        Operation { document: self, route, operation }
     }
 
     /// Adds the schemas of `T` and its parts, and gives a reference to it.
@@ -89,7 +74,7 @@ impl Document {
     }
 }
 
-impl Route<'_> {
+impl Operation<'_> {
     pub fn takes<T: ToSchema>(mut self) -> Self {
         let content = content(JSON, self.document.refer::<T>());
         self.operation["requestBody"] = json!({ "required": true, "content": content });
@@ -124,7 +109,8 @@ impl Route<'_> {
     fn answers(mut self, description: &str, content: Value) {
         self.operation["responses"]["200"] =
             json!({ "description": description, "content": content });
-        self.document.0["paths"][self.path][self.method] = self.operation;
+        let Route { method, path } = self.route;
+        self.document.0["paths"][path][method.as_str().to_lowercase()] = self.operation;
     }
 }
 
