@@ -180,11 +180,6 @@ impl Backlog {
         self.hollow.remove(span);
     }
 
-    /// How many pages are to be read for each batch.
-    pub fn batch_limit(&self) -> u32 {
-        self.batch_limit
-    }
-
     /// Sets how many pages are to be read for each batch cut from now on.
     pub fn limit_batches(&mut self, pages: u32) {
         assert!((1..=MAX_DATA_PAGES).contains(&pages));

@@ -25,7 +25,7 @@ pub struct Rounds {
     next: Option<Vec<Planned>>,
     /// A scan starts when no more than this many batches are queued, and adds about as many.
     lookahead: u64,
-    /// A wait for the disks that is being timed, and how many batches had been sent when it began.
+    /// A wait for the disks that is being timed, and how many pages had been sent when it began.
     timed: Option<(Ticket, u64)>,
 }
 
@@ -91,15 +91,20 @@ impl Rounds {
     }
 
     /// A scan has ended, and its pages wait for `ticket`.
-    pub fn on_ticket(&mut self, ticket: Ticket, sent_batches: u64) {
-        self.timed.get_or_insert((ticket, sent_batches));
+    pub fn on_ticket(&mut self, ticket: Ticket, sent_pages: u64) {
+        self.timed.get_or_insert((ticket, sent_pages));
     }
 
     /// The queue should outlast a wait for the disks twice over. If it ran dry, all of it was sent
     /// during the wait, so the lookahead doubles.
-    pub fn time_disks(&mut self, has_passed: impl Fn(Ticket) -> bool, sent_batches: u64) {
+    pub fn time_disks(
+        &mut self,
+        has_passed: impl Fn(Ticket) -> bool,
+        sent_pages: u64,
+        batch_pages: u32,
+    ) {
         if let Some((_, before)) = self.timed.take_if(|&mut (ticket, _)| has_passed(ticket)) {
-            let sent_while_waiting = sent_batches.saturating_sub(before);
+            let sent_while_waiting = (sent_pages - before) / u64::from(batch_pages);
             self.lookahead =
                 (2 * sent_while_waiting).max(self.lookahead * 3 / 4).max(MIN_LOOKAHEAD);
         }
@@ -144,10 +149,18 @@ mod tests {
         let mut after_waits = |link_could_send: u64| {
             for _ in 0..16 {
                 rounds.on_ticket(Ticket(1), 0);
-                rounds.time_disks(|_| true, link_could_send.min(rounds.lookahead));
+                rounds.time_disks(|_| true, 128 * link_could_send.min(rounds.lookahead), 128);
             }
             rounds.lookahead
         };
         assert_eq!([300, 1].map(&mut after_waits), [600, MIN_LOOKAHEAD]);
+    }
+
+    #[test]
+    fn pages_that_were_sent_before_a_wait_never_lengthen_the_lookahead() {
+        let mut rounds = Rounds::default();
+        rounds.on_ticket(Ticket::default(), 1_000_000);
+        rounds.time_disks(|_| true, 1_000_008, 8);
+        assert_eq!(rounds.lookahead, MIN_LOOKAHEAD);
     }
 }
