@@ -40,6 +40,14 @@ Fifteen rare branches must each be reached, and each of the eleven checks must b
 The first model was far too big: one page, two rounds and two accesses made 455,005 states with no fault at all, and the handover did not finish. Most
 differed only in when a message that changes nothing arrived. Taking such actions at once (`search.rs`), and clearing what nobody will read again, left 12,292.
 
+### Chunks that are armed late
+
+The model's kernel (`dirty_log.rs`) knows of a write only if its page is armed, and its file knows which pages are holes. A chunk is armed at its first scan, unless it is a hole,
+and the pause may come at any time. Two worlds were added: a hole alone (3 rounds, 3 accesses, 22,842 states), and a hole in a chunk with data (2 rounds, 2 accesses, 25,862 states).
+The last scan's trust in an unarmed chunk breaks promise 1 in 15 actions, and holes that are listed before arming break it in 16. Writes before arming no longer make states
+of their own, so the worlds above shrank by a quarter or more, but for the mismatch. All twelve now have 2.6 million states, and with the simulation take 100 CPU-seconds.
+The simulation's holes were single pages, so no chunk of its stayed unarmed: 300 more seeds make half the chunks holes.
+
 ## Walks through large worlds (`simulation.rs`)
 
 The same model with no action hurried: up to 1,500 pages, 16 streams, 12 rounds and 11 faults, at uneven speeds. Faults then stop, and the move must end.

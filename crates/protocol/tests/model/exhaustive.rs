@@ -24,6 +24,16 @@ fn two_pages() -> Scenario {
     Scenario { ram: vec![1, 0], hot: vec![0, 1], faults: 1, ..Scenario::smallest() }
 }
 
+/// A chunk that is a hole stays unarmed, and is filled before, between or after its rounds.
+fn hole() -> Scenario {
+    Scenario { ram: vec![0], ..rounds() }
+}
+
+/// A hole is armed with the data in its chunk, and is filled before or after that.
+fn hole_beside_data() -> Scenario {
+    Scenario { stride: 2, rounds: 2, accesses: 2, faults: 0, ..two_pages() }
+}
+
 /// Any two things fail, at any steps.
 fn handover() -> Scenario {
     Scenario { faults: 2, hosts_fail: true, ..Scenario::smallest() }
@@ -60,7 +70,8 @@ fn delta_handover() -> Scenario {
 fn the_promises_hold_in_every_state_and_every_rare_branch_is_taken() {
     let mut unreached: BTreeSet<_> = RARE.iter().map(|&(name, _)| name).collect();
     let whole = [mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults];
-    for scenario in whole.into_iter().chain([delta_rounds, delta_stragglers, delta_handover]) {
+    let deltas = [delta_rounds, delta_stragglers, delta_handover];
+    for scenario in whole.into_iter().chain([hole, hole_beside_data]).chain(deltas) {
         let promises = PROMISES.map(|(name, _)| name);
         let checker = search(scenario(), promises.into());
         let (states, depth) = (checker.unique_state_count(), checker.max_depth());
@@ -82,6 +93,8 @@ fn each_promise_is_broken_by_some_deliberate_bug() {
         (Bug::LastCopyToArriveWins, rounds(), EVERY_PAGE_RIGHT),
         (Bug::ZeroMarkersDropped, rounds(), EVERY_PAGE_RIGHT),
         (Bug::LastScanSkipped, rounds(), NO_STALE_PAGE),
+        (Bug::UnarmedChunkTrusted, hole(), EVERY_PAGE_RIGHT),
+        (Bug::HolesFoundBeforeArming, hole_beside_data(), EVERY_PAGE_RIGHT),
         (Bug::BulkOverwritesFinalPages, rounds(), NO_STALE_PAGE),
         (Bug::DeltaOnWrongBase, delta_rounds(), EVERY_PAGE_RIGHT),
         (Bug::PatchedPageUnchecked, delta_stragglers(), EVERY_PAGE_RIGHT),

@@ -1,4 +1,4 @@
-//! The engine's `outbox` and `streams`, around the real backlog.
+//! The engine's `outbox` and `worker`, around the real backlog.
 
 use decant_protocol::backlog::{Backlog, Batch};
 use decant_protocol::handover::source::Step;
@@ -21,7 +21,7 @@ pub struct Outbox {
     cursor: Page,
 }
 
-/// What the streams or precopy do next.
+/// What the workers or precopy do next.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Work {
     Scan,
@@ -76,14 +76,16 @@ impl World {
     pub fn outbox_does(&mut self, scenario: &Scenario, work: Work) {
         let (source, alive) = (self.source.agent.as_mut(), self.source.host.is_alive());
         let outbox = source.and_then(|agent| agent.outbox.as_mut()).expect("it has work");
-        let (Outbox { backlog, unscanned, cursor, .. }, kernel) =
-            (outbox, &mut self.source.written);
+        let (Outbox { backlog, unscanned, cursor, .. }, dirty_log) =
+            (outbox, &mut self.source.dirty_log);
         match work {
             Work::Scan => {
-                let span = unscanned.pop().unwrap();
-                kernel.runs(span).for_each(|span| backlog.written(span));
-                kernel.remove(span);
-                backlog.cut(span);
+                let chunk = unscanned.pop().unwrap();
+                let was_hole = backlog.round() > Round::FIRST && !dirty_log.is_armed(chunk);
+                let dirty = dirty_log.take_dirty(scenario, chunk);
+                self.rare = (was_hole && !dirty.is_empty()).then_some(Rare::ArmedAfterZeroMarkers);
+                dirty.into_iter().for_each(|span| backlog.written(span));
+                backlog.cut(chunk);
             }
             Work::NextRound => {
                 backlog.next_round();
@@ -93,10 +95,17 @@ impl World {
                 let stretch = unscanned.pop().unwrap();
                 let written = match alive {
                     _ if scenario.has(Bug::LastScanSkipped) => Vec::new(),
-                    true => kernel.runs(stretch).collect(),
+                    true => dirty_log.dirty(scenario, stretch),
                     false => vec![stretch],
                 };
+                let was_sent_as_hole =
+                    |&span: &Span| !dirty_log.is_armed(span) && backlog.owed().count(span) == 0;
+                self.rare = (alive && written.iter().any(was_sent_as_hole))
+                    .then_some(Rare::UnarmedFilledHoleAtPause);
                 backlog.judge(stretch, &written);
+                if unscanned.is_empty() {
+                    dirty_log.forget();
+                }
             }
             Work::Push => {
                 backlog.limit_batches(scenario.stride.min(MAX_DATA_PAGES));
@@ -174,7 +183,7 @@ fn read(ram: &[u8], batch: &Batch) -> Vec<(Run, Vec<u8>)> {
     runs
 }
 
-fn holes(ram: &[u8]) -> PageSet {
+pub fn holes(ram: &[u8]) -> PageSet {
     let pages = ram.len() as u32;
     PageSet::of(pages, (0..pages).filter(|&page| ram[page as usize] == 0).map(Span::page))
 }

@@ -9,7 +9,7 @@ pub struct Scenario {
     pub ram: Vec<u8>,
     /// The pages that the guest uses.
     pub hot: Vec<Page>,
-    /// Pages that are scanned and cut at a time.
+    /// The pages of a chunk, which are armed, scanned and cut together.
     pub stride: u32,
     pub streams: u32,
     pub rounds: u8,
@@ -31,6 +31,8 @@ pub enum Bug {
     LastCopyToArriveWins,
     BulkOverwritesFinalPages,
     LastScanSkipped,
+    UnarmedChunkTrusted,
+    HolesFoundBeforeArming,
     ZeroMarkersDropped,
     FinalBitsForgotten,
     LostBatchesForgotten,

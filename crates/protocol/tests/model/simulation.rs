@@ -19,10 +19,13 @@ use crate::scenario::{Bug, Scenario};
 use crate::source::Work;
 use crate::world::{Action, World};
 
-const SEEDS: Range<u64> = 0..4500;
+const SEEDS: Range<u64> = 0..4800;
 
 /// From this seed on, the hosts have agreed on deltas.
 const FIRST_WITH_DELTAS: u64 = 3000;
+
+/// From this seed on, about half the chunks are holes.
+const FIRST_WITH_EMPTY_CHUNKS: u64 = 4500;
 
 /// Faults stop after this many actions, if they have not run out.
 const STORM: usize = 5_000;
@@ -46,7 +49,7 @@ impl Run {
     fn new(seed: u64, bug: Option<Bug>) -> Self {
         let mut rng = Rng::seed_from_u64(seed);
         let (pages, holes) = (rng.random_range(2..1500), rng.random_range(0.0..0.5));
-        let scenario = Scenario {
+        let mut scenario = Scenario {
             ram: (0..pages).map(|_| u8::from(!rng.random_bool(holes))).collect(),
             hot: (0..rng.random_range(1..24)).map(|_| rng.random_range(0..pages)).collect(),
             stride: rng.random_range(pages / 30 + 1..=pages / 2),
@@ -60,6 +63,10 @@ impl Run {
             hosts_fail: rng.random_bool(0.7),
             bug,
         };
+        if seed >= FIRST_WITH_EMPTY_CHUNKS {
+            let chunks = scenario.ram.chunks_mut(scenario.stride as usize);
+            chunks.filter(|_| rng.random_bool(0.5)).for_each(|chunk| chunk.fill(0));
+        }
         let targets: [fn(&World) -> bool; 4] = [
             |_| true,
             |world| world.source.host.records.len() > 1,

@@ -5,8 +5,9 @@ use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::{Format, ZeroPages};
 use decant_protocol::{PageSet, Round};
 
+use crate::dirty_log::DirtyLog;
 use crate::host::{Duty, Host, Process};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, holes};
 use crate::promises::Rare;
 use crate::scenario::{Bug, Scenario};
 use crate::wire::{Packet, Session};
@@ -15,8 +16,7 @@ use crate::world::World;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Source {
     pub host: Host<Step>,
-    /// The kernel's knowledge of what the guest has written.
-    pub written: PageSet,
+    pub dirty_log: DirtyLog,
     pub agent: Option<Agent>,
 }
 
@@ -45,7 +45,7 @@ impl Source {
         let agent = Agent::new(Step::Precopy, Outbox::new(scenario));
         Self {
             host: Host { guest: Process::Running, ram, records: vec![Step::Precopy] },
-            written: PageSet::empty(scenario.pages()),
+            dirty_log: DirtyLog::new(holes(&scenario.ram)),
             agent: Some(agent),
         }
     }
@@ -201,7 +201,7 @@ impl World {
             return self.wire.send(packet);
         }
         (agent.outbox, agent.loaded) = (None, false);
-        self.source.written.remove(self.source.written.bounds());
+        self.source.dirty_log.forget();
         // The farewell has one try, on the session or on a connection of its own.
         if self.wire.session != Session::Broken && self.destination.agent.is_some() {
             self.wire.inject(packet);

@@ -1,8 +1,8 @@
 //! Two hosts, a wire and a guest, and everything that can happen next.
 
+use decant_protocol::Page;
 use decant_protocol::handover::destination::Step as DestinationStep;
 use decant_protocol::handover::source::Step as SourceStep;
-use decant_protocol::{Page, Span};
 
 use crate::destination::{self, Destination};
 use crate::faults::Fault;
@@ -171,7 +171,7 @@ impl World {
                 self.truth[page as usize] = byte;
                 if self.source.host.guest == Process::Running {
                     self.source.host.ram[page as usize] = byte;
-                    self.source.written.insert(Span::page(page));
+                    self.rare = self.source.dirty_log.on_write(page);
                 } else {
                     self.destination.host.ram[page as usize] = byte;
                 }
