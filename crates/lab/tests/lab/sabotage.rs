@@ -60,6 +60,21 @@ fn without_the_last_scan_the_last_writes_are_lost() {
 }
 
 #[test]
+fn an_unarmed_chunk_that_passes_for_clean_loses_the_holes_that_were_filled() {
+    assert_caught(Sabotage::UnarmedChunkTrusted, "holes.toml", 1, "is all zeros");
+}
+
+/// The run without the bug also shows that arming a chunk late misses no write on that kernel.
+#[test]
+fn an_unarmed_chunk_that_passes_for_clean_is_caught_on_debians_kernel() {
+    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
+    decant_nested::test(
+        "",
+        an_unarmed_chunk_that_passes_for_clean_loses_the_holes_that_were_filled,
+    );
+}
+
+#[test]
 fn a_dropped_zero_marker_leaves_old_data() {
     assert_caught(Sabotage::ZeroMarkerDropped, "writes.toml", 1, ", zero");
 }

@@ -113,6 +113,7 @@ fn check(file: &Path, report: &Report) {
         "fault-cut-within-grace" => vm.postcopy_s > Some(22.6),
         "fault-mtu-and-cut" => vm.postcopy_s > Some(8.0),
         "fault-mtu-on-channels" | "fault-mtu-on-streams" => vm.streams_replaced > Some(0),
+        "fault-urgent-alone" => vm.postcopy_s > Some(3.6) && vm.streams_replaced > Some(0),
         "fault-storm" => vm.remote_faults > Some(0) && vm.fault_p99_us.is_some(),
         _ => true,
     };

@@ -108,8 +108,12 @@ impl Guest {
         view
     }
 
+    pub fn unarmed(&self) -> Tracker {
+        Tracker::new(Arc::new(self.view()), getpid().as_raw_pid()).unwrap()
+    }
+
     pub fn tracked(&self) -> Tracker {
-        let tracker = Tracker::new(Arc::new(self.view()), getpid().as_raw_pid()).unwrap();
+        let tracker = self.unarmed();
         tracker.arm(ALL).unwrap();
         tracker
     }

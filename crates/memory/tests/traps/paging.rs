@@ -6,7 +6,7 @@ use decant_protocol::{CHUNK_PAGES, Span};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
-use crate::guest::{ALL, Guest, chunk};
+use crate::guest::{ALL, CHUNKS, Guest, chunk};
 
 #[test]
 fn swap_and_migration_hide_no_page_and_no_write() {
@@ -19,6 +19,8 @@ fn swap_and_migration_hide_no_page_and_no_write() {
             }
             writes_are_remembered(|guest| swap_out(&cgroup, guest));
             writes_are_remembered(|guest| migrate(guest, 1));
+            chunks_are_armed_one_by_one(|guest| swap_out(&cgroup, guest));
+            chunks_are_armed_one_by_one(|guest| migrate(guest, 1));
             staged_pages_stay_hidden_until_published(&cgroup);
         }
     });
@@ -77,6 +79,30 @@ fn writes_are_remembered(disturb: impl Fn(&Guest)) {
         guest.ram.read(written[0], &mut contents);
         assert_eq!(contents[0], byte);
         disturb(&guest);
+    }
+}
+
+/// As in a move: tracking is on, and each chunk is written before it is armed and after. Until then
+/// only the file shows that a hole was filled, and arming a chunk leaves its neighbours' writes known.
+fn chunks_are_armed_one_by_one(disturb: impl Fn(&Guest)) {
+    let guest = Guest::new();
+    chunk(0).pages().for_each(|page| guest.write(page, 1));
+    let (tracker, mut written) = (guest.unarmed(), Vec::new());
+    for chunk in (1..CHUNKS).map(chunk) {
+        assert!(guest.ram.is_hole(chunk).unwrap());
+        let (early, late) = (chunk.start + 7, chunk.start + 9);
+        guest.write(early, 2);
+        disturb(&guest);
+        let is_data =
+            |page| guest.ram.data_in(chunk).unwrap().iter().any(|it| it.pages().contains(&page));
+        assert!(is_data(early) && !guest.ram.is_hole(chunk).unwrap());
+
+        tracker.arm(chunk).unwrap();
+        assert_eq!(tracker.written(chunk).unwrap(), []);
+        [early, late].into_iter().for_each(|page| guest.write(page, 3));
+        written.extend([early, late].map(Span::page));
+        disturb(&guest);
+        assert_eq!(tracker.written(Span::new(CHUNK_PAGES, chunk.end)).unwrap(), written);
     }
 }
 
