@@ -53,7 +53,28 @@ cover up a loss. Each bug was put in by hand and is not kept, since it belongs t
 | The key for deltas is a constant | `each_attempt_has_its_own_key_for_deltas` |
 | A late copy overwrites a newer one | `a_round_5_copy_held_back_until_round_6_was_sent_does_not_win` |
 
-**What failed.**
+The workers replaced that code, so the bugs were put in again, with more that the new code invites. Four of them passed every test of a whole move that was aimed at them, since the orders
+that they need had become rare. `source/tests.rs` now calls the outbox in the workers' place, and forces each order. The last two columns are failures out of runs.
+
+| bug, in the workers' code | a whole move (`tracking.rs`, unless named) | `source/tests.rs` |
+| --- | --- | --- |
+| A batch is read without waiting for its ticket | 3 of 3 | 10 of 10 |
+| Only `launch` omits that check, which matters when another worker has taken the batch before it | **0 of 3** | 10 of 10 |
+| Only a scan's last group of chunks can call for a ticket | **0 of 3** | 10 of 10 |
+| The ticket is taken before the scan | **0 of 3** | 10 of 10 |
+| Arming takes no ticket | 3 of 3 | 10 of 10 |
+| A later scan takes none | 3 of 3 | |
+| An abort whenever a round follows without a gap | 3 of 3 | 10 of 10 |
+| Such a round keeps the number of the one before | 3 of 3 | 10 of 10 |
+| Such a round starts with a scan under way | **0 of 3** | 10 of 10 |
+| Precopy ends with a scan under way | | 10 of 10 |
+| A chunk's holes are listed just before it is armed, and not after | 3 of 3 | |
+| The holes found at the start are trusted when a chunk is armed | 3 of 3 | |
+| An unarmed chunk passes for clean | 3 of 3 | |
+| The key for deltas is a constant | 3 of 3, `deltas.rs` | |
+| A late copy overwrites a newer one | 3 of 3, `ordering.rs` | |
+
+**What failed,** before the workers.
 
 - A round that starts with a scan under way had never been shown to corrupt, and the first test missed it in 10 runs of 10. A log showed why: the chunk's second scan came before its first read.
   It takes a chunk that is last in both rounds, a full link, and a wait for the disks that drains the queue. With waits of 2, 10 and 40 ms the test caught it in 1 of 10, 17 of 18 and 0 of 6 runs, at various

@@ -32,6 +32,8 @@ mod replies;
 mod rounds;
 mod sampler;
 mod session;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod transfer_rate;
 mod worker;

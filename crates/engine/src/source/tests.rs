@@ -1,0 +1,97 @@
+//! The order of protecting, waiting and reading, with each test in the place of the workers. The
+//! tests of whole moves reach these orders only by chance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::unbounded;
+use decant_protocol::handshake::ZeroPages;
+use decant_protocol::{CHUNK_PAGES, Round, Span, StreamId};
+
+use self::guest::Puppet;
+use super::outbox::Task;
+use super::rounds::Planned;
+use super::{DirtyLog, DiskBarrier, Outbox, Reader};
+
+#[path = "../../tests/engine/guest.rs"]
+#[allow(dead_code, reason = "the tests of whole moves use the rest")]
+mod guest;
+
+const CHUNKS: u32 = 64;
+const BATCH_PAGES: u32 = 128;
+
+fn chunk(index: u32) -> Span {
+    Span::around(index * CHUNK_PAGES, CHUNK_PAGES)
+}
+
+fn plan(chunks: &[Span]) -> Vec<Planned> {
+    chunks.iter().map(|&chunk| Planned { chunk, pages: 1 }).collect()
+}
+
+/// Every other page is a hole, which makes a first scan slow, and so is all of the last chunk.
+fn start(chunks: &[Span]) -> (Arc<Puppet>, Arc<Outbox>, tempfile::TempDir) {
+    let home = tempfile::tempdir_in("/dev/shm").unwrap();
+    let puppet = Puppet::with_pages(&home.path().join("ram"), CHUNKS * CHUNK_PAGES);
+    (0..chunk(CHUNKS - 1).start).step_by(2).for_each(|page| puppet.write(page, 1));
+    let (guest, disks) = (puppet.guest(), Arc::new(DiskBarrier::new(puppet.clone())));
+    let reader = Reader::new(&guest, ZeroPages::Markers).unwrap();
+    let outbox = Outbox::new(reader, DirtyLog::new(&guest, disks).unwrap());
+    outbox.start(outbox.reader.holes().unwrap(), plan(chunks));
+    (puppet, outbox.into(), home)
+}
+
+fn next_scan(outbox: &Outbox) -> Option<Vec<Span>> {
+    match outbox.next_task(BATCH_PAGES)? {
+        Task::Scan(chunks) => Some(chunks),
+        _ => None,
+    }
+}
+
+#[test]
+fn no_batch_is_launched_before_a_drain_that_began_after_its_whole_scan() {
+    // No two are neighbours, so each takes a call of its own. The last finds nothing.
+    let chunks: Vec<_> = (1..CHUNKS).step_by(2).map(chunk).collect();
+    let (puppet, outbox, _home) = start(&chunks);
+    let ((began, has_begun), (end, may_end)) = (unbounded(), unbounded());
+    let scanning = Arc::downgrade(&outbox);
+    *puppet.on_protect.lock() = Some(Box::new(move |_| {
+        began.send(scanning.upgrade().unwrap().dirty_log().is_armed(chunk(CHUNKS - 3))).unwrap();
+        may_end.recv().unwrap()
+    }));
+    assert_eq!(next_scan(&outbox).as_ref(), Some(&chunks));
+    outbox.scan(&chunks);
+
+    let Some(Task::AwaitDisks(ticket)) = outbox.next_task(BATCH_PAGES) else {
+        panic!("the scan did not call for a drain");
+    };
+    assert!(has_begun.recv().unwrap(), "the drain began before the last chunk was armed");
+    // As for a worker that was told to send a batch which another has taken since.
+    assert!(outbox.launch(StreamId(0)).is_none());
+    end.send(Ok(())).unwrap();
+    assert!(outbox.dirty_log().disks.wait(ticket, Duration::from_secs(60)).unwrap());
+    assert!(outbox.launch(StreamId(0)).is_some());
+}
+
+#[test]
+fn a_round_starts_with_a_higher_number_and_only_when_the_last_has_no_scan_under_way() {
+    let chunks = [chunk(0)];
+    let (_puppet, outbox, _home) = start(&chunks);
+    outbox.plan_next(plan(&chunks));
+    assert_eq!(next_scan(&outbox), Some(chunks.into()));
+    assert_eq!((next_scan(&outbox), outbox.round()), (None, Round::FIRST));
+    outbox.scan(&chunks);
+    assert_eq!((next_scan(&outbox), outbox.round()), (Some(chunks.into()), Round(2)));
+}
+
+#[test]
+fn precopy_does_not_end_with_a_scan_under_way() {
+    let (_puppet, outbox, _home) = start(&[chunk(0)]);
+    let chunks = next_scan(&outbox).unwrap();
+    std::thread::scope(|scope| {
+        let held = scope.spawn(|| outbox.hold());
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(!held.is_finished());
+        outbox.scan(&chunks);
+        held.join().unwrap().unwrap();
+    });
+}
