@@ -95,3 +95,5 @@ and its VMM does not answer for 2 s, the outcome is told first and the resume go
 - The pause flushes the disks. So a write or a flush that hangs at that moment freezes the guest until the storage returns, as with QEMU's own migration. The move fails after 30 s, and names the disks.
 - A device model that does its I/O on the vCPU's thread, as IDE can with Linux AIO, could still be interrupted. decant launches only virtio-blk.
 - For a QEMU that decant did not launch, the command line does not tell how hot-plugged disks are read, and network disks such as RBD use no `pread`. Those need the drain.
+- Once, at a load of about 50, the lab's emulated Linux hung as it booted, before any move, with `mke2fs` blocked and its kernel reporting that a CPU's timer had stopped. The cause is not known.
+  We suspected the new `aio`, but 132 boots of a bare QEMU with `threads`, and 134 with `native`, all got past that point.
