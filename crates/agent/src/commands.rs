@@ -1,4 +1,6 @@
 //! The API's commands. They block, but hold the host's lock only between their slow steps.
+//!
+//! Lock order: a VM's lock ([`VmLocks`]), then the host's.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,24 +17,24 @@ use tokio::sync::watch;
 
 use crate::config::Config;
 use crate::epochs::{is_impossible, now_ms};
-use crate::files::{Home, is_full};
-use crate::host::Host;
-use crate::inventory::{Denial, Entry, Inventory, Settlement, Stage};
+use crate::files::{VmDir, is_full};
+use crate::host::HostState;
+use crate::inventory::{CopyState, Entry, Inventory, ReleaseAction, RequestError};
 use crate::metrics::Totals;
 use crate::sampler::{self, Sampler};
-use crate::turns::Turns;
+use crate::vm_locks::VmLocks;
 
 /// How long a request waits for space on the tmpfs that is being freed.
-const FREEING_TIME: Duration = Duration::from_secs(10);
+const FREEING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a starting agent waits for the guests that it resumes, before it serves its API anyway.
-const RESUME_TIME: Duration = Duration::from_secs(1);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Agent {
     config: Config,
-    host: Mutex<Host>,
+    host: Mutex<HostState>,
     engine: Arc<Engine>,
-    turns: Turns,
+    vm_locks: VmLocks,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
     pub gate: Arc<Gate>,
@@ -40,30 +42,31 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(config: Config, host: Host, changes: watch::Sender<()>) -> Self {
+    pub fn new(config: Config, host: HostState, changes: watch::Sender<()>) -> Self {
         let (engine, gate) = (host.engine.clone(), Gate::new(host.files.boot.clone()));
-        let (turns, totals) = (Turns::default(), Totals::new(&config.name, engine.moves()).into());
+        let (vm_locks, totals) =
+            (VmLocks::default(), Totals::new(&config.name, engine.moves()).into());
         let (host, memory_stats) = (Mutex::new(host), Mutex::default());
-        Self { config, host, engine, turns, memory_stats, totals, gate, changes }
+        Self { config, host, engine, vm_locks, memory_stats, totals, gate, changes }
     }
 
-    /// Keeps the host up to date even while nobody asks.
-    pub async fn keep_up(self: Arc<Self>) {
+    /// Refreshes the host's state and the metrics, even while no request comes.
+    pub async fn keep_refreshing(self: Arc<Self>) {
         let mut changes = self.changes.subscribe();
         let mut seconds = tokio::time::interval(Duration::from_secs(1));
         loop {
             tokio::select! {
                 _ = changes.changed() => self.host.lock().refresh(),
-                _ = seconds.tick() => self.totals.lock().catch_up(),
+                _ = seconds.tick() => self.totals.lock().update(),
             }
         }
     }
 
-    /// Resumes the copies that recovery left [`Stage::Resuming`], each on a thread of its own, since
-    /// a VMM may not answer.
+    /// Resumes the copies that recovery left [`CopyState::Resuming`], each on its own thread,
+    /// since a VMM may not answer.
     pub async fn resume_released(self: &Arc<Self>) {
         let entries = self.host.lock().inventory.entries.clone();
-        let released = entries.into_iter().filter(|(_, entry)| entry.stage == Stage::Resuming);
+        let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
         let resumes = released.map(|(vm, Entry { epoch, .. })| {
             let agent = self.clone();
             tokio::task::spawn_blocking(move || {
@@ -72,7 +75,7 @@ impl Agent {
                 }
             })
         });
-        _ = tokio::time::timeout(RESUME_TIME, futures_util::future::join_all(resumes)).await;
+        _ = tokio::time::timeout(RESUME_TIMEOUT, futures_util::future::join_all(resumes)).await;
     }
 
     /// Frees the VMMs' old output for as long as the agent exists.
@@ -118,9 +121,13 @@ impl Agent {
     }
 
     pub fn console(&self, name: &str, from: u64) -> Result<Console, Problem> {
-        let home =
-            self.host.lock().home(name).cloned().ok_or_else(|| Denial::Unknown(name.into()))?;
-        match console::read(&home.directory, from) {
+        let vm_dir = self
+            .host
+            .lock()
+            .vm_dir(name)
+            .cloned()
+            .ok_or_else(|| RequestError::Unknown(name.into()))?;
+        match console::read(&vm_dir.path, from) {
             Ok(output) => Ok(Console::new(output.offset, &output.bytes)),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
                 Err(Problem::new(ProblemKind::Invalid, format!("`{name}` has no serial console")))
@@ -130,7 +137,7 @@ impl Agent {
     }
 
     pub fn start(&self, spec: &VmSpec) -> Result<Vm, Problem> {
-        let _turn = self.turns.take(&spec.name);
+        let _vm_lock = self.vm_locks.lock(&spec.name);
         let launcher = self.launcher(spec)?;
         let (host, admitted) = self.admit(|inventory, space_mib| {
             inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms())
@@ -138,7 +145,7 @@ impl Agent {
         let Some(entry) = admitted else {
             return Ok(host.vm(&spec.name, &self.config.name));
         };
-        let running = Entry { stage: Stage::Running, ..entry.clone() };
+        let running = Entry { state: CopyState::Running, ..entry.clone() };
         self.launch(host, launcher, entry, |guest| {
             guest.vmm.resume().map_err(internal)?;
             self.fresh_host().save(running.clone()).map_err(internal)
@@ -151,46 +158,48 @@ impl Agent {
             let guest = self.fresh_host().guest(name);
             guest.inspect(|guest| guest.vmm.kill());
         };
-        // Also before its turn, since the command that has the turn may be waiting for the VMM.
+        // Kill before taking the VM's lock too, since its holder may be waiting for the VMM.
         kill();
-        let _turn = self.turns.take(name);
+        let _vm_lock = self.vm_locks.lock(name);
         kill();
         self.host.lock().discard(name);
     }
 
     pub fn release(&self, name: &str, release: Release) -> Result<(), Problem> {
-        let _turn = self.turns.take(name);
+        let _vm_lock = self.vm_locks.lock(name);
         let mut host = self.fresh_host();
-        let (settlement, guest) = (host.inventory.settle(name, release)?, host.guest(name));
-        match (settlement, guest) {
-            (Settlement::Resume, Some(guest)) => {
+        let (action, guest) = (host.inventory.settle(name, release)?, host.guest(name));
+        match (action, guest) {
+            (ReleaseAction::Resume, Some(guest)) => {
                 let entry = host.inventory.entries[name].clone();
                 let moves = self.engine.moves();
                 if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
                     held.release();
                 }
-                host.save(Entry { stage: Stage::Resuming, ..entry }).map_err(internal)?;
+                host.save(Entry { state: CopyState::Resuming, ..entry }).map_err(internal)?;
                 drop(host);
                 guest.vmm.resume().map_err(internal)?;
                 self.fresh_host().resumed(name);
             }
-            (Settlement::Resume, None) => return Err(Denial::NotHeld(name.into()).into()),
+            (ReleaseAction::Resume, None) => return Err(RequestError::NotHeld(name.into()).into()),
             // A held copy is paused, so it does no harm until it is killed in the background.
-            (Settlement::Discard, _) => host.discard(name),
-            (Settlement::DoneAlready, _) => {}
+            (ReleaseAction::Discard, _) => host.discard(name),
+            (ReleaseAction::DoneAlready, _) => {}
         }
         Ok(())
     }
 
     pub fn incoming(&self, attempt: &Attempt) -> Result<Migration, Problem> {
         let name = &attempt.vm.name;
-        let _turn = self.turns.take(name);
-        self.check_addressee(&attempt.destination)?;
+        let _vm_lock = self.vm_locks.lock(name);
+        self.check_host_name(&attempt.destination)?;
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
         }
         if is_impossible(attempt.epoch, now_ms()) {
-            return Err(Denial::ImpossibleEpoch { vm: name.clone(), epoch: attempt.epoch }.into());
+            return Err(
+                RequestError::ImpossibleEpoch { vm: name.clone(), epoch: attempt.epoch }.into()
+            );
         }
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
@@ -206,22 +215,22 @@ impl Agent {
 
     pub fn outgoing(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
         let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
-        let _turn = self.turns.take(name);
-        self.check_addressee(&attempt.source)?;
+        let _vm_lock = self.vm_locks.lock(name);
+        self.check_host_name(&attempt.source)?;
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
         }
         let mut host = self.fresh_host();
         let entry = host.inventory.admit_outgoing(attempt)?;
         if let Some(reason) = host.stop_reason(name) {
-            return Err(Denial::Paused { vm: name.clone(), reason }.into());
+            return Err(RequestError::Paused { vm: name.clone(), reason }.into());
         }
         host.check_attached(name)?;
         let guest = host.guest(name).expect("a running VM has a VMM");
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
         let moving = self.engine.send(outgoing.clone(), guest).map_err(|error| {
-            self.host.lock().observe(name, Stage::Running);
+            self.host.lock().observe(name, CopyState::Running);
             from_engine(error)
         })?;
         Ok(self.follow(name, moving))
@@ -239,8 +248,8 @@ impl Agent {
         id: MigrationId,
         order: impl FnOnce(&Move) -> Result<(), decant_engine::Error>,
     ) -> Result<Migration, Problem> {
-        let subject = self.host.lock().subject_of(id);
-        let _turn = subject.as_deref().map(|name| self.turns.take(name));
+        let subject = self.host.lock().vm_migrated_by(id);
+        let _vm_lock = subject.as_deref().map(|name| self.vm_locks.lock(name));
         let unknown =
             || Problem::new(ProblemKind::NotFound, format!("this host has no migration {id}"));
         let moving = self.find(id).ok_or_else(unknown)?;
@@ -261,17 +270,17 @@ impl Agent {
         problem
     }
 
-    /// Decides on a new copy, and returns with the lock held so that the decision still stands.
+    /// Admits a new copy, and returns with the host's lock held so that the decision stands.
     fn admit<T>(
         &self,
-        decide: impl Fn(&Inventory, u64) -> Result<T, Denial>,
-    ) -> Result<(MutexGuard<'_, Host>, T), Problem> {
-        let deadline = Instant::now() + FREEING_TIME;
+        decide: impl Fn(&Inventory, u64) -> Result<T, RequestError>,
+    ) -> Result<(MutexGuard<'_, HostState>, T), Problem> {
+        let deadline = Instant::now() + FREEING_TIMEOUT;
         loop {
             let host = self.fresh_host();
             let may_wait = host.is_freeing() && Instant::now() < deadline;
             match decide(&host.inventory, host.space_mib().map_err(internal)?) {
-                Err(Denial::NoSpace { .. }) if may_wait => drop(host),
+                Err(RequestError::NoSpace { .. }) if may_wait => drop(host),
                 decision => return Ok((host, decision?)),
             }
             std::thread::sleep(Duration::from_millis(1));
@@ -281,29 +290,34 @@ impl Agent {
     /// Launches the VMM of an admitted entry and hands it to `finish`. A failure leaves nothing.
     fn launch<T>(
         &self,
-        mut host: MutexGuard<'_, Host>,
+        mut host: MutexGuard<'_, HostState>,
         launcher: &Launcher,
         entry: Entry,
         finish: impl FnOnce(Guest) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
-        let (home, name) = (host.files.new_home(), &entry.spec.name);
-        host.reserve(entry.clone(), home.clone());
+        let (vm_dir, name) = (host.files.new_vm_dir(), &entry.spec.name);
+        host.reserve(entry.clone(), vm_dir.clone());
         drop(host);
-        let launched = self.launch_in(home, launcher, &entry).and_then(|guest| {
-            self.host.lock().give_vmm(name, guest.vmm.clone()).map_err(internal)?;
+        let launched = self.launch_in(vm_dir, launcher, &entry).and_then(|guest| {
+            self.host.lock().attach_vmm(name, guest.vmm.clone()).map_err(internal)?;
             finish(guest.clone()).inspect_err(|_| guest.vmm.kill())
         });
         launched.inspect_err(|_| self.host.lock().discard(name))
     }
 
-    fn launch_in(&self, home: Home, launcher: &Launcher, entry: &Entry) -> Result<Guest, Problem> {
+    fn launch_in(
+        &self,
+        vm_dir: VmDir,
+        launcher: &Launcher,
+        entry: &Entry,
+    ) -> Result<Guest, Problem> {
         let VmSpec { name, memory_mib, settings, .. } = &entry.spec;
-        home.create(*memory_mib).map_err(internal)?;
+        vm_dir.create(*memory_mib).map_err(internal)?;
         let migration = entry.attempt.map(|id| id.to_string());
-        let (ram, directory, migration) = (&*home.ram, &*home.directory, migration.as_deref());
+        let (ram, directory, migration) = (&*vm_dir.ram, &*vm_dir.path, migration.as_deref());
         let (epoch, cgroups) = (entry.epoch, self.config.cgroup.as_ref());
         let plan = Plan { name, settings, ram, directory, migration, epoch, cgroups };
-        Ok(Guest { vmm: launcher.launch(plan).map_err(internal)?, ram: home.ram })
+        Ok(Guest { vmm: launcher.launch(plan).map_err(internal)?, ram: vm_dir.ram })
     }
 
     fn launcher(&self, spec: &VmSpec) -> Result<&Launcher, Problem> {
@@ -319,15 +333,15 @@ impl Agent {
             })
     }
 
-    fn check_addressee(&self, addressee: &str) -> Result<(), Problem> {
+    fn check_host_name(&self, wanted: &str) -> Result<(), Problem> {
         let name = &self.config.name;
-        if addressee == name {
+        if wanted == name {
             return Ok(());
         }
-        Err(Problem::new(ProblemKind::Invalid, format!("this host is `{name}`, not `{addressee}`")))
+        Err(Problem::new(ProblemKind::Invalid, format!("this host is `{name}`, not `{wanted}`")))
     }
 
-    /// The answer to an attempt that was accepted before.
+    /// Makes a retry idempotent: gives the migration of an attempt that was accepted before.
     fn repeated(&self, attempt: &Attempt) -> Result<Option<Migration>, Problem> {
         let Some(known) = self.find(attempt.id).as_ref().map(Move::migration) else {
             return Ok(None);
@@ -344,8 +358,8 @@ impl Agent {
         self.engine.moves().into_iter().find(|moving| moving.id() == id)
     }
 
-    /// Locks the host, and takes on what the engine and the VMMs have done meanwhile.
-    fn fresh_host(&self) -> MutexGuard<'_, Host> {
+    /// Locks the host's state, and updates it with what the engine and the VMMs have done.
+    fn fresh_host(&self) -> MutexGuard<'_, HostState> {
         let mut host = self.host.lock();
         host.refresh();
         host

@@ -22,28 +22,28 @@ const MAX_STATE_DIR_BYTES: usize = 75;
 pub struct Config {
     /// The host's name, as in its certificate.
     pub name: String,
-    /// Where it serves its API.
+    /// The address of the agent's API.
     pub listen: SocketAddr,
-    /// Where it takes migration streams, at the same address.
+    /// The port for incoming migration streams, at the API's IP address.
     pub stream_port: u16,
-    /// The limit on the sum of its VMs' memory.
+    /// The limit on the sum of this host's VMs' memory.
     pub capacity_mib: u64,
     /// For guests' RAM, on a huge-page tmpfs.
     pub memory_dir: PathBuf,
     /// For records and sockets, on an ordinary tmpfs.
     pub state_dir: PathBuf,
-    /// Its certificate directory.
+    /// The host's certificate directory.
     pub certs: Option<PathBuf>,
     #[serde(default)]
     plaintext: bool,
-    /// A cap on all that its migrations send.
+    /// A cap on the total rate of outgoing migrations.
     pub bandwidth: Option<Bandwidth>,
-    /// How it sends empty pages.
+    /// How zero pages are sent.
     #[serde(default)]
     pub zero_pages: ZeroPages,
-    /// How it bounds each VMM's memory, tasks and CPU.
+    /// The cgroup limits on each VMM's memory, tasks and CPU.
     pub cgroup: Option<Cgroups>,
-    /// The VMMs that it may launch.
+    /// The VMMs that the agent may launch.
     #[serde(default)]
     pub vmm: BTreeMap<String, Launcher>,
 }
@@ -57,7 +57,7 @@ impl Config {
             .map_err(|cause| Error::Config { path: path.into(), cause })
     }
 
-    /// Its certificate, unless it does without TLS.
+    /// The host's certificate, or `None` without TLS.
     pub fn identity(&self) -> Result<Option<Identity>, Error> {
         let load = |dir| Identity::load(dir)?.require(&Principal::Host(self.name.clone()));
         Ok(self.certs.as_ref().map(load).transpose()?)

@@ -6,8 +6,8 @@
 //! memory_dir/  ID.ram, ID.ram.final
 //! ```
 //!
-//! Every copy of a VM has a home with a fresh ID. Its `entry` is written last and removed first,
-//! so a home without one is half made or half removed, and belongs to nobody.
+//! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
+//! first, so a directory without one is half made or half removed, and recovery deletes it.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -31,21 +31,21 @@ pub struct Files {
     _locks: [File; 2],
 }
 
-/// The files of one copy of a VM.
+/// The directory of one copy of a VM, and the RAM file that goes with it.
 #[derive(Clone, Debug)]
-pub struct Home {
-    pub directory: PathBuf,
+pub struct VmDir {
+    pub path: PathBuf,
     pub ram: PathBuf,
 }
 
 impl Files {
-    /// Takes both directories for this agent alone. Records from before a reboot are dropped.
+    /// Locks both directories against other agents. Records from before a reboot are dropped.
     pub fn open(state_dir: &Path, memory_dir: &Path) -> Result<Self, Error> {
         let _locks = [
             lock(state_dir, "state.lock").map_err(unusable(state_dir))?,
             lock(memory_dir, "memory.lock").map_err(unusable(memory_dir))?,
         ];
-        let boot = enter_boot(state_dir).map_err(unusable(state_dir))?;
+        let boot = load_boot_id(state_dir).map_err(unusable(state_dir))?;
         Ok(Self { state_dir: state_dir.into(), memory_dir: memory_dir.into(), boot, _locks })
     }
 
@@ -61,20 +61,20 @@ impl Files {
         write(&self.state_dir.join("epochs"), epochs)
     }
 
-    /// A home that does not exist yet.
-    pub fn new_home(&self) -> Home {
-        self.home(&random_name())
+    /// The paths for a new copy. Nothing is created yet.
+    pub fn new_vm_dir(&self) -> VmDir {
+        self.vm_dir(&random_name())
     }
 
-    /// Every home of which a directory or a RAM file is left.
-    pub fn homes(&self) -> io::Result<Vec<Home>> {
+    /// Every copy of which a directory or a RAM file is left.
+    pub fn vm_dirs(&self) -> io::Result<Vec<VmDir>> {
         let mut ids = names_in(&self.state_dir.join("vms"))?;
         let files = names_in(&self.memory_dir)?;
         let of_ram = files.iter().filter_map(|file| file.strip_suffix(".ram"));
         ids.extend(of_ram.filter(|id| is_random_name(id)).map(String::from));
         ids.sort();
         ids.dedup();
-        Ok(ids.iter().map(|id| self.home(id)).collect())
+        Ok(ids.iter().map(|id| self.vm_dir(id)).collect())
     }
 
     /// What is free on the tmpfs now.
@@ -84,58 +84,58 @@ impl Files {
         Ok(if is_unlimited { u64::MAX } else { (tmpfs.f_bavail * tmpfs.f_frsize) >> 20 })
     }
 
-    fn home(&self, id: &str) -> Home {
-        let directory = self.state_dir.join("vms").join(id);
-        Home { directory, ram: self.memory_dir.join(format!("{id}.ram")) }
+    fn vm_dir(&self, id: &str) -> VmDir {
+        let path = self.state_dir.join("vms").join(id);
+        VmDir { path, ram: self.memory_dir.join(format!("{id}.ram")) }
     }
 }
 
-impl Home {
+impl VmDir {
     /// Makes the directory, and an empty RAM file that only its owner can open.
     pub fn create(&self, memory_mib: u64) -> io::Result<()> {
-        fs::create_dir(&self.directory)?;
+        fs::create_dir(&self.path)?;
         let ram = File::options().write(true).create_new(true).mode(0o600).open(&self.ram)?;
         ram.set_len(memory_mib << 20)
     }
 
     pub fn entry(&self) -> io::Result<Option<Entry>> {
-        read(&self.directory.join("entry"))
+        read(&self.path.join("entry"))
     }
 
     pub fn save(&self, entry: &Entry) -> io::Result<()> {
-        write(&self.directory.join("entry"), entry)
+        write(&self.path.join("entry"), entry)
     }
 
-    /// Leaves the home to nobody.
-    pub fn disown(&self) -> io::Result<()> {
-        unless_absent(fs::remove_file(self.directory.join("entry")))
+    /// Removes the `entry` file, after which recovery treats the rest as garbage.
+    pub fn remove_entry(&self) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path.join("entry")))
     }
 
-    /// How much of the tmpfs its sparse files take so far.
+    /// How much of the tmpfs the copy's sparse files take so far.
     pub fn allocated_mib(&self) -> u64 {
         let files = self.memory_files().into_iter().filter_map(|file| fs::metadata(file).ok());
         files.map(|file| file.blocks() * 512).sum::<u64>() >> 20
     }
 
-    /// Ends its VMM and frees its memory, which takes long.
-    pub fn vacate(&self) -> io::Result<()> {
-        if let Some(process) = Process::find(&self.directory)? {
+    /// Kills the VMM and deletes the guest's RAM, which is slow.
+    pub fn free_memory(&self) -> io::Result<()> {
+        if let Some(process) = Process::find(&self.path)? {
             process.kill();
             process.reap();
         }
         self.memory_files()
             .into_iter()
             .try_for_each(|file| unless_absent(fs::remove_file(file)))?;
-        cgroup::remove(&self.directory);
+        cgroup::remove(&self.path);
         Ok(())
     }
 
     pub fn remove_directory(&self) -> io::Result<()> {
-        output::release(&self.directory);
-        unless_absent(fs::remove_dir_all(&self.directory))
+        output::release(&self.path);
+        unless_absent(fs::remove_dir_all(&self.path))
     }
 
-    /// The RAM file comes last, since it is how [`Files::homes`] finds the other.
+    /// The RAM file comes last, since it is how [`Files::vm_dirs`] finds the other.
     fn memory_files(&self) -> [PathBuf; 2] {
         [self.ram.with_added_extension("final"), self.ram.clone()]
     }
@@ -168,16 +168,17 @@ fn lock(directory: &Path, name: &str) -> io::Result<File> {
     Ok(file)
 }
 
-/// The name of this set of records, which are started afresh unless this kernel wrote them.
-fn enter_boot(state_dir: &Path) -> io::Result<String> {
+/// The boot ID that the agent reports. If the kernel's `boot_id` has changed, the records are
+/// wiped and a new ID is drawn.
+fn load_boot_id(state_dir: &Path) -> io::Result<String> {
     let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let path = state_dir.join("boot");
     if let Some((_, boot)) = read::<(String, String)>(&path)?.filter(|(by, _)| *by == kernel) {
         return Ok(boot);
     }
     unless_absent(fs::remove_file(state_dir.join("epochs")))?;
-    let homes = unless_absent(names_in(&state_dir.join("vms")))?;
-    homes.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
+    let vm_dirs = unless_absent(names_in(&state_dir.join("vms")))?;
+    vm_dirs.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
     for directory in ["vms", "engine"].map(|name| state_dir.join(name)) {
         unless_absent(fs::remove_dir_all(&directory))?;
         create_private(&directory)?;
@@ -207,7 +208,7 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     unless_absent(fs::read(path).and_then(|json| Ok(Some(serde_json::from_slice(&json)?))))
 }
 
-/// Whoever reads `path` finds the old value or the new, whenever the writer dies.
+/// Replaces a file atomically, by `rename(2)`.
 fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     fs::write(&draft, serde_json::to_vec(value)?)?;

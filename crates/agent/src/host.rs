@@ -12,54 +12,54 @@ use decant_engine::{Custody, Engine, Guest, Move};
 use decant_vmm::{Process, Vmm, cgroup};
 use tokio::sync::watch;
 
-use crate::files::{Files, Home};
-use crate::inventory::{Denial, Entry, Inventory, Stage, footprint_mib};
+use crate::files::{Files, VmDir};
+use crate::inventory::{CopyState, Entry, Inventory, RequestError, footprint_mib};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub struct Host {
+pub struct HostState {
     pub inventory: Inventory,
     pub engine: Arc<Engine>,
     pub files: Files,
     /// One for each of the inventory's entries.
-    tenants: BTreeMap<String, Tenant>,
+    runtimes: BTreeMap<String, VmRuntime>,
     /// Each thread that is freeing memory holds a clone.
     freeing: Arc<()>,
     changes: watch::Sender<()>,
 }
 
-/// What stands behind an entry.
-struct Tenant {
-    home: Home,
-    /// Absent until it is launched, and once it has died.
+/// The files, process and migration of one entry.
+struct VmRuntime {
+    vm_dir: VmDir,
+    /// `None` before the VMM is launched, and after it has died.
     vmm: Option<Arc<dyn Vmm>>,
-    /// Present while the engine has it.
+    /// `Some` while the engine is migrating this copy.
     moving: Option<Move>,
 }
 
-impl Host {
+impl HostState {
     pub fn new(
         inventory: Inventory,
         engine: Engine,
         files: Files,
         changes: watch::Sender<()>,
     ) -> Self {
-        let (tenants, freeing) = Default::default();
-        Self { inventory, engine: Arc::new(engine), files, tenants, freeing, changes }
+        let (runtimes, freeing) = Default::default();
+        Self { inventory, engine: Arc::new(engine), files, runtimes, freeing, changes }
     }
 
     /// Adds an entry, which takes up room from now on but is not yet saved.
-    pub fn reserve(&mut self, entry: Entry, home: Home) {
+    pub fn reserve(&mut self, entry: Entry, vm_dir: VmDir) {
         let name = entry.spec.name.clone();
         self.discard(&name);
-        self.tenants.insert(name.clone(), Tenant { home, vmm: None, moving: None });
+        self.runtimes.insert(name.clone(), VmRuntime { vm_dir, vmm: None, moving: None });
         self.inventory.entries.insert(name, entry);
         self.changes.send_replace(());
     }
 
-    /// Gives an entry its VMM, and watches that until it exits.
-    pub fn give_vmm(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
-        let process = Process::find(&self.tenant(name).home.directory)?;
+    /// Attaches a VMM to an entry, and starts a thread that polls the VMM until it exits.
+    pub fn attach_vmm(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
+        let process = Process::find(&self.runtime(name).vm_dir.path)?;
         let (vm, watched, changes) = (name.to_owned(), vmm.clone(), self.changes.clone());
         std::thread::Builder::new().name("watch-vmm".into()).spawn(move || {
             if let Some(process) = process {
@@ -68,22 +68,22 @@ impl Host {
             }
             changes.send_replace(());
         })?;
-        self.tenant(name).vmm = Some(vmm);
+        self.runtime(name).vmm = Some(vmm);
         Ok(())
     }
 
-    /// From now on the entry follows what the engine says of it.
+    /// From now on the entry's state is taken from its migration.
     pub fn follow(&mut self, name: &str, moving: Move) {
-        self.tenant(name).moving = Some(moving);
+        self.runtime(name).moving = Some(moving);
         // Each copy keeps its latest move, by which a controller settles it if it is held.
         let entries = self.inventory.entries.values();
         self.engine.forget_old(|id| entries.clone().any(|entry| entry.attempt == Some(id)));
         self.changes.send_replace(());
     }
 
-    /// Saves an entry, and only then takes it on.
+    /// Saves an entry, and only then updates the inventory.
     pub fn save(&mut self, entry: Entry) -> io::Result<()> {
-        self.tenant(&entry.spec.name).home.save(&entry)?;
+        self.runtime(&entry.spec.name).vm_dir.save(&entry)?;
         self.inventory.entries.insert(entry.spec.name.clone(), entry);
         self.changes.send_replace(());
         Ok(())
@@ -95,78 +95,79 @@ impl Host {
         self.files.save_epochs(&self.inventory.epochs)
     }
 
-    /// Takes on a stage that is a fact already. If it cannot be saved, a successor works it out.
-    pub fn observe(&mut self, name: &str, stage: Stage) {
-        let Some(entry) = self.inventory.entries.get_mut(name).filter(|e| e.stage != stage) else {
+    /// Records a change of state that has happened already. If saving fails, recovery can infer it.
+    pub fn observe(&mut self, name: &str, state: CopyState) {
+        let Some(entry) = self.inventory.entries.get_mut(name).filter(|e| e.state != state) else {
             return;
         };
-        tracing::info!(vm = name, ?stage, "a VM's stage changed");
-        entry.stage = stage;
-        let tenant = self.tenants.get_mut(name).expect("an entry has a tenant");
-        if let Err(error) = tenant.home.save(entry) {
+        tracing::info!(vm = name, stage = ?state, "a VM's stage changed");
+        entry.state = state;
+        let runtime = self.runtimes.get_mut(name).expect("an entry has a runtime");
+        if let Err(error) = runtime.vm_dir.save(entry) {
             tracing::warn!(vm = name, %error, "cannot save a VM's entry");
         }
-        if !entry.stage.is_migrating() {
-            tenant.moving = None;
+        if !entry.state.is_migrating() {
+            runtime.moving = None;
         }
         if entry.has_failed() {
-            self.vacate(name);
+            self.free_memory(name);
         }
         self.changes.send_replace(());
     }
 
     /// Frees the memory of a copy that has died, in the background. Its entry and log stay.
-    pub fn vacate(&mut self, name: &str) {
-        let tenant = self.tenant(name);
-        tenant.vmm = None;
-        let home = tenant.home.clone();
-        self.free(move || home.vacate());
+    pub fn free_memory(&mut self, name: &str) {
+        let runtime = self.runtime(name);
+        runtime.vmm = None;
+        let vm_dir = runtime.vm_dir.clone();
+        self.free(move || vm_dir.free_memory());
     }
 
-    /// A released copy runs again, unless it has died since.
+    /// Marks a released copy as running, unless it has died since.
     pub fn resumed(&mut self, name: &str) {
-        if self.inventory.entries.get(name).is_some_and(|entry| entry.stage == Stage::Resuming) {
-            self.observe(name, Stage::Running);
+        if self.inventory.entries.get(name).is_some_and(|entry| entry.state == CopyState::Resuming)
+        {
+            self.observe(name, CopyState::Running);
         }
     }
 
     /// Drops an entry at once, and its VMM and files in the background.
     pub fn discard(&mut self, name: &str) {
-        let Some(Tenant { home, moving, .. }) = self.tenants.remove(name) else { return };
+        let Some(VmRuntime { vm_dir, moving, .. }) = self.runtimes.remove(name) else { return };
         self.inventory.entries.remove(name);
         tracing::info!(vm = name, "a VM's copy is gone");
-        self.remove(home, moving);
+        self.remove(vm_dir, moving);
         self.changes.send_replace(());
     }
 
-    /// Removes a home in the background, once the engine has let go of its files.
-    pub fn remove(&self, home: Home, moving: Option<Move>) {
-        if let Err(error) = home.disown() {
-            tracing::warn!(?home, %error, "cannot remove a VM's entry");
+    /// Deletes a copy's files in the background, once the engine has finished with them.
+    pub fn remove(&self, vm_dir: VmDir, moving: Option<Move>) {
+        if let Err(error) = vm_dir.remove_entry() {
+            tracing::warn!(home = ?vm_dir, %error, "cannot remove a VM's entry");
         }
         self.free(move || {
-            while moving.as_ref().and_then(stage_of).is_some_and(|stage| stage.is_migrating()) {
+            while moving.as_ref().and_then(state_of).is_some_and(|state| state.is_migrating()) {
                 std::thread::sleep(Duration::from_millis(10));
             }
-            home.vacate()?;
-            home.remove_directory()
+            vm_dir.free_memory()?;
+            vm_dir.remove_directory()
         });
     }
 
-    /// Takes on what the engine has done, and notices VMMs that have exited.
+    /// Updates each entry from its migration, and notices VMMs that have exited.
     pub fn refresh(&mut self) {
-        let news: Vec<_> = (self.tenants.iter())
-            .filter_map(|(name, tenant)| match (&tenant.moving, &tenant.vmm) {
-                (Some(moving), _) => Some((name.clone(), stage_of(moving))),
+        let updates: Vec<_> = (self.runtimes.iter())
+            .filter_map(|(name, runtime)| match (&runtime.moving, &runtime.vmm) {
+                (Some(moving), _) => Some((name.clone(), state_of(moving))),
                 (None, Some(vmm)) if !vmm.is_alive() && !self.is_being_set_up(name) => {
-                    Some((name.clone(), Some(exited(&tenant.home))))
+                    Some((name.clone(), Some(exited(&runtime.vm_dir))))
                 }
                 (None, _) => None,
             })
             .collect();
-        for (name, stage) in news {
-            match stage {
-                Some(stage) => self.observe(&name, stage),
+        for (name, state) in updates {
+            match state {
+                Some(state) => self.observe(&name, state),
                 None => self.discard(&name),
             }
         }
@@ -174,11 +175,11 @@ impl Host {
 
     /// The directory of each VMM.
     pub fn directories(&self) -> Vec<PathBuf> {
-        self.tenants.values().map(|tenant| tenant.home.directory.clone()).collect()
+        self.runtimes.values().map(|runtime| runtime.vm_dir.path.clone()).collect()
     }
 
-    pub fn home(&self, name: &str) -> Option<&Home> {
-        self.tenants.get(name).map(|tenant| &tenant.home)
+    pub fn vm_dir(&self, name: &str) -> Option<&VmDir> {
+        self.runtimes.get(name).map(|runtime| &runtime.vm_dir)
     }
 
     pub fn vms(&self, host: &str) -> Vec<Vm> {
@@ -199,33 +200,33 @@ impl Host {
 
     /// Why a VM's VMM has stopped the guest, if it has.
     pub fn stop_reason(&self, name: &str) -> Option<String> {
-        self.tenants.get(name)?.vmm.as_ref()?.stop_reason()
+        self.runtimes.get(name)?.vmm.as_ref()?.stop_reason()
     }
 
     /// Fails if a VM's memory is out of the agent's reach.
-    pub fn check_attached(&self, name: &str) -> Result<(), Denial> {
-        let vmm = self.tenants.get(name).and_then(|tenant| tenant.vmm.as_ref());
+    pub fn check_attached(&self, name: &str) -> Result<(), RequestError> {
+        let vmm = self.runtimes.get(name).and_then(|runtime| runtime.vmm.as_ref());
         match vmm.and_then(|vmm| vmm.why_unmovable()) {
-            Some(cause) => Err(Denial::Unmovable { vm: name.into(), cause: cause.into() }),
+            Some(cause) => Err(RequestError::Unmovable { vm: name.into(), cause: cause.into() }),
             None => Ok(()),
         }
     }
 
     pub fn guest(&self, name: &str) -> Option<Guest> {
-        let tenant = self.tenants.get(name)?;
-        Some(Guest { vmm: tenant.vmm.clone()?, ram: tenant.home.ram.clone() })
+        let runtime = self.runtimes.get(name)?;
+        Some(Guest { vmm: runtime.vmm.clone()?, ram: runtime.vm_dir.ram.clone() })
     }
 
     /// The name and RAM file of each guest that has all its pages here.
     pub fn running_guests(&self) -> Vec<(String, PathBuf)> {
         let running = (self.inventory.entries.iter())
-            .filter(|(_, entry)| matches!(entry.stage, Stage::Running | Stage::Leaving));
-        running.map(|(name, _)| (name.clone(), self.tenants[name].home.ram.clone())).collect()
+            .filter(|(_, entry)| matches!(entry.state, CopyState::Running | CopyState::Leaving));
+        running.map(|(name, _)| (name.clone(), self.runtimes[name].vm_dir.ram.clone())).collect()
     }
 
-    /// The VM that the engine has for the attempt `id`.
-    pub fn subject_of(&self, id: MigrationId) -> Option<String> {
-        let mut moving = self.inventory.entries.values().filter(|it| it.stage.is_migrating());
+    /// The VM that the migration `id` is moving.
+    pub fn vm_migrated_by(&self, id: MigrationId) -> Option<String> {
+        let mut moving = self.inventory.entries.values().filter(|it| it.state.is_migrating());
         Some(moving.find(|entry| entry.attempt == Some(id))?.spec.name.clone())
     }
 
@@ -233,7 +234,7 @@ impl Host {
     pub fn space_mib(&self) -> io::Result<u64> {
         let living = self.inventory.entries.iter().filter(|(_, entry)| !entry.has_failed());
         let growth = living.map(|(name, entry)| {
-            let allocated = self.tenants[name].home.allocated_mib();
+            let allocated = self.runtimes[name].vm_dir.allocated_mib();
             footprint_mib(entry.spec.memory_mib).saturating_sub(allocated)
         });
         // In this order, a file that grows meanwhile counts twice rather than not at all.
@@ -245,10 +246,10 @@ impl Host {
         Arc::strong_count(&self.freeing) > 1
     }
 
-    /// A command is still at work on it, and it is for that or the engine to judge a VMM's exit.
+    /// Whether a command or the engine is still setting the copy up, and will handle its VMM's exit.
     fn is_being_set_up(&self, name: &str) -> bool {
-        let stage = &self.inventory.entries[name].stage;
-        *stage == Stage::Booting || stage.is_migrating()
+        let state = &self.inventory.entries[name].state;
+        *state == CopyState::Booting || state.is_migrating()
     }
 
     fn free(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
@@ -261,8 +262,8 @@ impl Host {
         });
     }
 
-    fn tenant(&mut self, name: &str) -> &mut Tenant {
-        self.tenants.get_mut(name).expect("an entry has a tenant")
+    fn runtime(&mut self, name: &str) -> &mut VmRuntime {
+        self.runtimes.get_mut(name).expect("an entry has a runtime")
     }
 }
 
@@ -286,10 +287,10 @@ fn watch_status(vm: &str, vmm: &dyn Vmm, process: &Process, changes: &watch::Sen
     }
 }
 
-/// The stage of a copy whose VMM has ended by itself.
-pub fn exited(home: &Home) -> Stage {
-    Stage::Failed(match Process::last_words(&home.directory) {
-        _ if cgroup::was_oom_killed(&home.directory) => {
+/// The state of a copy whose VMM has ended by itself.
+pub fn exited(vm_dir: &VmDir) -> CopyState {
+    CopyState::Failed(match Process::last_words(&vm_dir.path) {
+        _ if cgroup::was_oom_killed(&vm_dir.path) => {
             "the kernel killed its VMM for lack of memory, in the host or within the VMM's \
              `cgroup.overhead_mib`"
                 .into()
@@ -299,17 +300,17 @@ pub fn exited(home: &Home) -> Stage {
     })
 }
 
-/// What the engine says of a copy. `None` means that the VM lives elsewhere.
-fn stage_of(moving: &Move) -> Option<Stage> {
+/// A copy's state according to its migration. `None` means that the VM lives elsewhere.
+fn state_of(moving: &Move) -> Option<CopyState> {
     let reason =
         || moving.migration().failure.map_or_else(|| "its move failed".into(), |f| f.message);
     match moving.custody() {
-        Custody::Leaving => Some(Stage::Leaving),
-        Custody::Incoming => Some(Stage::Incoming),
-        Custody::Arriving => Some(Stage::Arriving),
-        Custody::Running => Some(Stage::Running),
-        Custody::Held => Some(Stage::Held(reason())),
-        Custody::Dead => Some(Stage::Failed(reason())),
+        Custody::Leaving => Some(CopyState::Leaving),
+        Custody::Incoming => Some(CopyState::Incoming),
+        Custody::Arriving => Some(CopyState::Arriving),
+        Custody::Running => Some(CopyState::Running),
+        Custody::Held => Some(CopyState::Held(reason())),
+        Custody::Dead => Some(CopyState::Failed(reason())),
         Custody::Gone => None,
     }
 }

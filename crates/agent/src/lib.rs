@@ -2,7 +2,7 @@
 //!
 //! `inventory` decides, without I/O. `host` owns all state and acts on those decisions, never
 //! waiting. `commands` does what takes time, outside the host's lock. The agent may be killed at
-//! any instant: `files` keeps what its successor needs, and `recovery` picks up from there.
+//! any instant: `files` keeps what the next agent needs, and `recovery` picks up from there.
 
 mod commands;
 mod config;
@@ -14,7 +14,7 @@ mod metrics;
 mod recovery;
 mod routes;
 mod sampler;
-mod turns;
+mod vm_locks;
 
 use std::io;
 use std::net::SocketAddr;
@@ -33,7 +33,7 @@ use crate::files::Files;
 /// Why an agent cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Its configuration cannot be read, or makes no sense.
+    /// The configuration cannot be read, or makes no sense.
     #[error("bad configuration in {path}: {cause}")]
     Config {
         /// The file.
@@ -41,39 +41,39 @@ pub enum Error {
         /// What is wrong with it.
         cause: String,
     },
-    /// One of its directories cannot be used.
+    /// One of the agent's directories cannot be used.
     #[error("cannot use {path}: {cause}")]
     Directory {
         /// The directory.
         path: PathBuf,
-        /// Why not.
+        /// The underlying error.
         cause: io::Error,
     },
-    /// Its address cannot be used.
+    /// The API's address cannot be used.
     #[error("cannot listen on {address}: {cause}; set `listen` to a free port of this host")]
     Listen {
         /// The address.
         address: SocketAddr,
-        /// Why not.
+        /// The underlying error.
         cause: io::Error,
     },
     /// A VM runs of which there is no record, so any report would be false.
     #[error("process {pid} runs a VM in {ram} that `state_dir` has no record of; end it first")]
     Unrecorded {
-        /// The VMM.
+        /// The VMM's process ID.
         pid: String,
-        /// Its RAM file.
+        /// The RAM file that the VMM maps.
         ram: PathBuf,
     },
     /// The agent itself lacks something that it needs to attach to a VM, such as a descriptor.
     #[error("cannot attach to VM `{vm}`: {cause}")]
     Reattach {
-        /// Its name.
+        /// The VM's name.
         vm: String,
-        /// Why not.
+        /// The underlying error.
         cause: decant_vmm::Error,
     },
-    /// Its certificates cannot be used.
+    /// The host's certificates cannot be used.
     #[error(transparent)]
     Trust(#[from] decant_trust::Error),
     /// The kernel or the agent's privileges lack something.
@@ -89,7 +89,7 @@ pub async fn run(config: &Path) -> Result<(), Error> {
     let config = Config::load(config)?;
     decant_memory::check_host(&config.memory_dir)?;
     let identity = config.identity()?;
-    // Time alone must not keep an agent from starting: a paused guest may be waiting for it.
+    // Start even with an expired certificate: a paused guest may be waiting for this agent.
     if let Some(Err(error)) = identity.as_ref().map(decant_trust::Identity::expiry) {
         tracing::error!(%error, "no peer will accept this host");
     }
@@ -123,10 +123,10 @@ pub async fn run(config: &Path) -> Result<(), Error> {
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
     let agent = Arc::new(Agent::new(config, host, changes));
-    tokio::spawn(agent.clone().keep_up());
-    for chore in [Agent::keep_sampling, Agent::keep_trimming] {
+    tokio::spawn(agent.clone().keep_refreshing());
+    for task in [Agent::keep_sampling, Agent::keep_trimming] {
         let agent = Arc::downgrade(&agent);
-        std::thread::spawn(move || chore(&agent));
+        std::thread::spawn(move || task(&agent));
     }
     agent.resume_released().await;
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await

@@ -27,7 +27,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// `recovered` is what earlier agents began. What they did is not counted again.
+    /// `recovered` are migrations that an earlier agent began. Their past is not counted again.
     pub fn new(host: &str, recovered: Vec<Move>) -> Self {
         let counter = |name, help| IntCounter::new(name, help).expect("the name is valid");
         let histogram = |name, help, least, count| {
@@ -110,7 +110,7 @@ impl Totals {
     }
 
     /// Counts what has happened since the last call.
-    pub fn catch_up(&mut self) {
+    pub fn update(&mut self) {
         for (moving, counted) in std::mem::take(&mut self.followed) {
             let migration = moving.migration();
             let now = &migration.figures;
@@ -152,7 +152,7 @@ impl Totals {
     }
 
     pub fn show(&mut self, scrape: &Scrape) {
-        self.catch_up();
+        self.update();
         scrape.add(&self.ended);
         for counter in [
             &self.sent_bytes,
@@ -172,7 +172,7 @@ impl Totals {
     }
 }
 
-/// Adds how things stand now.
+/// Adds the gauges, which come from the host's report.
 pub fn show_report(report: &Report, scrape: &Scrape) {
     let states = report.vms.iter().map(|vm| vm.state);
     scrape.census("decant_agent_vms", "Copies of VMs here.", ("state", VmState::ALL), states);

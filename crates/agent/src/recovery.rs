@@ -1,5 +1,5 @@
-//! Picks up where an earlier agent died. A record alone never makes a VM run: its VMM must be
-//! alive.
+//! Crash recovery: rebuilds the host's state from the last agent's records and the living VMMs.
+//! A VM counts as running only if its VMM is alive, whatever its record says.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,114 +12,116 @@ use tokio::sync::watch;
 use crate::Error;
 use crate::config::Config;
 use crate::epochs::now_ms;
-use crate::files::{Files, Home, unusable};
-use crate::host::{Host, exited};
-use crate::inventory::{Entry, Inventory, Stage};
+use crate::files::{Files, VmDir, unusable};
+use crate::host::{HostState, exited};
+use crate::inventory::{CopyState, Entry, Inventory};
 
 const RECORD_LOST: &str = "the record of its move was lost";
 
-/// The host as it really is, with its migrations going again and its engine open. Copies that are
-/// [`Stage::Resuming`] are left for the caller to resume.
+/// Reattaches to the VMMs, resumes their migrations and opens the stream port. Copies that are
+/// [`CopyState::Resuming`] are left for the caller to resume.
 pub fn recover(
     config: &Config,
     files: Files,
     engine: Engine,
     changes: watch::Sender<()>,
-) -> Result<Host, Error> {
-    let homes = files.homes().map_err(unusable(&config.state_dir))?;
+) -> Result<HostState, Error> {
+    let vm_dirs = files.vm_dirs().map_err(unusable(&config.state_dir))?;
     let mut epochs = files.epochs().map_err(unusable(&config.state_dir))?;
     epochs.forget_implausible(now_ms());
     let inventory =
         Inventory { capacity_mib: config.capacity_mib, entries: BTreeMap::new(), epochs };
-    let mut host = Host::new(inventory, engine, files, changes);
-    for home in &homes {
-        check_accounted_for(home)?;
+    let mut host = HostState::new(inventory, engine, files, changes);
+    for vm_dir in &vm_dirs {
+        check_accounted_for(vm_dir)?;
     }
     let mut entries = Vec::new();
-    for home in homes {
-        match home.entry().map_err(unusable(&home.directory))? {
+    for vm_dir in vm_dirs {
+        match vm_dir.entry().map_err(unusable(&vm_dir.path))? {
             Some(entry) => {
-                reattach(&mut host, &entry, &home)?;
-                entries.push((catch_up(&mut host, entry), home));
+                reattach(&mut host, &entry, &vm_dir)?;
+                entries.push((update_stale_entry(&mut host, entry), vm_dir));
             }
-            None => host.remove(home, None),
+            None => host.remove(vm_dir, None),
         }
     }
-    let moves = host.engine.recover(|id| host.guest(&host.subject_of(id)?))?;
-    for (entry, home) in entries {
+    let moves = host.engine.recover(|id| host.guest(&host.vm_migrated_by(id)?))?;
+    for (entry, vm_dir) in entries {
         let moving = moves.iter().find(|moving| Some(moving.id()) == entry.attempt);
-        carry_on(&mut host, &entry, &home, moving);
+        finish_step(&mut host, &entry, &vm_dir, moving);
     }
     host.engine.open();
     Ok(host)
 }
 
-fn reattach(host: &mut Host, entry: &Entry, home: &Home) -> Result<(), Error> {
+fn reattach(host: &mut HostState, entry: &Entry, vm_dir: &VmDir) -> Result<(), Error> {
     let name = &entry.spec.name;
-    host.reserve(entry.clone(), home.clone());
-    match entry.kind.reattach(&home.directory, &home.ram) {
+    host.reserve(entry.clone(), vm_dir.clone());
+    match entry.kind.reattach(&vm_dir.path, &vm_dir.ram) {
         Ok(vmm) => {
             if let Some(cause) = vmm.why_unmovable() {
                 tracing::error!(vm = name, cause, "a VM cannot be moved");
             }
-            host.give_vmm(name, vmm).map_err(unusable(&home.directory))
+            host.attach_vmm(name, vmm).map_err(unusable(&vm_dir.path))
         }
         Err(decant_vmm::Error::Exited) => Ok(()),
         Err(cause) => Err(Error::Reattach { vm: name.clone(), cause }),
     }
 }
 
-/// An entry from before its copy's latest attempt takes on that attempt's epoch, and names none.
-fn catch_up(host: &mut Host, entry: Entry) -> Entry {
+/// If the RAM file shows a later attempt than the entry does, `state_dir` was rolled back. The
+/// entry then gets that attempt's epoch, and no attempt ID.
+fn update_stale_entry(host: &mut HostState, entry: Entry) -> Entry {
     let latest = host.guest(&entry.spec.name).and_then(|guest| guest.latest_epoch());
     let Some(epoch) = latest.filter(|&epoch| epoch > entry.epoch) else { return entry };
     tracing::warn!(vm = entry.spec.name, "a VM's entry is older than its memory");
-    let entry = Entry { epoch, attempt: None, stage: Stage::Leaving, ..entry };
+    let entry = Entry { epoch, attempt: None, state: CopyState::Leaving, ..entry };
     host.inventory.entries.insert(entry.spec.name.clone(), entry.clone());
     entry
 }
 
 /// Finishes the step that the earlier agent may have been in the middle of.
-fn carry_on(host: &mut Host, entry: &Entry, home: &Home, moving: Option<&Move>) {
+fn finish_step(host: &mut HostState, entry: &Entry, vm_dir: &VmDir, moving: Option<&Move>) {
     let name = &entry.spec.name;
-    match (&entry.stage, moving, host.guest(name)) {
-        (stage, Some(moving), _) if stage.is_migrating() => host.follow(name, moving.clone()),
-        (Stage::Failed(_), ..) => host.vacate(name),
-        (stage, None, Some(guest))
-            if stage.is_migrating() && guest.latest_epoch() == Some(entry.epoch) =>
+    match (&entry.state, moving, host.guest(name)) {
+        (state, Some(moving), _) if state.is_migrating() => host.follow(name, moving.clone()),
+        (CopyState::Failed(_), ..) => host.free_memory(name),
+        (state, None, Some(guest))
+            if state.is_migrating() && guest.latest_epoch() == Some(entry.epoch) =>
         {
             salvage(host, name, &guest)
         }
         // The attempt was saved, but the engine never heard of it.
-        (Stage::Incoming, None, _) => host.discard(name),
-        (Stage::Leaving, None, Some(_)) => host.observe(name, Stage::Running),
-        (Stage::Arriving, None, Some(guest)) => {
+        (CopyState::Incoming, None, _) => host.discard(name),
+        (CopyState::Leaving, None, Some(_)) => host.observe(name, CopyState::Running),
+        (CopyState::Arriving, None, Some(guest)) => {
             guest.vmm.kill();
-            host.observe(name, Stage::Failed(RECORD_LOST.into()));
+            host.observe(name, CopyState::Failed(RECORD_LOST.into()));
         }
-        (_, _, None) => host.observe(name, exited(home)),
-        (Stage::Held(_), Some(moving), Some(guest)) => host.engine.serve_held(moving, guest),
+        (_, _, None) => host.observe(name, exited(vm_dir)),
+        (CopyState::Held(_), Some(moving), Some(guest)) => host.engine.serve_held(moving, guest),
         (_, _, Some(_)) => {}
     }
 }
 
 /// Settles a copy whose attempt began, and has no record.
-fn salvage(host: &mut Host, name: &str, guest: &Guest) {
+fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
     match guest.salvage() {
-        Custody::Running => host.observe(name, Stage::Resuming),
-        Custody::Held => host.observe(name, Stage::Held(RECORD_LOST.into())),
+        Custody::Running => host.observe(name, CopyState::Resuming),
+        Custody::Held => host.observe(name, CopyState::Held(RECORD_LOST.into())),
         Custody::Gone => host.discard(name),
-        _ => host.observe(name, Stage::Failed(RECORD_LOST.into())),
+        _ => host.observe(name, CopyState::Failed(RECORD_LOST.into())),
     }
 }
 
-/// If `state_dir` was emptied or rolled back under a running VM, the host must not pass for empty.
-fn check_accounted_for(home: &Home) -> Result<(), Error> {
-    if Process::find(&home.directory).map_err(unusable(&home.directory))?.is_some() {
+/// If `state_dir` was emptied or rolled back under a running VM, the agent must not report an
+/// empty host, so it refuses to start.
+fn check_accounted_for(vm_dir: &VmDir) -> Result<(), Error> {
+    if Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some() {
         return Ok(());
     }
-    match process_mapping(&home.ram) {
-        Some(pid) => Err(Error::Unrecorded { pid, ram: home.ram.clone() }),
+    match process_mapping(&vm_dir.ram) {
+        Some(pid) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
         None => Ok(()),
     }
 }

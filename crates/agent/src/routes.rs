@@ -24,7 +24,7 @@ use futures_util::{Stream, StreamExt};
 use crate::commands::Agent;
 use crate::metrics;
 
-/// The longest silence on a watch, while a migration runs and otherwise.
+/// The longest time between reports on a watch: during a migration, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(900);
 
@@ -44,19 +44,19 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::OUTGOING, outgoing)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
-        .on(OPENAPI, async |_: Reader| Json(route::openapi()))
+        .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
         .on(METRICS, move |caller, agent| scrape(caller, agent, identity.clone()))
         .with_state(agent);
     audited(gate.guard(routes).merge(revocations), drop)
 }
 
 /// The agent, for a caller who may read.
-struct Reader(Arc<Agent>);
+struct ReadAccess(Arc<Agent>);
 
 /// The agent, for a caller who may command.
-struct Commander(Arc<Agent>);
+struct CommandAccess(Arc<Agent>);
 
-impl FromRequestParts<Arc<Agent>> for Reader {
+impl FromRequestParts<Arc<Agent>> for ReadAccess {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
@@ -66,7 +66,7 @@ impl FromRequestParts<Arc<Agent>> for Reader {
     }
 }
 
-impl FromRequestParts<Arc<Agent>> for Commander {
+impl FromRequestParts<Arc<Agent>> for CommandAccess {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
@@ -76,7 +76,7 @@ impl FromRequestParts<Arc<Agent>> for Commander {
     }
 }
 
-impl Commander {
+impl CommandAccess {
     async fn run<T: Send + 'static>(
         self,
         command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
@@ -87,7 +87,7 @@ impl Commander {
     }
 }
 
-async fn report(Reader(agent): Reader) -> Json<Report> {
+async fn report(ReadAccess(agent): ReadAccess) -> Json<Report> {
     Json(agent.report())
 }
 
@@ -102,11 +102,11 @@ async fn scrape(
     Ok(scrape)
 }
 
-async fn watch(Reader(agent): Reader) -> Response {
+async fn watch(ReadAccess(agent): ReadAccess) -> Response {
     lines(reports(agent))
 }
 
-async fn deltas(Reader(agent): Reader, headers: HeaderMap) -> Response {
+async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
     let features = headers.get(FEATURES_HEADER).and_then(|value| value.to_str().ok());
     let knows = |feature| features.is_some_and(|list| list.split(',').any(|it| it == feature));
     let (knows_paused, knows_queued) = (knows(PAUSED_FEATURE), knows(QUEUED_FEATURE));
@@ -126,7 +126,7 @@ async fn deltas(Reader(agent): Reader, headers: HeaderMap) -> Response {
     }))
 }
 
-async fn stamp(Reader(agent): Reader) -> Json<Stamp> {
+async fn stamp(ReadAccess(agent): ReadAccess) -> Json<Stamp> {
     let stamp = agent.gate.stamp();
     agent.changes.send_replace(());
     Json(stamp)
@@ -144,42 +144,45 @@ fn reports(agent: Arc<Agent>) -> impl Stream<Item = Report> {
     })
 }
 
-async fn console(Reader(agent): Reader, Path((name, from)): Path<(String, u64)>) -> Reply<Console> {
+async fn console(
+    ReadAccess(agent): ReadAccess,
+    Path((name, from)): Path<(String, u64)>,
+) -> Reply<Console> {
     Ok(Json(agent.console(&name, from)?))
 }
 
-async fn start(commander: Commander, Json(spec): Json<VmSpec>) -> Reply<Vm> {
-    commander.run(move |agent| agent.start(&spec)).await
+async fn start(access: CommandAccess, Json(spec): Json<VmSpec>) -> Reply<Vm> {
+    access.run(move |agent| agent.start(&spec)).await
 }
 
-async fn stop(commander: Commander, Path(name): Path<String>) -> Result<(), Refusal> {
+async fn stop(access: CommandAccess, Path(name): Path<String>) -> Result<(), Refusal> {
     let stop = move |agent: &Agent| {
         agent.stop(&name);
         Ok(())
     };
-    commander.run(stop).await.map(drop)
+    access.run(stop).await.map(drop)
 }
 
 async fn release(
-    commander: Commander,
+    access: CommandAccess,
     Path(name): Path<String>,
     Json(release): Json<Release>,
 ) -> Result<(), Refusal> {
-    commander.run(move |agent| agent.release(&name, release)).await.map(drop)
+    access.run(move |agent| agent.release(&name, release)).await.map(drop)
 }
 
-async fn incoming(commander: Commander, Json(attempt): Json<Attempt>) -> Reply<Migration> {
-    commander.run(move |agent| agent.incoming(&attempt)).await
+async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {
+    access.run(move |agent| agent.incoming(&attempt)).await
 }
 
-async fn outgoing(commander: Commander, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
-    commander.run(move |agent| agent.outgoing(&outgoing)).await
+async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
+    access.run(move |agent| agent.outgoing(&outgoing)).await
 }
 
-async fn cancel(commander: Commander, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    commander.run(move |agent| agent.steer(id, Move::cancel)).await
+async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    access.run(move |agent| agent.steer(id, Move::cancel)).await
 }
 
-async fn postcopy(commander: Commander, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    commander.run(move |agent| agent.steer(id, Move::start_postcopy)).await
+async fn postcopy(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    access.run(move |agent| agent.steer(id, Move::start_postcopy)).await
 }

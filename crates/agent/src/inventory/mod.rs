@@ -27,14 +27,15 @@ pub struct Entry {
     pub spec: VmSpec,
     pub kind: Kind,
     pub epoch: u64,
-    /// The latest attempt to move it, in or out.
+    /// The latest attempt to move this copy, in or out.
     pub attempt: Option<MigrationId>,
-    pub stage: Stage,
+    #[serde(rename = "stage")]
+    pub state: CopyState,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Stage {
+pub enum CopyState {
     Booting,
     Running,
     Leaving,
@@ -46,17 +47,17 @@ pub enum Stage {
     Failed(String),
 }
 
-/// What a release comes to.
+/// What to do about a request to release a held copy.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Settlement {
+pub enum ReleaseAction {
     Resume,
     Discard,
     DoneAlready,
 }
 
-/// Why a request does not fit.
+/// Why a request is refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Denial {
+pub enum RequestError {
     #[error("`{0}` cannot name a VM: use 1 to {MAX_NAME_BYTES} letters, digits, `-` and `_`")]
     BadName(String),
     #[error("a VM needs at least 1 MiB of memory")]
@@ -95,16 +96,18 @@ pub enum Denial {
     NoSpace { needed: u64, free: u64 },
 }
 
-impl From<Denial> for Problem {
-    fn from(denial: Denial) -> Self {
-        let kind = match denial {
-            Denial::BadName(_) | Denial::NoMemory | Denial::Different(_) => ProblemKind::Invalid,
-            Denial::Unknown(_) => ProblemKind::NotFound,
-            Denial::Busy(_) => ProblemKind::Unavailable,
-            Denial::NoCapacity { .. } | Denial::NoSpace { .. } => ProblemKind::NoRoom,
+impl From<RequestError> for Problem {
+    fn from(error: RequestError) -> Self {
+        let kind = match error {
+            RequestError::BadName(_) | RequestError::NoMemory | RequestError::Different(_) => {
+                ProblemKind::Invalid
+            }
+            RequestError::Unknown(_) => ProblemKind::NotFound,
+            RequestError::Busy(_) => ProblemKind::Unavailable,
+            RequestError::NoCapacity { .. } | RequestError::NoSpace { .. } => ProblemKind::NoRoom,
             _ => ProblemKind::Conflict,
         };
-        Self::new(kind, denial)
+        Self::new(kind, error)
     }
 }
 
@@ -125,15 +128,23 @@ impl Inventory {
         kind: Kind,
         space_mib: u64,
         now_ms: u64,
-    ) -> Result<Option<Entry>, Denial> {
+    ) -> Result<Option<Entry>, RequestError> {
         match self.entries.get(&spec.name) {
-            Some(entry) if entry.spec == *spec && entry.stage == Stage::Running => return Ok(None),
-            Some(_) => return Err(Denial::Taken(spec.name.clone())),
+            Some(entry) if entry.spec == *spec && entry.state == CopyState::Running => {
+                return Ok(None);
+            }
+            Some(_) => return Err(RequestError::Taken(spec.name.clone())),
             None => self.check_fit(spec, space_mib)?,
         }
         // Other hosts may remember an earlier VM of this name, and would find low epochs stale.
         let epoch = now_ms.max(self.epochs.of(&spec.name));
-        Ok(Some(Entry { spec: spec.clone(), kind, epoch, attempt: None, stage: Stage::Booting }))
+        Ok(Some(Entry {
+            spec: spec.clone(),
+            kind,
+            epoch,
+            attempt: None,
+            state: CopyState::Booting,
+        }))
     }
 
     /// The entry for a VM that is to move here. It may replace that of an older copy that died.
@@ -142,73 +153,73 @@ impl Inventory {
         attempt: &Attempt,
         kind: Kind,
         space_mib: u64,
-    ) -> Result<Entry, Denial> {
+    ) -> Result<Entry, RequestError> {
         let name = &attempt.vm.name;
         self.check_fresh(attempt)?;
-        match self.entries.get(name).map(|entry| &entry.stage) {
-            None | Some(Stage::Failed(_)) => self.check_fit(&attempt.vm, space_mib)?,
-            Some(stage) if stage.is_migrating() => return Err(Denial::Busy(name.clone())),
-            Some(_) => return Err(Denial::Taken(name.clone())),
+        match self.entries.get(name).map(|entry| &entry.state) {
+            None | Some(CopyState::Failed(_)) => self.check_fit(&attempt.vm, space_mib)?,
+            Some(state) if state.is_migrating() => return Err(RequestError::Busy(name.clone())),
+            Some(_) => return Err(RequestError::Taken(name.clone())),
         }
         let (spec, epoch) = (attempt.vm.clone(), attempt.epoch);
-        Ok(Entry { spec, kind, epoch, attempt: Some(attempt.id), stage: Stage::Incoming })
+        Ok(Entry { spec, kind, epoch, attempt: Some(attempt.id), state: CopyState::Incoming })
     }
 
     /// The new entry of a VM that is to move away.
-    pub fn admit_outgoing(&self, attempt: &Attempt) -> Result<Entry, Denial> {
+    pub fn admit_outgoing(&self, attempt: &Attempt) -> Result<Entry, RequestError> {
         let name = &attempt.vm.name;
         self.check_fresh(attempt)?;
-        let entry = self.entries.get(name).ok_or_else(|| Denial::Unknown(name.clone()))?;
-        match &entry.stage {
-            _ if entry.spec != attempt.vm => Err(Denial::Different(name.clone())),
+        let entry = self.entries.get(name).ok_or_else(|| RequestError::Unknown(name.clone()))?;
+        match &entry.state {
+            _ if entry.spec != attempt.vm => Err(RequestError::Different(name.clone())),
             _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),
-            Stage::Running => Ok(Entry {
+            CopyState::Running => Ok(Entry {
                 epoch: attempt.epoch,
                 attempt: Some(attempt.id),
-                stage: Stage::Leaving,
+                state: CopyState::Leaving,
                 ..entry.clone()
             }),
-            stage if stage.is_migrating() => Err(Denial::Busy(name.clone())),
-            _ => Err(Denial::NotRunning(name.clone())),
+            state if state.is_migrating() => Err(RequestError::Busy(name.clone())),
+            _ => Err(RequestError::NotRunning(name.clone())),
         }
     }
 
-    pub fn settle(&self, name: &str, release: Release) -> Result<Settlement, Denial> {
+    pub fn settle(&self, name: &str, release: Release) -> Result<ReleaseAction, RequestError> {
         let Some(entry) = self.entries.get(name) else {
-            let unknown = Denial::Unknown(name.into());
-            return if release.resume { Err(unknown) } else { Ok(Settlement::DoneAlready) };
+            let unknown = RequestError::Unknown(name.into());
+            return if release.resume { Err(unknown) } else { Ok(ReleaseAction::DoneAlready) };
         };
-        match (&entry.stage, release.resume) {
+        match (&entry.state, release.resume) {
             _ if release.epoch != entry.epoch => Err(entry.stale(release.epoch)),
-            (Stage::Held(_) | Stage::Resuming, true) => Ok(Settlement::Resume),
-            (Stage::Running, true) => Ok(Settlement::DoneAlready),
-            (Stage::Held(_) | Stage::Failed(_), false) => Ok(Settlement::Discard),
-            _ => Err(Denial::NotHeld(name.into())),
+            (CopyState::Held(_) | CopyState::Resuming, true) => Ok(ReleaseAction::Resume),
+            (CopyState::Running, true) => Ok(ReleaseAction::DoneAlready),
+            (CopyState::Held(_) | CopyState::Failed(_), false) => Ok(ReleaseAction::Discard),
+            _ => Err(RequestError::NotHeld(name.into())),
         }
     }
 
-    fn check_fresh(&self, attempt: &Attempt) -> Result<(), Denial> {
+    fn check_fresh(&self, attempt: &Attempt) -> Result<(), RequestError> {
         let vm = attempt.vm.name.clone();
         let here = self.entries.get(&vm).map_or(0, |entry| entry.epoch);
         if self.epochs.is_stale(attempt) || attempt.epoch < here {
             let known = here.max(self.epochs.of(&vm));
-            return Err(Denial::Stale { vm, asked: attempt.epoch, known });
+            return Err(RequestError::Stale { vm, asked: attempt.epoch, known });
         }
         Ok(())
     }
 
-    fn check_fit(&self, spec: &VmSpec, space_mib: u64) -> Result<(), Denial> {
+    fn check_fit(&self, spec: &VmSpec, space_mib: u64) -> Result<(), RequestError> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
         if !(1..=MAX_NAME_BYTES).contains(&spec.name.len()) || !spec.name.bytes().all(allowed) {
-            return Err(Denial::BadName(spec.name.clone()));
+            return Err(RequestError::BadName(spec.name.clone()));
         }
         let living = self.entries.values().filter(|entry| !entry.has_failed());
         let free = self.capacity_mib.saturating_sub(living.map(|e| e.spec.memory_mib).sum());
         match spec.memory_mib {
-            0 => Err(Denial::NoMemory),
-            needed if needed > free => Err(Denial::NoCapacity { needed, free }),
+            0 => Err(RequestError::NoMemory),
+            needed if needed > free => Err(RequestError::NoCapacity { needed, free }),
             mib if footprint_mib(mib) > space_mib => {
-                Err(Denial::NoSpace { needed: footprint_mib(mib), free: space_mib })
+                Err(RequestError::NoSpace { needed: footprint_mib(mib), free: space_mib })
             }
             _ => Ok(()),
         }
@@ -222,8 +233,8 @@ pub fn footprint_mib(memory_mib: u64) -> u64 {
     memory_mib.next_multiple_of(2) + memory_mib.div_ceil(BYTES_PER_BITMAP_BYTE).next_multiple_of(2)
 }
 
-impl Stage {
-    /// Whether the engine has the copy, so that nobody else may pause, resume or move it.
+impl CopyState {
+    /// Whether the engine is migrating the copy, so that nobody else may pause, resume or move it.
     pub fn is_migrating(&self) -> bool {
         matches!(self, Self::Leaving | Self::Incoming | Self::Arriving)
     }
@@ -231,25 +242,25 @@ impl Stage {
 
 impl Entry {
     pub fn has_failed(&self) -> bool {
-        matches!(self.stage, Stage::Failed(_))
+        matches!(self.state, CopyState::Failed(_))
     }
 
-    /// As the API shows it.
+    /// The entry as the API shows it.
     pub fn show(&self, host: &str) -> Vm {
-        let (state, reason) = match &self.stage {
-            Stage::Booting => (VmState::Starting, None),
-            Stage::Running => (VmState::Running, None),
-            Stage::Leaving => (VmState::Leaving, None),
-            Stage::Incoming => (VmState::Incoming, None),
-            Stage::Arriving => (VmState::Arriving, None),
-            Stage::Held(reason) => (VmState::Held, Some(reason.clone())),
-            Stage::Resuming => (VmState::Held, Some("it was released, and is resuming".into())),
-            Stage::Failed(reason) => (VmState::Failed, Some(reason.clone())),
+        let (state, reason) = match &self.state {
+            CopyState::Booting => (VmState::Starting, None),
+            CopyState::Running => (VmState::Running, None),
+            CopyState::Leaving => (VmState::Leaving, None),
+            CopyState::Incoming => (VmState::Incoming, None),
+            CopyState::Arriving => (VmState::Arriving, None),
+            CopyState::Held(reason) => (VmState::Held, Some(reason.clone())),
+            CopyState::Resuming => (VmState::Held, Some("it was released, and is resuming".into())),
+            CopyState::Failed(reason) => (VmState::Failed, Some(reason.clone())),
         };
         Vm { spec: self.spec.clone(), host: host.into(), epoch: self.epoch, state, reason }
     }
 
-    fn stale(&self, asked: u64) -> Denial {
-        Denial::Stale { vm: self.spec.name.clone(), asked, known: self.epoch }
+    fn stale(&self, asked: u64) -> RequestError {
+        RequestError::Stale { vm: self.spec.name.clone(), asked, known: self.epoch }
     }
 }
