@@ -81,3 +81,12 @@ that they need had become rare. `source/tests.rs` now calls the outbox in the wo
   rates. So it waits 10 ms, and moves the guest at two rates. That bug and the one of holes are races, so catching them is likely, not certain.
 - The old tests of deltas caught the bug of the last group by accident, and their replacements did not. The disk's test caught it in 4 runs of 16, until its guest was made mostly holes, so that one scan covers many chunks.
 - The first test of A2 healed its cut only when a new session was accepted. The fix opens no new session while the old one can recover, so the cut never healed. It now lasts 4 s, as in the finding, and still fails on a9b7608.
+
+## What a second reader found in the workers
+
+No way to a wrong page or a lost wake-up, and two other faults.
+
+| fault | fix | test |
+| --- | --- | --- |
+| Writes no longer block, so nothing bounded what waits for a socket. A destination that reported a stall, answered the ping without reading it, and repeated that, grew the source by 51 MiB for each 64 MiB that it sent. | A report takes effect at the next tick, and a connection fails when 4 MiB wait behind its largest frames. | `a_destination_cannot_fill_memory_with_the_pings_that_it_provokes`, `a_peer_that_reads_nothing_…` |
+| A wait for the disks was measured as all pages sent, divided by the batch size, before and after. The batch size follows the path's rate, so after a million pages a fall from 100 to 99 counted as 101 batches sent. The lookahead grew by twice that, and chunks were armed early. Found by reading; the cost was not measured. | Subtract pages, then divide. | `pages_that_were_sent_before_a_wait_never_lengthen_the_lookahead` |

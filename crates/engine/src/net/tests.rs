@@ -79,3 +79,14 @@ fn our_records_and_those_of_rustls_are_the_same() {
         converse(rustls::StreamOwned::new(tls, socket), pieces);
     }
 }
+
+#[test]
+fn a_peer_that_reads_nothing_may_have_a_large_message_wait_but_not_small_ones_without_end() {
+    const LARGE: usize = 16 << 20;
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let socket = Socket::connect(listener.local_addr().unwrap(), Duration::from_secs(60)).unwrap();
+    let sender = Connection::new(socket, None, LABEL, Wait::Never).unwrap().sender;
+    sender.send(Kind::Message, body(LARGE)).unwrap();
+    let small = (0..100_000).take_while(|_| sender.send(Kind::Message, body(1000)).is_ok()).count();
+    assert!(small > 1000 && sender.unsent_bytes() < 3 * LARGE, "{small} were taken");
+}

@@ -9,15 +9,20 @@ use decant_protocol::frame::HEADER_BYTES;
 use super::records::{CONTENT_BYTES, Key};
 use super::socket::{Socket, Wait};
 
+/// How much may wait for the socket, besides two of the largest frames. Only a peer that answers
+/// messages without reading them gets this far, and its connection then fails.
+const MAX_UNSENT_BYTES: usize = 4 << 20;
+
 pub struct Writer {
     key: Option<Key>,
     /// What the socket had no room for. It goes before any later frame.
     unsent: VecDeque<u8>,
+    largest_body: usize,
 }
 
 impl Writer {
     pub fn new(key: Option<Key>) -> Self {
-        Self { key, unsent: VecDeque::new() }
+        Self { key, unsent: VecDeque::new(), largest_body: 0 }
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -33,6 +38,10 @@ impl Writer {
         body: &mut [u8],
         wait: Wait,
     ) -> io::Result<()> {
+        self.largest_body = self.largest_body.max(body.len());
+        if self.unsent.len() > MAX_UNSENT_BYTES + 2 * self.largest_body {
+            return Err(io::Error::other("the other host does not read what is sent to it"));
+        }
         let mut wrappings = Vec::new();
         if let Some(key) = &mut self.key {
             for piece in [&mut header[..]].into_iter().chain(body.chunks_mut(CONTENT_BYTES)) {

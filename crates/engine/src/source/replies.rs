@@ -82,7 +82,7 @@ impl<'a> Replies<'a> {
             }
             ToSource::Step(peer, reason) => dialer.report(Input::Heard(peer, reason)),
             ToSource::StreamLost(stream) => connections.lock().pool.close(stream, Instant::now()),
-            ToSource::UrgentStalled => connections.lock().pool.on_urgent_stalled(Instant::now()),
+            ToSource::UrgentStalled => connections.lock().pool.on_urgent_stalled(),
             ToSource::Finals(words) => match PageSet::from_words(outbox.all().end, words) {
                 Some(finals) => _ = self.finals.try_send(finals),
                 None => return invalid("its final pages are of another guest"),

@@ -101,3 +101,16 @@ fn a_destination_cannot_fill_memory_with_steps() {
     let frame = control.seal(Kind::Message, Round(0), &step);
     assert_takes_no_memory(control, &frame);
 }
+
+/// Each report of a stall calls for a ping, and each pong allows another. The destination reads none.
+#[test]
+fn a_destination_cannot_fill_memory_with_the_pings_that_it_provokes() {
+    let pair = with_stuck_drivers();
+    let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+    let session = 2 + usize::from(pair.attempt.goals.streams);
+    let mut peers: Vec<_> = connections.iter().take(session).collect();
+    let (_, urgent) = peers.remove(peers.iter().position(|it| it.0 == Lane::Urgent).unwrap());
+    let frames = [ToSource::UrgentStalled, ToSource::Pong { has_arrivals: false }]
+        .map(|it| urgent.seal(Kind::Message, Round(0), &message::encode(&it)));
+    assert_takes_no_memory(urgent, &frames.concat());
+}

@@ -67,6 +67,8 @@ pub struct Pool {
     control: StreamId,
     /// The newest urgent connection, which is the one that the destination uses.
     urgent: Option<StreamId>,
+    /// The next tick acts on the destination's report, so a flood of them queues no flood of actions.
+    stalled_urgent: Option<StreamId>,
     control_down_since: Option<Instant>,
     /// The latest dial showed that the destination no longer has this session.
     is_refused: bool,
@@ -164,6 +166,7 @@ impl Pool {
             urgent_redial: Backoff::new(now),
             control,
             urgent: None,
+            stalled_urgent: None,
             control_down_since: None,
             is_refused: false,
             in_flight: BTreeMap::new(),
@@ -183,6 +186,9 @@ impl Pool {
     pub fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
         if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
             self.thawed_at = now;
+        }
+        if let Some(id) = self.stalled_urgent.take().filter(|id| self.open.contains_key(id)) {
+            self.stall(id, now);
         }
         let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
         for id in Vec::from_iter(self.open.keys().copied()) {
@@ -245,10 +251,8 @@ impl Pool {
     }
 
     /// The destination's fetches on the urgent connection go unanswered.
-    pub fn on_urgent_stalled(&mut self, now: Instant) {
-        if let Some(id) = self.urgent.filter(|id| self.open.contains_key(id)) {
-            self.stall(id, now);
-        }
+    pub fn on_urgent_stalled(&mut self) {
+        self.stalled_urgent = self.urgent;
     }
 
     /// A batch is being written to a connection. Says whether that is still open.
