@@ -46,7 +46,7 @@ microbench: rust
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,fake_agents gate golden handshake hashers openapi revocation serve) -- --skip witness::
+		$(addprefix --test ,fake_agents fencing golden handshake hashers openapi revocation serve) -- --skip witness::
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint deny sabotage

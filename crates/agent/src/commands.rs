@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use decant_api::agent::{Attempt, MemoryStats, Outgoing, Release, Report};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest, Move};
-use decant_http::Gate;
+use decant_http::FenceGate;
 use decant_vmm::output::Trimmer;
 use decant_vmm::{Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
@@ -37,13 +37,13 @@ pub struct Agent {
     vm_locks: VmLocks,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
-    pub gate: Arc<Gate>,
+    pub gate: Arc<FenceGate>,
     pub changes: watch::Sender<()>,
 }
 
 impl Agent {
     pub fn new(config: Config, host: HostState, changes: watch::Sender<()>) -> Self {
-        let (engine, gate) = (host.engine.clone(), Gate::new(host.files.boot.clone()));
+        let (engine, gate) = (host.engine.clone(), FenceGate::new(host.files.boot.clone()));
         let (vm_locks, totals) =
             (VmLocks::default(), Totals::new(&config.name, engine.moves()).into());
         let (host, memory_stats) = (Mutex::new(host), Mutex::default());

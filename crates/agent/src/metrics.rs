@@ -175,7 +175,12 @@ impl Totals {
 /// Adds the gauges, which come from the host's report.
 pub fn show_report(report: &Report, scrape: &Scrape) {
     let states = report.vms.iter().map(|vm| vm.state);
-    scrape.census("decant_agent_vms", "Copies of VMs here.", ("state", VmState::ALL), states);
+    scrape.count_by_kind(
+        "decant_agent_vms",
+        "Copies of VMs here.",
+        ("state", VmState::ALL),
+        states,
+    );
     let living = report.vms.iter().filter(|vm| vm.state != VmState::Failed);
     let used_mib: u64 = living.map(|vm| vm.spec.memory_mib).sum();
     scrape.gauge("decant_agent_used_bytes", "The RAM of the VMs here.", (used_mib << 20) as f64);
@@ -184,7 +189,7 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
 
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
-    scrape.census("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
+    scrape.count_by_kind("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
     let each_leaving = |name, help, figure: fn(&Figures) -> Option<f64>| {
         let leaving = under_way().filter(|it| it.source == report.host);
         let values = leaving.filter_map(|it| Some(([it.vm.clone()], figure(&it.figures)?)));

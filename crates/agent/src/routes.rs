@@ -16,7 +16,7 @@ use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, Vm
 use decant_engine::Move;
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
-    Caller, Json, Path, Refusal, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
+    Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
 use futures_util::{Stream, StreamExt};
@@ -57,9 +57,12 @@ struct ReadAccess(Arc<Agent>);
 struct CommandAccess(Arc<Agent>);
 
 impl FromRequestParts<Arc<Agent>> for ReadAccess {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
+    async fn from_request_parts(
+        parts: &mut Parts,
+        agent: &Arc<Agent>,
+    ) -> Result<Self, ErrorResponse> {
         let caller = Caller::from_request_parts(parts, agent).await?;
         caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
         Ok(Self(agent.clone()))
@@ -67,9 +70,12 @@ impl FromRequestParts<Arc<Agent>> for ReadAccess {
 }
 
 impl FromRequestParts<Arc<Agent>> for CommandAccess {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Refusal> {
+    async fn from_request_parts(
+        parts: &mut Parts,
+        agent: &Arc<Agent>,
+    ) -> Result<Self, ErrorResponse> {
         let caller = Caller::from_request_parts(parts, agent).await?;
         caller.require(|who| matches!(who, Principal::Controller(_)))?;
         Ok(Self(agent.clone()))
@@ -95,7 +101,7 @@ async fn scrape(
     caller: Caller,
     State(agent): State<Arc<Agent>>,
     identity: Option<Identity>,
-) -> Result<Scrape, Refusal> {
+) -> Result<Scrape, ErrorResponse> {
     let scrape = Scrape::begin(&caller, identity.as_ref())?;
     metrics::show_report(&agent.report(), &scrape);
     agent.totals.lock().show(&scrape);
@@ -155,7 +161,7 @@ async fn start(access: CommandAccess, Json(spec): Json<VmSpec>) -> Reply<Vm> {
     access.run(move |agent| agent.start(&spec)).await
 }
 
-async fn stop(access: CommandAccess, Path(name): Path<String>) -> Result<(), Refusal> {
+async fn stop(access: CommandAccess, Path(name): Path<String>) -> Result<(), ErrorResponse> {
     let stop = move |agent: &Agent| {
         agent.stop(&name);
         Ok(())
@@ -167,7 +173,7 @@ async fn release(
     access: CommandAccess,
     Path(name): Path<String>,
     Json(release): Json<Release>,
-) -> Result<(), Refusal> {
+) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.release(&name, release)).await.map(drop)
 }
 

@@ -28,9 +28,9 @@ pub enum Error {
     #[error("{0}{hint}", hint = hint(.0))]
     Call(#[from] decant_http::Error),
     #[error("{0}\nBring the controller back: {1}")]
-    LostTouch(decant_http::Error, String),
+    ControllerLost(decant_http::Error, String),
     #[error("{0}")]
-    Silent(String),
+    Unreachable(String),
     #[error("{0}")]
     Failed(String),
     #[error("{0}")]
@@ -48,7 +48,7 @@ impl Error {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
             Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
             Self::Blocked(_) => 3,
-            Self::Call(Unanswered { .. }) | Self::LostTouch(..) | Self::Silent(_) => 4,
+            Self::Call(Unanswered { .. }) | Self::ControllerLost(..) | Self::Unreachable(_) => 4,
             Self::Call(Refused(problem)) => match problem.kind {
                 ProblemKind::Internal => 1,
                 ProblemKind::Invalid | ProblemKind::Forbidden | ProblemKind::NotFound => 2,

@@ -85,7 +85,7 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// Waits for `work`. If the waiting ends first, `goes_on` tells them what that leaves running.
+    /// Waits for `work`. If the waiting ends first, `goes_on` tells the operator what that leaves running.
     pub async fn on<T>(
         &self,
         work: impl Future<Output = Result<T, Error>>,
@@ -93,7 +93,7 @@ impl Wait {
     ) -> Result<T, Error> {
         tokio::select! {
             outcome = work => outcome.map_err(|error| match error {
-                Error::Call(cause @ Unanswered { .. }) => Error::LostTouch(cause, goes_on),
+                Error::Call(cause @ Unanswered { .. }) => Error::ControllerLost(cause, goes_on),
                 error => error,
             }),
             () = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX)) => Err(Error::TimedOut(goes_on)),

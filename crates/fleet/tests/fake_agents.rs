@@ -15,7 +15,7 @@ use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::News;
 use decant_api::{Figures, Migration, Phase, ProblemKind, Vm, VmSpec, VmState};
 use decant_fleet::controller::Controller;
-use decant_http::{ControllerClient, Error, Json, Refusal, Reply, lines, serve};
+use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
 use futures_util::stream::{repeat, unfold};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -46,7 +46,7 @@ impl Agent {
 
     fn accept(&self, attempt: &Attempt) -> Reply<Migration> {
         if let Some(cause) = *self.refusal.lock() {
-            return Err(Refusal::new(ProblemKind::Internal, cause));
+            return Err(ErrorResponse::new(ProblemKind::Internal, cause));
         }
         let view = attempt.unstarted(Figures::default());
         self.report.lock().migrations.push(view.clone());
@@ -68,7 +68,8 @@ impl Agent {
         };
         let outgoing =
             async |State(agent): This, Json(order): Json<Outgoing>| agent.accept(&order.attempt);
-        let unknown = async || Refusal::new(ProblemKind::NotFound, "this host has no migration");
+        let unknown =
+            async || ErrorResponse::new(ProblemKind::NotFound, "this host has no migration");
         let router = Router::new()
             .route("/v1/deltas", get(deltas))
             .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().stamp)))

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::handler::invalid;
-use crate::{Caller, Refusal};
+use crate::{Caller, ErrorResponse};
 
 /// The log target of the trail's lines.
 pub const AUDIT: &str = "audit";
@@ -74,7 +74,7 @@ async fn audit(
     let who = principal.map_or("anyone".into(), |it| format!("{}.{}", it.name(), it.role()));
     let asked = shorten(&format!("{} {}", request.method(), request.uri().path()));
     let (body, request) = match principal {
-        // These are about to be refused, and must not be able to fill our memory first.
+        // Hosts and monitors will be refused, so their bodies are not read into memory.
         Some(it @ (Principal::Host(_) | Principal::Monitor(_))) => {
             let tries = refusals.count(it);
             if tries == MAX_REFUSALS + 1 {
@@ -101,7 +101,7 @@ async fn audit(
 }
 
 /// Describes a request's body, and gives the request back whole.
-async fn read_body(request: Request) -> (Option<String>, Result<Request, Refusal>) {
+async fn read_body(request: Request) -> (Option<String>, Result<Request, ErrorResponse>) {
     let (parts, body) = request.into_parts();
     match Bytes::from_request(Request::new(body), &()).await {
         Ok(bytes) => (describe(&bytes), Ok(Request::from_parts(parts, bytes.into()))),
@@ -109,7 +109,7 @@ async fn read_body(request: Request) -> (Option<String>, Result<Request, Refusal
     }
 }
 
-/// Written afresh as JSON, so that it cannot break a line of the log.
+/// A body without its secrets, serialised again so that it cannot break a line of the log.
 fn describe(body: &[u8]) -> Option<String> {
     let mut json = serde_json::from_slice(body).ok()?;
     remove_secrets(&mut json);

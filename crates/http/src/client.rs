@@ -19,17 +19,17 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::connect::Connector;
-use crate::gate::FENCE_HEADER;
+use crate::fencing::FENCE_HEADER;
 use crate::{PING_INTERVAL, PING_TIMEOUT};
 
-/// For a server that answers pings but not the request.
+/// Ends a request to a server that answers pings but not the request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
 const MAX_ANSWER_BYTES: usize = 64 << 20;
-/// A server's words are logged and kept, and it may be hostile.
+/// Limits a server's error messages, which are logged and stored, since it may be hostile.
 const MAX_MESSAGE_CHARS: usize = 4096;
 /// A connection that closes this soon may have been refused for its certificate.
-const REFUSAL_TIME: Duration = Duration::from_secs(2);
+const CERT_REFUSAL_WINDOW: Duration = Duration::from_secs(2);
 
 /// Why a call gave no result.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -44,7 +44,7 @@ pub enum Error {
         server: String,
         /// What went wrong.
         cause: String,
-        /// Whether the request may have reached it, and so may have been carried out.
+        /// Whether the request may have reached the server, and so may have been carried out.
         sent: bool,
     },
 }
@@ -122,9 +122,9 @@ impl Client {
             Ok(response) => response,
             Err(error) if error.is_connect() => return Err(self.failure(innermost(&error), false)),
             Err(error) => {
-                if started.elapsed() < REFUSAL_TIME
+                if started.elapsed() < CERT_REFUSAL_WINDOW
                     && let Ok(Some(cause)) =
-                        tokio::time::timeout(REFUSAL_TIME, self.connector.refusal()).await
+                        tokio::time::timeout(CERT_REFUSAL_WINDOW, self.connector.refusal()).await
                 {
                     return Err(self.unanswered(&cause));
                 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
-use decant_trust::{Flaw, Identity, Principal};
+use decant_trust::{CertError, Identity, Principal};
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use hyper::Uri;
 use hyper_util::client::legacy::connect::{Connected, Connection};
@@ -88,7 +88,7 @@ impl AsyncRead for Revocable {
         if self.revoked.flag.load(SeqCst) {
             return Poll::Ready(Err(io::Error::other(format!(
                 "its certificate {}",
-                Flaw::Revoked
+                CertError::Revoked
             ))));
         }
         Pin::new(&mut self.stream).poll_read(context, into)
@@ -121,8 +121,8 @@ pub async fn certificate_expiry(
 ) -> io::Result<SystemTime> {
     let connecting = async {
         let mut stream = secure(TcpStream::connect(address).await?, server, identity).await?;
-        // A server refuses a client after the client's side of the handshake is over, so hear it
-        // out.
+        // In TLS 1.3 a server refuses a client after the client's side of the handshake is over, so
+        // read its alert, if any.
         let _ = stream.shutdown().await;
         match stream.read_u8().await {
             Err(error) if tls_cause(&error).is_some() => Err(explain(error)),
@@ -139,7 +139,7 @@ async fn secure(
     server: &Principal,
     identity: &Identity,
 ) -> io::Result<TlsStream<TcpStream>> {
-    // The server would refuse it only after the handshake, and without a useful word.
+    // Check our own certificate first: the server would refuse it with no useful message.
     identity.expiry().map_err(|error| io::Error::other(error.to_string()))?;
     let tls = TlsConnector::from(identity.client_config());
     tls.connect(server.server_name(), socket).await.map_err(explain)
@@ -151,15 +151,15 @@ fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
 
 fn explain(error: io::Error) -> io::Error {
     let Some(cause) = tls_cause(&error) else { return error };
-    match (Flaw::of(cause), cause) {
-        (Some(flaw), _) => io::Error::other(format!("its certificate {flaw}")),
+    match (CertError::of(cause), cause) {
+        (Some(cause), _) => io::Error::other(format!("its certificate {cause}")),
         (None, rustls::Error::InvalidMessage(_)) => {
             io::Error::other("it does not speak TLS; if it has `plaintext = true`, so must callers")
         }
         (None, rustls::Error::AlertReceived(alert)) => {
             let cause = match alert {
                 rustls::AlertDescription::CertificateRevoked => {
-                    format!("it says that our certificate {}", Flaw::Revoked)
+                    format!("it says that our certificate {}", CertError::Revoked)
                 }
                 _ => format!(
                     "it does not trust our certificate ({alert:?}); check its `ca.pem` and its clock"

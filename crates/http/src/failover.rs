@@ -11,13 +11,13 @@ use serde::Serialize;
 use crate::client::{Answer, Client, Error};
 
 /// How long to wait for an election.
-const PATIENCE: Duration = Duration::from_secs(10);
-const RETRY: Duration = Duration::from_millis(100);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Failover {
     clients: Arc<[Client]>,
-    /// The one to ask first.
+    /// The index of the controller to ask first.
     current: Arc<AtomicUsize>,
 }
 
@@ -62,10 +62,10 @@ impl Failover {
                     }
                 }
             }
-            if follower.is_none() || started.elapsed() > PATIENCE {
+            if follower.is_none() || started.elapsed() > ELECTION_TIMEOUT {
                 return follower.or(silent).expect("there is a controller");
             }
-            tokio::time::sleep(RETRY).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 }

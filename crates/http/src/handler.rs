@@ -6,32 +6,32 @@ use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
 use decant_api::{Problem, ProblemKind};
-use decant_trust::{Flaw, Identity, Principal};
+use decant_trust::{CertError, Identity, Principal};
 use futures_util::{Stream, StreamExt};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_rustls::rustls::pki_types::CertificateDer;
 
 /// What most handlers return.
-pub type Reply<T> = Result<Json<T>, Refusal>;
+pub type Reply<T> = Result<Json<T>, ErrorResponse>;
 
 /// A [`Problem`] as a response.
 #[derive(Debug)]
-pub struct Refusal(pub Problem);
+pub struct ErrorResponse(pub Problem);
 
-impl Refusal {
+impl ErrorResponse {
     /// See [`Problem::new`].
     pub fn new(kind: ProblemKind, message: impl ToString) -> Self {
         Self(Problem::new(kind, message))
     }
 }
 
-impl<E: Into<Problem>> From<E> for Refusal {
+impl<E: Into<Problem>> From<E> for ErrorResponse {
     fn from(error: E) -> Self {
         Self(error.into())
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
         let status = match self.0.kind {
             ProblemKind::Invalid => StatusCode::BAD_REQUEST,
@@ -54,8 +54,8 @@ pub enum Caller {
     Verified(Principal),
 }
 
-/// What a verified caller showed. It is judged at each request, since connections outlast
-/// revocations by a moment.
+/// A verified caller's certificate. It is checked against the CRL at each request, since a
+/// connection outlasts a revocation by a moment.
 #[derive(Clone)]
 pub(crate) struct PeerCertificate {
     pub certificate: CertificateDer<'static>,
@@ -64,9 +64,9 @@ pub(crate) struct PeerCertificate {
 
 impl Caller {
     /// Refuses a caller whose certificate is not `allowed`.
-    pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), Refusal> {
+    pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), ErrorResponse> {
         match self {
-            Self::Verified(principal) if !allowed(principal) => Err(Refusal::new(
+            Self::Verified(principal) if !allowed(principal) => Err(ErrorResponse::new(
                 ProblemKind::Forbidden,
                 format!(
                     "the certificate of {principal} does not allow this request; \
@@ -79,21 +79,24 @@ impl Caller {
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
-        // A browser shows its certificate for any site that asks it to send a request. It does say
-        // which site.
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorResponse> {
+        // Against CSRF: a browser presents its client certificate whichever site makes the request,
+        // but it does add an `Origin` header.
         if !parts.method.is_safe() && parts.headers.contains_key(ORIGIN) {
-            return Err(Refusal::new(ProblemKind::Forbidden, "a web page may not give commands"));
+            return Err(ErrorResponse::new(
+                ProblemKind::Forbidden,
+                "a web page may not give commands",
+            ));
         }
         if let Some(PeerCertificate { certificate, identity }) = parts.extensions.get()
             && identity.is_revoked(certificate)
         {
-            let cause = format!("your certificate {}", Flaw::Revoked);
-            return Err(Refusal::new(ProblemKind::Forbidden, cause));
+            let cause = format!("your certificate {}", CertError::Revoked);
+            return Err(ErrorResponse::new(ProblemKind::Forbidden, cause));
         }
-        let unknown = || Refusal::new(ProblemKind::Forbidden, "the caller is unknown");
+        let unknown = || ErrorResponse::new(ProblemKind::Forbidden, "the caller is unknown");
         parts.extensions.get().cloned().ok_or_else(unknown)
     }
 }
@@ -103,9 +106,9 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 pub struct Json<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorResponse> {
         let body = Bytes::from_request(request, state).await.map_err(invalid)?;
         serde_json::from_slice(&body).map(Self).map_err(invalid)
     }
@@ -113,9 +116,9 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
 
 /// A body that is empty, or `null`, is `None`.
 impl<T: DeserializeOwned, S: Send + Sync> axum::extract::OptionalFromRequest<S> for Json<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request(request: Request, state: &S) -> Result<Option<Self>, Refusal> {
+    async fn from_request(request: Request, state: &S) -> Result<Option<Self>, ErrorResponse> {
         let body =
             <Bytes as FromRequest<S>>::from_request(request, state).await.map_err(invalid)?;
         let body = if body.is_empty() { &b"null"[..] } else { &body };
@@ -134,16 +137,16 @@ impl<T: Serialize> IntoResponse for Json<T> {
 pub struct Path<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ErrorResponse> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
         path.map(|path| Self(path.0)).map_err(invalid)
     }
 }
 
-pub(crate) fn invalid(cause: impl std::fmt::Display) -> Refusal {
-    Refusal::new(ProblemKind::Invalid, format!("bad request: {cause}"))
+pub(crate) fn invalid(cause: impl std::fmt::Display) -> ErrorResponse {
+    ErrorResponse::new(ProblemKind::Invalid, format!("bad request: {cause}"))
 }
 
 /// The answer to a watch: each item is sent at once, as a line of JSON.

@@ -6,7 +6,7 @@ mod audit;
 mod client;
 mod connect;
 mod failover;
-mod gate;
+mod fencing;
 mod handler;
 mod metrics;
 mod revocations;
@@ -18,8 +18,8 @@ use std::time::Duration;
 pub use audit::{AUDIT, audited};
 pub use client::{Error, Watch, innermost};
 pub use connect::certificate_expiry;
-pub use gate::Gate;
-pub use handler::{Caller, Json, Path, Refusal, Reply, lines};
+pub use fencing::FenceGate;
+pub use handler::{Caller, ErrorResponse, Json, Path, Reply, lines};
 pub use metrics::Scrape;
 pub use revocations::{revocation_list, revocation_routes};
 pub use routes::{RouterExt, agent::AgentClient, controller::ControllerClient};
@@ -27,5 +27,5 @@ pub use server::serve;
 
 /// Both ends of a quiet connection ping this often.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// They close it when a ping goes unanswered for this long.
+/// They close the connection when a ping goes unanswered for this long.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);

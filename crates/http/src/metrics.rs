@@ -11,14 +11,14 @@ use prometheus::core::Collector;
 use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use serde::Serialize;
 
-use crate::{Caller, Refusal};
+use crate::{Caller, ErrorResponse};
 
 /// The answer to one scrape. It panics at a bad or repeated name, since names are constants.
 pub struct Scrape(Registry);
 
 impl Scrape {
-    /// What every daemon shows, unless the caller is a host.
-    pub fn begin(caller: &Caller, identity: Option<&Identity>) -> Result<Self, Refusal> {
+    /// Starts with the metrics that every daemon has. A host's certificate is refused.
+    pub fn begin(caller: &Caller, identity: Option<&Identity>) -> Result<Self, ErrorResponse> {
         caller.require(|who| !matches!(who, Principal::Host(_)))?;
         let this = Self(Registry::new());
         let version = [([env!("CARGO_PKG_VERSION").to_owned()], 1.0)];
@@ -61,7 +61,7 @@ impl Scrape {
 
     /// Adds a count of `items` by kind. Each of `kinds` is there even at zero, so that alerts can
     /// compare it.
-    pub fn census<T: Serialize>(
+    pub fn count_by_kind<T: Serialize>(
         &self,
         name: &str,
         help: &str,

@@ -6,7 +6,7 @@ use decant_api::{ProblemKind, RevocationList};
 use decant_trust::{Crl, Identity, Principal};
 
 use crate::routes::agent::{OFFER_REVOCATIONS, REVOCATIONS};
-use crate::{Caller, Json, Refusal, Reply, RouterExt};
+use crate::{Caller, ErrorResponse, Json, Reply, RouterExt};
 
 /// The routes, which are the same in both APIs. A list carries the authority's signature, so a
 /// controller need not lead to take one.
@@ -38,16 +38,16 @@ async fn accept(
         identity.accept_crl(Crl::parse(&offered.pem)?).map(|()| revocation_list(&identity))
     });
     accepting.await.expect("it does not panic").map(Json).map_err(|error| match error {
-        decant_trust::Error::Crl(_) => Refusal::new(ProblemKind::Invalid, error),
-        _ => Refusal::new(
+        decant_trust::Error::Crl(_) => ErrorResponse::new(ProblemKind::Invalid, error),
+        _ => ErrorResponse::new(
             ProblemKind::Internal,
             format!("the list is enforced, but a restart would lose it: {error}"),
         ),
     })
 }
 
-fn authorise(caller: &Caller, identity: Option<Identity>) -> Result<Identity, Refusal> {
+fn authorise(caller: &Caller, identity: Option<Identity>) -> Result<Identity, ErrorResponse> {
     caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
     let cause = "this daemon has `plaintext = true`, and so no certificates to revoke";
-    identity.ok_or_else(|| Refusal::new(ProblemKind::Invalid, cause))
+    identity.ok_or_else(|| ErrorResponse::new(ProblemKind::Invalid, cause))
 }

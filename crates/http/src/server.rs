@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Method, Uri};
 use decant_api::ProblemKind;
-use decant_trust::{Identity, Lobby, Principal};
+use decant_trust::{Identity, PendingHandshakes, Principal};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -22,15 +22,14 @@ use tower::ServiceExt;
 
 use crate::connect::Transport;
 use crate::handler::PeerCertificate;
-use crate::{Caller, PING_INTERVAL, PING_TIMEOUT, Refusal};
+use crate::{Caller, ErrorResponse, PING_INTERVAL, PING_TIMEOUT};
 
-/// A new connection must make a request within this time,
-const GREETING_TIME: Duration = Duration::from_secs(10);
-/// and before it is crowded out of a lobby of this size. So silent ones cannot use up the
-/// descriptors.
-const GREETING_ROOM: usize = 256;
-/// Monitors' connections beyond this many stay in the lobby.
-const MONITOR_ROOM: usize = 64;
+/// A new connection is *pending* until its first request, which must come within this time.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond this many pending connections one is evicted, so idle ones cannot use up the descriptors.
+const MAX_PENDING: usize = 256;
+/// Monitors' connections beyond this many stay pending.
+const MAX_MONITOR_CONNECTIONS: usize = 64;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A revoked caller's connection lasts this much longer, to carry the answers that are on their way.
@@ -41,7 +40,7 @@ const REVOKED_LINGER: Duration = Duration::from_millis(500);
 struct Server {
     identity: Option<Identity>,
     router: Router,
-    lobby: Mutex<Lobby<oneshot::Sender<()>>>,
+    pending: Mutex<PendingHandshakes<oneshot::Sender<()>>>,
     monitors: Semaphore,
 }
 
@@ -50,8 +49,9 @@ struct Server {
 /// A handler runs to its end even if its caller hangs up.
 pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Router) -> ! {
     let router = router.fallback(no_route).method_not_allowed_fallback(no_route);
-    let (lobby, monitors) = (Lobby::new(GREETING_ROOM).into(), Semaphore::new(MONITOR_ROOM));
-    let server = Arc::new(Server { identity, router, lobby, monitors });
+    let (pending, monitors) =
+        (PendingHandshakes::new(MAX_PENDING).into(), Semaphore::new(MAX_MONITOR_CONNECTIONS));
+    let server = Arc::new(Server { identity, router, pending, monitors });
     tokio::select! {
         never = accept(listener, &server) => never,
         never = keep_reloading(server.identity.as_ref()) => never,
@@ -62,11 +62,12 @@ async fn accept(listener: TcpListener, server: &Arc<Server>) -> ! {
     loop {
         match listener.accept().await {
             Ok((socket, from)) => {
-                let (place, crowded_out) = oneshot::channel();
-                let mut lobby = server.lobby.lock();
-                lobby.retain(|place| !place.is_closed());
-                drop(lobby.enter(from.ip(), place));
-                tokio::spawn(attend(server.clone(), socket, from.ip(), crowded_out));
+                // Dropping the sender evicts the connection.
+                let (handle, evicted) = oneshot::channel();
+                let mut pending = server.pending.lock();
+                pending.retain(|handle| !handle.is_closed());
+                drop(pending.enter(from.ip(), handle));
+                tokio::spawn(serve_unless_evicted(server.clone(), socket, from.ip(), evicted));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -76,8 +77,8 @@ async fn accept(listener: TcpListener, server: &Arc<Server>) -> ! {
     }
 }
 
-async fn no_route(method: Method, uri: Uri) -> Refusal {
-    Refusal::new(ProblemKind::NotFound, format!("the API has no `{method} {}`", uri.path()))
+async fn no_route(method: Method, uri: Uri) -> ErrorResponse {
+    ErrorResponse::new(ProblemKind::NotFound, format!("the API has no `{method} {}`", uri.path()))
 }
 
 async fn keep_reloading(identity: Option<&Identity>) -> ! {
@@ -93,22 +94,22 @@ async fn keep_reloading(identity: Option<&Identity>) -> ! {
     }
 }
 
-async fn attend(
+async fn serve_unless_evicted(
     server: Arc<Server>,
     socket: TcpStream,
     from: IpAddr,
-    crowded_out: oneshot::Receiver<()>,
+    evicted: oneshot::Receiver<()>,
 ) {
-    let greeted = Arc::new(AtomicBool::new(false));
-    let stayed_silent = async {
-        let _ = tokio::time::timeout(GREETING_TIME, crowded_out).await;
-        if greeted.load(Ordering::Relaxed) {
+    let is_established = Arc::new(AtomicBool::new(false));
+    let timed_out_or_evicted = async {
+        let _ = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, evicted).await;
+        if is_established.load(Ordering::Relaxed) {
             std::future::pending().await
         }
     };
     tokio::select! {
-        () = stayed_silent => {}
-        outcome = converse(&server, socket, from, greeted.clone()) => {
+        () = timed_out_or_evicted => {}
+        outcome = serve_connection(&server, socket, from, is_established.clone()) => {
             if let Err(error) = outcome {
                 tracing::debug!(%error, "a connection failed");
             }
@@ -116,11 +117,11 @@ async fn attend(
     }
 }
 
-async fn converse(
+async fn serve_connection(
     server: &Server,
     socket: TcpStream,
     from: IpAddr,
-    greeted: Arc<AtomicBool>,
+    is_established: Arc<AtomicBool>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     socket.set_nodelay(true)?;
     let revoked = Arc::new(Notify::new());
@@ -135,8 +136,8 @@ async fn converse(
             (Box::new(stream), caller, Some(PeerCertificate { certificate, identity }))
         }
     };
-    let (may_leave_lobby, _permit) = match &caller {
-        // No API has anything for a host, so one that was broken into stays a stranger however it asks.
+    let (may_establish, _permit) = match &caller {
+        // No API has anything for a host, so its connections stay pending, and can be evicted.
         Caller::Verified(Principal::Host(_)) => (false, None),
         Caller::Verified(Principal::Monitor(_)) => {
             let permit = server.monitors.try_acquire().ok();
@@ -144,12 +145,12 @@ async fn converse(
         }
         Caller::Verified(_) | Caller::Anyone => (true, None),
     };
-    if let (true, Caller::Verified(principal)) = (may_leave_lobby, &caller) {
-        server.lobby.lock().authenticated(from, principal);
+    if let (true, Caller::Verified(principal)) = (may_establish, &caller) {
+        server.pending.lock().authenticated(from, principal);
     }
     let router = server.router.clone();
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
-        greeted.store(may_leave_lobby, Ordering::Relaxed);
+        is_established.store(may_establish, Ordering::Relaxed);
         request.extensions_mut().insert(caller.clone());
         if let Some(peer) = &peer {
             request.extensions_mut().insert(peer.clone());

@@ -6,7 +6,7 @@ use axum::Router;
 use axum::routing::{delete, get};
 use decant_api::ProblemKind;
 use decant_api::controller::ReleaseVm;
-use decant_http::{Caller, ControllerClient, Error, Path, Refusal, serve};
+use decant_http::{Caller, ControllerClient, Error, ErrorResponse, Path, serve};
 use decant_trust::{Authority, Identity, Principal};
 use tempfile::{TempDir, tempdir};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,11 +19,11 @@ fn identity(authority: &TempDir, principal: Principal) -> Identity {
 }
 
 async fn start(identity: Option<Identity>) -> SocketAddr {
-    async fn stop_vm(caller: Caller) -> Result<(), Refusal> {
+    async fn stop_vm(caller: Caller) -> Result<(), ErrorResponse> {
         caller.require(|principal| matches!(principal, Principal::Operator(_)))
     }
-    async fn echo(Path(name): Path<String>) -> Refusal {
-        Refusal::new(ProblemKind::Conflict, name)
+    async fn echo(Path(name): Path<String>) -> ErrorResponse {
+        ErrorResponse::new(ProblemKind::Conflict, name)
     }
     let router =
         Router::new().route("/v1/vms/{name}", delete(stop_vm)).route("/v1/hosts/{name}", get(echo));

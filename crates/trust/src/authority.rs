@@ -54,8 +54,8 @@ impl Authority {
         })
     }
 
-    /// Puts a new authority in the place of the one in a directory. The old one's key is gone, but
-    /// it is trusted until [`Self::retire_predecessors`].
+    /// Rotates the CA in a directory. The old authority's key is overwritten, but its certificate
+    /// is trusted until [`Self::retire_predecessors`].
     pub fn replace(dir: &Path) -> Result<Self, Error> {
         create(dir, &read(&dir.join(CA))?)?;
         let this = Self::open_or_create(dir)?;
@@ -74,13 +74,13 @@ impl Authority {
             .map_err(|cause| Error::unusable(&dir.join(CA), cause))?;
         for &holder in holders {
             let alone = Credentials::trusting(vec![own.clone()], holder, &Default::default())?;
-            alone.judge(&alone.certificate).or(Err(Error::NotRenewed(holder.into())))?;
+            alone.verify(&alone.certificate).or(Err(Error::NotRenewed(holder.into())))?;
         }
         write(dir, CA, &this.trusted, PUBLIC).map(|()| this)
     }
 
-    /// Tells a holder's directory which authorities to trust, and which certificates not to.
-    pub fn introduce(&self, dir: &Path) -> Result<(), Error> {
+    /// Writes the trusted authorities (`ca.pem`) and the CRL to a holder's directory.
+    pub fn write_trust_files(&self, dir: &Path) -> Result<(), Error> {
         write(dir, CA, &self.trusted, PUBLIC)?;
         self.crl()?.map_or(Ok(()), |crl| write(dir, CRL, crl.pem(), PUBLIC))
     }
@@ -157,8 +157,8 @@ impl Authority {
         write_durably(&self.dir, CRL, crl.pem()).map(|()| crl)
     }
 
-    /// Makes its certificates valid for this long instead of two years, but for ten at most.
-    pub fn lasting(self, life: std::time::Duration) -> Self {
+    /// Makes new certificates valid for this long instead of two years, but for ten at most.
+    pub fn with_validity(self, life: std::time::Duration) -> Self {
         Self { life: life.try_into().unwrap_or(Duration::MAX).min(AUTHORITY_LIFE), ..self }
     }
 
@@ -176,11 +176,11 @@ impl Authority {
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
 
-        // The first release recorded nothing, so the certificate that is being replaced may be news.
+        // The first release recorded nothing, so record the certificate that is being replaced.
         if dir.as_ref().join(CERT).exists() {
             self.record(dir.as_ref())?;
         }
-        self.introduce(dir.as_ref())?;
+        self.write_trust_files(dir.as_ref())?;
         write(dir.as_ref(), KEY, &key.serialize_pem(), SECRET)?;
         write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)?;
         self.record(dir.as_ref()).map(drop)

@@ -12,7 +12,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls::{client::Resumption, version::TLS13};
 
 use crate::revocations::{Revocations, Unrevoked};
-use crate::{CA, CERT, Error, Flaw, KEY, Principal};
+use crate::{CA, CERT, CertError, Error, KEY, Principal};
 
 /// The last second that a certificate can name, in the year 9999.
 const END_OF_TIME: Duration = Duration::from_secs(253_402_300_799);
@@ -77,23 +77,23 @@ impl Credentials {
             .with_custom_certificate_verifier(Arc::new(of_servers))
             .with_client_auth_cert(vec![certificate.clone()], key)?;
         client.resumption = Resumption::disabled();
-        // The engine encrypts pages where they lie, with the keys that rustls agrees.
+        // The engine's own record layer encrypts in place, with the keys from rustls's handshake.
         (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
 
         let (server, client) = (server.into(), client.into());
         Ok(Self { principal, certificate, authorities, server, client, verifier })
     }
 
-    /// Judges a certificate as a handshake would now, and says when it expires.
-    pub fn judge(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, Flaw> {
+    /// Verifies a certificate as a handshake would now, and says when it expires.
+    pub fn verify(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, CertError> {
         let at = |time| {
-            let verdict = self.verifier.verify_client_cert(certificate, &[], time);
-            verdict.map_err(|error| Flaw::of(&error).unwrap_or(Flaw::Foreign))
+            let result = self.verifier.verify_client_cert(certificate, &[], time);
+            result.map_err(|error| CertError::of(&error).unwrap_or(CertError::Foreign))
         };
         at(UnixTime::now())?;
-        // The verifier tells the date only of a certificate that has passed it.
+        // rustls gives `notAfter` only in its error for an expired certificate, so verify in the future.
         match at(UnixTime::since_unix_epoch(END_OF_TIME)) {
-            Err(Flaw::Expired(date)) => Ok(date),
+            Err(CertError::Expired(date)) => Ok(date),
             _ => Ok(UNIX_EPOCH + END_OF_TIME),
         }
     }
@@ -106,7 +106,7 @@ fn provider() -> CryptoProvider {
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
-/// All that a file holds, and never none. `ca.pem` has several while an authority is being replaced.
+/// The certificates in a file, at least one. `ca.pem` has several during a CA rotation.
 pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })

@@ -15,12 +15,12 @@ use crate::Error;
 /// A certificate's serial number, as DER encodes it.
 pub type Serial = Vec<u8>;
 
-/// A list that has been parsed. It takes an [`Identity`](crate::Identity) to check who signed it.
+/// A parsed CRL. Its signature is checked by an [`Identity`](crate::Identity), not here.
 #[derive(Clone, Debug)]
 pub struct Crl {
     pem: String,
     number: u64,
-    /// When each was revoked.
+    /// When each certificate was revoked.
     pub(crate) revoked: BTreeMap<Serial, OffsetDateTime>,
     signed: Vec<u8>,
     signature: Vec<u8>,
@@ -28,14 +28,14 @@ pub struct Crl {
 
 /// Why a list is refused. Each message goes on from "the revocation list".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CrlFlaw {
-    /// It cannot be parsed.
+pub enum CrlError {
+    /// The list cannot be parsed.
     #[error("is not a numbered X.509 CRL in PEM; use the `crl.pem` that `decant certs` made")]
     Corrupt,
-    /// No trusted authority signed it, or it was changed since.
+    /// No trusted authority signed the list, or it was changed since.
     #[error("is not signed by an authority in `ca.pem`; it is damaged, or another fleet's")]
     Foreign,
-    /// It would make a revoked certificate valid again.
+    /// The list would make a revoked certificate valid again.
     #[error(
         "lacks a certificate that list {0} revokes; \
          `decant certs DIR --publish-revocations` merges the two"
@@ -45,13 +45,14 @@ pub enum CrlFlaw {
 
 impl Crl {
     /// Reads a list in PEM.
-    pub fn parse(pem: &str) -> Result<Self, CrlFlaw> {
+    pub fn parse(pem: &str) -> Result<Self, CrlError> {
         let der = CertificateRevocationListDer::from_pem_slice(pem.as_bytes());
-        let der = der.or(Err(CrlFlaw::Corrupt))?;
+        let der = der.or(Err(CrlError::Corrupt))?;
         let Ok(([], list)) = x509_parser::parse_x509_crl(&der) else {
-            return Err(CrlFlaw::Corrupt);
+            return Err(CrlError::Corrupt);
         };
-        let number = list.crl_number().and_then(|it| it.try_into().ok()).ok_or(CrlFlaw::Corrupt)?;
+        let number =
+            list.crl_number().and_then(|it| it.try_into().ok()).ok_or(CrlError::Corrupt)?;
         let entries = list.iter_revoked_certificates();
         let revoked = entries.map(|it| (it.raw_serial().into(), it.revocation_date.to_datetime()));
         Ok(Self {
@@ -69,7 +70,7 @@ impl Crl {
         match std::fs::read(path) {
             Ok(bytes) => Self::parse(&String::from_utf8_lossy(&bytes))
                 .map(Some)
-                .map_err(|flaw| Error::CrlFile { path: path.into(), flaw }),
+                .map_err(|cause| Error::CrlFile { path: path.into(), cause }),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(Error::unusable(path, error)),
         }
@@ -85,12 +86,12 @@ impl Crl {
         self.number
     }
 
-    /// How many certificates it revokes.
+    /// How many certificates the list revokes.
     pub fn count(&self) -> usize {
         self.revoked.len()
     }
 
-    /// Whether it revokes every certificate that `other` does.
+    /// Whether this list revokes every certificate that `other` does.
     pub(crate) fn includes(&self, other: &Self) -> bool {
         other.revoked.keys().all(|serial| self.revoked.contains_key(serial))
     }

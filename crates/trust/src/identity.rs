@@ -1,4 +1,4 @@
-//! A certificate directory, followed through its renewals.
+//! A certificate directory, reloaded when its files change.
 
 use std::any::Any;
 use std::fs;
@@ -13,12 +13,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::credentials::Credentials;
 use crate::revocations::{OpenConnection, Revocations};
-use crate::{CA, CERT, CRL, Crl, CrlFlaw, Error, Flaw, KEY, Principal, SAVED_CRL, write_durably};
+use crate::{
+    CA, CERT, CRL, CertError, Crl, CrlError, Error, KEY, Principal, SAVED_CRL, write_durably,
+};
 
 /// A certificate with its key, and the authorities that peers must come from. Cheap to clone.
 ///
-/// Ask it for settings anew for each connection: if the files have been renewed, it takes them up. Connections that
-/// are open carry on as they are, unless they ask to hear of a revocation.
+/// Get a fresh TLS configuration for each connection, since that reloads renewed files. Open
+/// connections are not affected, unless they use [`Self::on_revocation`].
 #[derive(Clone, Debug)]
 pub struct Identity(Arc<Directory>);
 
@@ -32,7 +34,7 @@ struct Directory {
 
 #[derive(Debug)]
 struct Latest {
-    /// The certificate's files as last seen, and the last that were any good.
+    /// The certificate's files as last seen, and the last valid credentials in them.
     seen: Fingerprint<3>,
     credentials: Arc<Credentials>,
     /// The revocation lists' files as last seen.
@@ -60,7 +62,7 @@ impl Identity {
         &self.0.principal
     }
 
-    /// Fails unless it names `wanted`.
+    /// Fails unless the certificate names `wanted`.
     pub fn require(self, wanted: &Principal) -> Result<Self, Error> {
         let (dir, found) = (self.0.path.clone(), self.principal().clone());
         (found == *wanted).then_some(self).ok_or(Error::Holder {
@@ -70,14 +72,14 @@ impl Identity {
         })
     }
 
-    /// When its own certificate expires, or why peers would refuse it now.
+    /// When our own certificate expires, or why peers would refuse it now.
     pub fn expiry(&self) -> Result<SystemTime, Error> {
-        self.0.judge(&self.current())
+        self.0.verify(&self.current())
     }
 
-    /// The same for a peer's certificate.
-    pub fn expiry_of(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, Flaw> {
-        self.current().judge(certificate)
+    /// When a peer's certificate expires, or why we would refuse it now.
+    pub fn expiry_of(&self, certificate: &CertificateDer<'_>) -> Result<SystemTime, CertError> {
+        self.current().verify(certificate)
     }
 
     /// Settings that admit any client of a trusted authority. The server must then check its [`Principal`].
@@ -114,7 +116,7 @@ impl Identity {
         self.0.save_crl()
     }
 
-    /// Takes up files that have changed, and saves a new revocation list among them. Daemons call
+    /// Reloads files that have changed, and saves a new revocation list among them. Daemons call
     /// this every second, so that a list takes effect without waiting for a new connection.
     pub fn reload(&self) -> Result<(), Error> {
         self.refresh();
@@ -128,7 +130,7 @@ impl Identity {
         [SAVED_CRL, CRL].into_iter().try_for_each(|name| self.0.read_crl(name, &latest.credentials))
     }
 
-    /// Calls `on_revoked` if `peer` is revoked while `connection` lives. It must not block.
+    /// Calls `on_revoked` if `peer` is revoked while `connection` lives. The callback must not block.
     pub fn on_revocation<T: Any + Send + Sync>(
         &self,
         peer: CertificateDer<'static>,
@@ -180,18 +182,18 @@ impl Directory {
         let Some(crl) = Crl::read(&path)? else { return Ok(()) };
         match self.enforce(crl, credentials) {
             // It was good when it was saved, so its authority has been retired since.
-            Err(CrlFlaw::Foreign) if name == SAVED_CRL => Ok(()),
-            outcome => outcome.map_err(|flaw| Error::CrlFile { path, flaw }),
+            Err(CrlError::Foreign) if name == SAVED_CRL => Ok(()),
+            outcome => outcome.map_err(|cause| Error::CrlFile { path, cause }),
         }
     }
 
-    fn enforce(&self, crl: Crl, credentials: &Credentials) -> Result<(), CrlFlaw> {
+    fn enforce(&self, crl: Crl, credentials: &Credentials) -> Result<(), CrlError> {
         if !crl.is_signed_by(&credentials.authorities) {
-            return Err(CrlFlaw::Foreign);
+            return Err(CrlError::Foreign);
         }
         match self.revocations.crl() {
             Some(ours) if ours.number() >= crl.number() => {}
-            Some(ours) if !crl.includes(&ours) => return Err(CrlFlaw::Incomplete(ours.number())),
+            Some(ours) if !crl.includes(&ours) => return Err(CrlError::Incomplete(ours.number())),
             _ => {
                 tracing::info!(number = crl.number(), "took up a revocation list");
                 self.revocations.replace(Some(crl));
@@ -214,16 +216,17 @@ impl Directory {
             let (found, wanted) = (renewed.principal, self.principal.clone());
             return Err(Error::Holder { dir: self.path.clone(), found, wanted });
         }
-        self.judge(&renewed).map(|_| renewed)
+        self.verify(&renewed).map(|_| renewed)
     }
 
-    fn judge(&self, credentials: &Credentials) -> Result<SystemTime, Error> {
-        let verdict = credentials.judge(&credentials.certificate);
-        verdict.map_err(|flaw| Error::Flawed { dir: self.path.clone(), flaw })
+    fn verify(&self, credentials: &Credentials) -> Result<SystemTime, Error> {
+        let result = credentials.verify(&credentials.certificate);
+        result.map_err(|cause| Error::Invalid { dir: self.path.clone(), cause })
     }
 }
 
-/// Of the contents, since a copy may keep its dates, and a file may become readable without changing.
+/// Hashes the files' contents. Their mtimes will not do: a copy may keep them, and a file may become
+/// readable without changing.
 fn fingerprint<const FILES: usize>(dir: &Path, names: [&str; FILES]) -> Fingerprint<FILES> {
     names.map(|name| fs::read(dir.join(name)).ok().map(|bytes| xxh3_64(&bytes)))
 }

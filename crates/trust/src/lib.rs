@@ -1,14 +1,14 @@
-//! Who may speak as what.
+//! Mutual TLS for a fleet: its certificate authority, identities and revocation.
 //!
 //! One [`Authority`] signs every certificate of a fleet. A certificate names a [`Principal`], a role and a name, and
 //! that is what both ends of a connection verify: addresses prove nothing.
 
 mod authority;
+mod cert_error;
 mod credentials;
 mod crl;
-mod flaw;
 mod identity;
-mod lobby;
+mod pending_handshakes;
 mod principal;
 mod revocations;
 
@@ -17,11 +17,13 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
-pub use crl::{Crl, CrlFlaw};
-pub use flaw::Flaw;
+pub use cert_error::CertError;
+pub use crl::{Crl, CrlError};
 pub use identity::Identity;
-pub use lobby::Lobby;
+pub use pending_handshakes::PendingHandshakes;
 pub use principal::Principal;
+// The engine still uses the old names.
+pub use {CertError as Flaw, PendingHandshakes as Lobby};
 
 const CA: &str = "ca.pem";
 const CERT: &str = "cert.pem";
@@ -46,21 +48,21 @@ pub enum Error {
         cause: String,
     },
     /// Peers would refuse the certificate.
-    #[error("the certificate in {dir} {flaw}")]
-    Flawed {
-        /// Its directory.
+    #[error("the certificate in {dir} {cause}")]
+    Invalid {
+        /// The certificate's directory.
         dir: PathBuf,
-        /// Why.
-        flaw: Flaw,
+        /// What is wrong with the certificate.
+        cause: CertError,
     },
     /// The certificate is someone else's.
     #[error("the certificate in {dir} is that of {found}; put the one for {wanted} there")]
     Holder {
-        /// Its directory.
+        /// The certificate's directory.
         dir: PathBuf,
-        /// Whom it names.
+        /// Whom the certificate names.
         found: Principal,
-        /// Whom it should.
+        /// Whom it should name.
         wanted: Principal,
     },
     /// An earlier authority is still needed.
@@ -69,16 +71,16 @@ pub enum Error {
          run `decant certs DIR --renew`, and copy the files out, before you retire the old"
     )]
     NotRenewed(PathBuf),
-    /// A revocation list that was offered is no good.
+    /// A revocation list that was offered is invalid.
     #[error("the revocation list {0}")]
-    Crl(#[from] CrlFlaw),
-    /// One in a file is no good.
-    #[error("the revocation list in {path} {flaw}")]
+    Crl(#[from] CrlError),
+    /// A revocation list in a file is invalid.
+    #[error("the revocation list in {path} {cause}")]
     CrlFile {
         /// The file.
         path: PathBuf,
-        /// Why.
-        flaw: CrlFlaw,
+        /// What is wrong with the list.
+        cause: CrlError,
     },
     /// There is no list to publish.
     #[error("no certificate has been revoked; `decant certs DIR --revoke` makes the first list")]
@@ -88,7 +90,7 @@ pub enum Error {
     Write {
         /// The file.
         path: PathBuf,
-        /// Why not.
+        /// The underlying error.
         cause: std::io::Error,
     },
     /// A certificate cannot hold this name.

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 
-use decant_trust::{Authority, Error, Flaw, Identity, Principal};
+use decant_trust::{Authority, CertError, Error, Identity, Principal};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::{TempDir, tempdir};
 
@@ -97,7 +97,7 @@ fn keys_are_private() {
 #[test]
 fn a_renewal_is_taken_up_once_it_is_whole_and_only_if_it_is_good() {
     let [ca, dir, new] = [(); 3].map(|()| tempdir().unwrap());
-    let authority = |life| Authority::open_or_create(&ca).unwrap().lasting(life);
+    let authority = |life| Authority::open_or_create(&ca).unwrap().with_validity(life);
     let (hour, client) = (Duration::from_secs(3600), identity(&ca, &host("a")));
     authority(hour).issue(&host("b"), &dir).unwrap();
     let server = Identity::load(&dir).unwrap();
@@ -121,9 +121,9 @@ fn a_renewal_is_taken_up_once_it_is_whole_and_only_if_it_is_good() {
 fn a_refusal_is_told_by_its_cause() {
     let (ca, foreign) = (tempdir().unwrap(), tempdir().unwrap());
     let client = identity(&ca, &host("a"));
-    let flaw = |server| Flaw::of(&handshake(&client, &host("b"), &server).unwrap_err());
-    assert_eq!(flaw(identity(&ca, &host("c"))), Some(Flaw::Misnamed(host("c"))));
-    assert_eq!(flaw(identity(&foreign, &host("b"))), Some(Flaw::Foreign));
+    let cert_error = |server| CertError::of(&handshake(&client, &host("b"), &server).unwrap_err());
+    assert_eq!(cert_error(identity(&ca, &host("c"))), Some(CertError::Misnamed(host("c"))));
+    assert_eq!(cert_error(identity(&foreign, &host("b"))), Some(CertError::Foreign));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use decant_trust::{Authority, Crl, CrlFlaw, Error, Flaw, Identity, Principal};
+use decant_trust::{Authority, CertError, Crl, CrlError, Error, Identity, Principal};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tempfile::{TempDir, tempdir};
@@ -69,14 +69,15 @@ impl Fleet {
 #[test]
 fn every_certificate_that_a_holder_has_had_is_revoked_and_a_fresh_one_works() {
     for fleet in [Fleet::new(), Fleet::of_the_first_release()] {
-        let (judge, first, renewed) = (fleet.load("c"), fleet.certificate("a"), fleet.issue("a"));
-        assert!(judge.expiry_of(&first).is_ok());
-        judge.accept_crl(fleet.revoke("a")).unwrap();
+        let (verifier, first, renewed) =
+            (fleet.load("c"), fleet.certificate("a"), fleet.issue("a"));
+        assert!(verifier.expiry_of(&first).is_ok());
+        verifier.accept_crl(fleet.revoke("a")).unwrap();
         for revoked in [first, renewed] {
-            assert_eq!(judge.expiry_of(&revoked), Err(Flaw::Revoked));
+            assert_eq!(verifier.expiry_of(&revoked), Err(CertError::Revoked));
         }
-        assert!(judge.expiry_of(&fleet.issue("a")).is_ok());
-        assert!(judge.expiry_of(&fleet.certificate("b")).is_ok());
+        assert!(verifier.expiry_of(&fleet.issue("a")).is_ok());
+        assert!(verifier.expiry_of(&fleet.certificate("b")).is_ok());
     }
 }
 
@@ -84,30 +85,30 @@ fn every_certificate_that_a_holder_has_had_is_revoked_and_a_fresh_one_works() {
 #[test]
 fn any_serial_number_is_found() {
     let fleet = Fleet::new();
-    let (judge, all) = (fleet.load("c"), Vec::from_iter((0..500).map(|_| fleet.issue("a"))));
-    judge.accept_crl(fleet.revoke("a")).unwrap();
-    assert!(all.iter().all(|it| judge.is_revoked(it)));
+    let (verifier, all) = (fleet.load("c"), Vec::from_iter((0..500).map(|_| fleet.issue("a"))));
+    verifier.accept_crl(fleet.revoke("a")).unwrap();
+    assert!(all.iter().all(|it| verifier.is_revoked(it)));
 }
 
 #[test]
 fn an_older_list_replaces_a_newer_neither_over_the_api_nor_in_a_file_nor_by_a_restart() {
     let fleet = Fleet::new();
-    let (judge, older, newer) = (fleet.load("c"), fleet.revoke("a"), fleet.revoke("b"));
-    judge.accept_crl(newer).unwrap();
-    judge.accept_crl(older.clone()).unwrap();
+    let (verifier, older, newer) = (fleet.load("c"), fleet.revoke("a"), fleet.revoke("b"));
+    verifier.accept_crl(newer).unwrap();
+    verifier.accept_crl(older.clone()).unwrap();
     fs::write(fleet.path("c/crl.pem"), older.pem()).unwrap();
-    for judge in [judge, fleet.load("c")] {
-        assert_eq!(judge.expiry_of(&fleet.certificate("b")), Err(Flaw::Revoked));
+    for verifier in [verifier, fleet.load("c")] {
+        assert_eq!(verifier.expiry_of(&fleet.certificate("b")), Err(CertError::Revoked));
     }
 }
 
 #[test]
 fn a_corrupt_or_foreign_list_is_refused_and_the_good_one_stays() {
     let (fleet, other) = (Fleet::new(), Fleet::new());
-    let judge = fleet.load("c");
-    judge.accept_crl(fleet.revoke("a")).unwrap();
+    let verifier = fleet.load("c");
+    verifier.accept_crl(fleet.revoke("a")).unwrap();
     let (_, foreign, next) = (other.revoke("a"), other.revoke("b"), fleet.revoke("b"));
-    assert!(matches!(judge.accept_crl(foreign.clone()), Err(Error::Crl(CrlFlaw::Foreign))));
+    assert!(matches!(verifier.accept_crl(foreign.clone()), Err(Error::Crl(CrlError::Foreign))));
 
     // A change to any signed byte, or to the signature, is noticed.
     let der = pem::parse(next.pem()).unwrap().into_contents();
@@ -117,17 +118,17 @@ fn a_corrupt_or_foreign_list_is_refused_and_the_good_one_stays() {
         let Ok(crl) = Crl::parse(&pem::encode(&pem::Pem::new("X509 CRL", damaged))) else {
             continue;
         };
-        assert!(!judge.trusts(&crl) || (crl.number(), crl.count()) == (2, 2), "byte {at}");
+        assert!(!verifier.trusts(&crl) || (crl.number(), crl.count()) == (2, 2), "byte {at}");
     }
 
     for (text, words) in
         [(foreign.pem(), "another fleet's"), (&next.pem()[..100], "not a numbered")]
     {
         fs::write(fleet.path("c/crl.pem"), text).unwrap();
-        for judge in [judge.clone(), fleet.load("c")] {
-            assert_eq!(judge.expiry_of(&fleet.certificate("a")), Err(Flaw::Revoked));
-            assert!(judge.expiry_of(&fleet.certificate("b")).is_ok());
-            let error = judge.check_crl_files().unwrap_err().to_string();
+        for verifier in [verifier.clone(), fleet.load("c")] {
+            assert_eq!(verifier.expiry_of(&fleet.certificate("a")), Err(CertError::Revoked));
+            assert!(verifier.expiry_of(&fleet.certificate("b")).is_ok());
+            let error = verifier.check_crl_files().unwrap_err().to_string();
             assert!(error.contains("c/crl.pem") && error.contains(words), "{error}");
         }
     }
@@ -136,29 +137,30 @@ fn a_corrupt_or_foreign_list_is_refused_and_the_good_one_stays() {
 #[test]
 fn an_authority_that_lost_its_list_makes_no_certificate_valid_again() {
     let fleet = Fleet::new();
-    let (judge, in_use) = (fleet.load("c"), fleet.revoke("a"));
-    judge.accept_crl(in_use.clone()).unwrap();
+    let (verifier, in_use) = (fleet.load("c"), fleet.revoke("a"));
+    verifier.accept_crl(in_use.clone()).unwrap();
     fs::remove_file(fleet.path("crl.pem")).unwrap();
     let (_, forked) = (fleet.revoke("b"), fleet.revoke("c"));
-    assert!(matches!(judge.accept_crl(forked), Err(Error::Crl(CrlFlaw::Incomplete(1)))));
-    judge.accept_crl(fleet.authority().revoke(&[], &[in_use]).unwrap()).unwrap();
-    assert!(["a", "b"].iter().all(|name| judge.is_revoked(&fleet.certificate(name))));
+    assert!(matches!(verifier.accept_crl(forked), Err(Error::Crl(CrlError::Incomplete(1)))));
+    verifier.accept_crl(fleet.authority().revoke(&[], &[in_use]).unwrap()).unwrap();
+    assert!(["a", "b"].iter().all(|name| verifier.is_revoked(&fleet.certificate(name))));
 }
 
 #[test]
 fn revocation_works_at_each_step_of_replacing_the_authority() {
     let fleet = Fleet::new();
-    let (judge, old_a, old_b) = (fleet.load("c"), fleet.certificate("a"), fleet.certificate("b"));
-    judge.accept_crl(fleet.revoke("a")).unwrap();
-    Authority::replace(fleet.0.path()).unwrap().introduce(&fleet.path("c")).unwrap();
+    let (verifier, old_a, old_b) =
+        (fleet.load("c"), fleet.certificate("a"), fleet.certificate("b"));
+    verifier.accept_crl(fleet.revoke("a")).unwrap();
+    Authority::replace(fleet.0.path()).unwrap().write_trust_files(&fleet.path("c")).unwrap();
     let new_b = fleet.issue("b");
-    assert_eq!(judge.expiry_of(&old_a), Err(Flaw::Revoked));
-    assert!(judge.expiry_of(&old_b).is_ok() && judge.expiry_of(&new_b).is_ok());
+    assert_eq!(verifier.expiry_of(&old_a), Err(CertError::Revoked));
+    assert!(verifier.expiry_of(&old_b).is_ok() && verifier.expiry_of(&new_b).is_ok());
 
-    judge.accept_crl(fleet.revoke("b")).unwrap();
-    assert!(judge.is_revoked(&old_b) && judge.is_revoked(&new_b));
+    verifier.accept_crl(fleet.revoke("b")).unwrap();
+    assert!(verifier.is_revoked(&old_b) && verifier.is_revoked(&new_b));
     fleet.issue("c");
     let authority = Authority::retire_predecessors(fleet.0.path(), &[&fleet.path("c")]).unwrap();
-    authority.introduce(&fleet.path("c")).unwrap();
-    assert_eq!(judge.expiry_of(&new_b), Err(Flaw::Revoked));
+    authority.write_trust_files(&fleet.path("c")).unwrap();
+    assert_eq!(verifier.expiry_of(&new_b), Err(CertError::Revoked));
 }

@@ -73,8 +73,9 @@ impl Args {
         replaced.iter().try_for_each(|(dir, _)| authority.record(dir).map(drop))?;
 
         let publication = revoke_and_publish(&authority, &revoked, session).await?;
-        // Only now, or the operator's directory would have had it refuse the daemons to be told.
-        kept.iter().try_for_each(|(dir, _)| authority.introduce(dir))?;
+        // Write the CRL only now: with it, this command would have refused the revoked daemons that
+        // it had to tell.
+        kept.iter().try_for_each(|(dir, _)| authority.write_trust_files(dir))?;
         replaced.iter().try_for_each(|(dir, holder)| authority.issue(holder, dir))?;
         session.output().result(&publication, |publication| {
             let made = replaced.iter().map(|(dir, holder)| {
@@ -88,7 +89,7 @@ impl Args {
     fn authority(&self) -> Result<Authority, Error> {
         let authority = Authority::open_or_create(&self.dir)?;
         Ok(match self.valid_for {
-            Some(life) => authority.lasting(life),
+            Some(life) => authority.with_validity(life),
             None => authority,
         })
     }
@@ -102,7 +103,7 @@ impl Args {
             let authority = Authority::retire_predecessors(&self.dir, &dirs)?;
             (authority, "and the old authority's certificates are refused")
         };
-        dirs.iter().try_for_each(|dir| authority.introduce(dir))?;
+        dirs.iter().try_for_each(|dir| authority.write_trust_files(dir))?;
         output.result(&dirs, |dirs| {
             format!(
                 "changed ca.pem in {} directories; copy them to every machine, {next}",

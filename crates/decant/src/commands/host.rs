@@ -76,8 +76,10 @@ impl Command {
             Self::Add { name, address, rack } => {
                 let host = controller.add_host(&name, &AddHost { address, rack }).await?;
                 if !host.reachable {
-                    let silence = show::silence(&host);
-                    return Err(Error::Silent(format!("host {name} was added, but: {silence}")));
+                    let silence = show::unreachable_reason(&host);
+                    return Err(Error::Unreachable(format!(
+                        "host {name} was added, but: {silence}"
+                    )));
                 }
                 host
             }
@@ -92,7 +94,7 @@ impl Command {
             }
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
-            Self::Drain { name, dry_run: true, .. } => return rehearse(session, &name).await,
+            Self::Drain { name, dry_run: true, .. } => return dry_run(session, &name).await,
             Self::Drain { name, max_brownout, wait, .. } if wait.no_wait => {
                 controller.drain_with(&name, &StartDrain { max_brownout_ms: max_brownout }).await?
             }
@@ -106,7 +108,7 @@ impl Command {
     }
 }
 
-async fn rehearse(session: &Session, name: &str) -> Result<(), Error> {
+async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
     session.output.result(&plan, |DrainPlan { moves, obstacles }| {
         format!("{}\n{}", show::planned(moves), show::obstacles(obstacles, "\n")).trim_end().into()

@@ -4,7 +4,7 @@ use decant_api::{Migration, Phase};
 
 use crate::Error;
 use crate::session::{Session, Wait};
-use crate::show::migration::{headline, list, story};
+use crate::show::migration::{details, headline, list};
 use crate::show::progress::Progress;
 
 #[derive(clap::Subcommand)]
@@ -58,10 +58,10 @@ impl Command {
             Self::Show(which) => {
                 let (migration, vms) = (which.find(session).await?, controller.vms().await?);
                 let vm = vms.iter().find(|vm| vm.spec.name == migration.vm);
-                output.result(&migration, |migration| story(migration, vm));
+                output.result(&migration, |migration| details(migration, vm));
             }
             Self::Watch { which, wait } => {
-                see_through(session, which.find(session).await?, wait).await?
+                watch_to_end(session, which.find(session).await?, wait).await?
             }
             Self::Cancel(which) => {
                 output.result(&controller.cancel(which.find(session).await?.id).await?, headline);
@@ -75,7 +75,11 @@ impl Command {
 }
 
 /// Shows a migration's progress until it ends, and fails if it does.
-pub async fn see_through(session: &Session, migration: Migration, wait: Wait) -> Result<(), Error> {
+pub async fn watch_to_end(
+    session: &Session,
+    migration: Migration,
+    wait: Wait,
+) -> Result<(), Error> {
     if wait.no_wait {
         session.output.result(&migration, headline);
         return Ok(());

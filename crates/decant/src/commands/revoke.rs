@@ -11,9 +11,9 @@ use crate::session::SessionArgs;
 
 const DAEMONS_AT_ONCE: usize = 64;
 
-/// How far a list has come.
+/// Which daemons a revocation list has reached.
 #[derive(Serialize)]
-pub struct Publication {
+pub struct CrlDelivery {
     number: u64,
     revoked_certificates: usize,
     /// The daemons that have saved the list, and enforce it.
@@ -32,7 +32,7 @@ pub async fn revoke_and_publish(
     authority: &Authority,
     holders: &[Principal],
     session: &SessionArgs,
-) -> Result<Publication, Error> {
+) -> Result<CrlDelivery, Error> {
     let (daemons, mut missed) = find_daemons(session).await;
     let fetching = stream::iter(&daemons).map(|(_, daemon)| daemon.revocations());
     let lists: Vec<_> = fetching.buffered(DAEMONS_AT_ONCE).collect().await;
@@ -54,7 +54,7 @@ pub async fn revoke_and_publish(
             Err(error) => missed.push(format!("{name}: {error}")),
         }
     }
-    Ok(Publication { number: crl.number(), revoked_certificates: crl.count(), reached, missed })
+    Ok(CrlDelivery { number: crl.number(), revoked_certificates: crl.count(), reached, missed })
 }
 
 /// Agents are told directly, since the certificate that is revoked may be the controller's. Also
@@ -95,7 +95,7 @@ impl Daemon {
     }
 }
 
-impl Publication {
+impl CrlDelivery {
     pub fn summary(&self) -> String {
         let Self { number, revoked_certificates: count, reached, .. } = self;
         let reached = reached.len();
@@ -109,7 +109,7 @@ impl Publication {
         if self.missed.is_empty() {
             return Ok(());
         }
-        Err(Error::Silent(format!(
+        Err(Error::Unreachable(format!(
             "the list has not reached\n  {}\n\
              A leader that has it passes it to each host that comes back. \
              `decant certs DIR --publish-revocations` tries again, and `decant doctor` checks.",

@@ -7,7 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ReleaseVm, StartVm};
 use decant_api::{Goals, Postcopy, Vm, VmSpec};
 
-use super::migration::see_through;
+use super::migration::watch_to_end;
 use crate::session::{Session, Wait};
 use crate::show::{planned, table, word};
 use crate::{Error, units};
@@ -164,7 +164,7 @@ impl Command {
                 let goals = own.map(|vm| goals.over(vm.spec.goals));
                 let migration =
                     controller.migrate_vm(&name, &MigrateVm { destination: to, goals }).await?;
-                see_through(session, migration, wait).await?;
+                watch_to_end(session, migration, wait).await?;
             }
             Self::Stop { name, if_failed } => {
                 match if_failed {

@@ -11,14 +11,14 @@ use decant_http::{AgentClient, ControllerClient, certificate_expiry};
 use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
 
-use super::{Finding, Outcome, Verdict, failed, knock, lasts_until, ok, warning};
+use super::{Finding, Outcome, Severity, check_expiry, failed, ok, probe_port, warning};
 use crate::Error;
 use crate::session::SessionArgs;
 
 const HOSTS_AT_ONCE: usize = 64;
 
-/// Finds nothing unless a controller was named.
-pub async fn examine(session: &SessionArgs) -> Vec<Finding> {
+/// Checks the controllers and their hosts. There are no findings unless a controller was named.
+pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
     if session.controller.is_empty() {
         return Vec::new();
     }
@@ -27,9 +27,10 @@ pub async fn examine(session: &SessionArgs) -> Vec<Finding> {
         Err(error) => return vec![failed(error).of("operator")],
     };
     let (identity, mut findings) = (identity.as_ref(), Vec::new());
-    findings.extend(identity.map(|it| it.expiry().map_or_else(failed, lasts_until).of("operator")));
+    findings
+        .extend(identity.map(|it| it.expiry().map_or_else(failed, check_expiry).of("operator")));
     for &address in &session.controller {
-        let outcome = greet(address, &Principal::controller(), identity).await;
+        let outcome = check_connection(address, &Principal::controller(), identity).await;
         let outcome = outcome.unwrap_or_else(|error| {
             failed(format!("{error}; run `decant doctor` on that machine"))
         });
@@ -118,29 +119,30 @@ async fn revocations(
 
 async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcome> {
     if !host.reachable {
-        return Err(failed(crate::show::silence(host)));
+        return Err(failed(crate::show::unreachable_reason(host)));
     }
     let not_from_here = |error: &dyn Display| {
         warning(format!("{error}; the controller reaches it, so check from there"))
     };
-    let certificate = greet(host.address, &Principal::Host(host.name.clone()), identity).await;
+    let certificate =
+        check_connection(host.address, &Principal::Host(host.name.clone()), identity).await;
     let certificate = certificate.map_err(|error| not_from_here(&error))?;
     let report = AgentClient::new(&host.name, host.address, identity).report().await;
     let report = report.map_err(|error| not_from_here(&error))?;
     let streams = SocketAddr::new(host.address.ip(), report.stream_port);
-    knock(streams).await.map_err(|error| {
+    probe_port(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
     })?;
-    if certificate.verdict == Verdict::Ok { Ok(report) } else { Err(certificate) }
+    if certificate.verdict == Severity::Ok { Ok(report) } else { Err(certificate) }
 }
 
-async fn greet(
+async fn check_connection(
     address: SocketAddr,
     who: &Principal,
     identity: Option<&Identity>,
 ) -> io::Result<Outcome> {
     match identity {
-        Some(identity) => certificate_expiry(address, who, identity).await.map(lasts_until),
-        None => knock(address).await.map(|()| ok("it takes connections")),
+        Some(identity) => certificate_expiry(address, who, identity).await.map(check_expiry),
+        None => probe_port(address).await.map(|()| ok("it takes connections")),
     }
 }

@@ -11,7 +11,7 @@ use decant_trust::Identity;
 use decant_vmm::{Installation, Launcher};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, geteuid, getpid, pidfd_getfd, pidfd_open};
 
-use super::{Finding, Outcome, failed, knock, lasts_until, ok, warning};
+use super::{Finding, Outcome, check_expiry, failed, ok, probe_port, warning};
 use crate::units::{bytes, mib};
 
 const SHMEM_HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
@@ -137,7 +137,7 @@ fn certificate(loaded: Result<Option<Identity>, impl Display>, dir: Option<&Path
         Ok(_) if mode(&key) & 0o007 != 0 => {
             warning(format!("anyone may read its key; run `chmod o= {}`", key.display()))
         }
-        Ok(expiry) => lasts_until(expiry),
+        Ok(expiry) => check_expiry(expiry),
     }
 }
 
@@ -189,7 +189,7 @@ fn mode(file: &Path) -> u32 {
 }
 
 async fn service(unit: &str, address: SocketAddr) -> Finding {
-    let outcome = match knock(address).await {
+    let outcome = match probe_port(address).await {
         Ok(()) => ok(format!("{address} takes connections")),
         Err(error) => failed(format!(
             "{address}: {error}; run `systemctl start {unit}`, and see `journalctl -u {unit}`"

@@ -21,7 +21,7 @@ const CONTROLLER_CONFIG: &str = "/etc/decant/controller.toml";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Certificates with fewer days left get a warning.
 const RENEWAL_DAYS: u64 = 30;
-const KNOCK_TIME: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -38,16 +38,16 @@ pub struct Args {
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Verdict {
+enum Severity {
     Ok,
     Warning,
     Failed,
 }
 
-/// A verdict in words. Unless it is `Ok`, they give the remedy.
+/// The result of one check. Unless that is `Ok`, `detail` gives the remedy.
 #[derive(Serialize)]
 struct Outcome {
-    verdict: Verdict,
+    verdict: Severity,
     detail: String,
 }
 
@@ -68,7 +68,7 @@ impl Args {
         if let Some(config) = self.controller_config.or(installed(CONTROLLER_CONFIG)) {
             findings.extend(machine::controller(&config).await);
         }
-        findings.extend(fleet::examine(session).await);
+        findings.extend(fleet::check_all(session).await);
         if findings.is_empty() {
             return Err(Error::Usage(
                 "there is nothing to check: give --agent-config, --controller-config or --controller",
@@ -79,7 +79,7 @@ impl Args {
         };
         let output = session.output();
         output.result(&findings, |all| table(["VERDICT", "CHECK", "DETAIL"], all.iter().map(row)));
-        match findings.iter().filter(|it| it.outcome.verdict == Verdict::Failed).count() {
+        match findings.iter().filter(|it| it.outcome.verdict == Severity::Failed).count() {
             0 => Ok(()),
             count => Err(Error::Failed(format!("{count} of {} checks failed", findings.len()))),
         }
@@ -93,18 +93,18 @@ impl Outcome {
 }
 
 fn ok(detail: impl Display) -> Outcome {
-    Outcome { verdict: Verdict::Ok, detail: detail.to_string() }
+    Outcome { verdict: Severity::Ok, detail: detail.to_string() }
 }
 
 fn warning(detail: impl Display) -> Outcome {
-    Outcome { verdict: Verdict::Warning, ..ok(detail) }
+    Outcome { verdict: Severity::Warning, ..ok(detail) }
 }
 
 fn failed(detail: impl Display) -> Outcome {
-    Outcome { verdict: Verdict::Failed, ..ok(detail) }
+    Outcome { verdict: Severity::Failed, ..ok(detail) }
 }
 
-fn lasts_until(expiry: SystemTime) -> Outcome {
+fn check_expiry(expiry: SystemTime) -> Outcome {
     let days =
         expiry.duration_since(SystemTime::now()).unwrap_or_default().as_secs() / DAY.as_secs();
     match days {
@@ -116,6 +116,6 @@ fn lasts_until(expiry: SystemTime) -> Outcome {
 }
 
 /// Whether anything listens at `address`.
-async fn knock(address: SocketAddr) -> io::Result<()> {
-    tokio::time::timeout(KNOCK_TIME, TcpStream::connect(address)).await?.map(drop)
+async fn probe_port(address: SocketAddr) -> io::Result<()> {
+    tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?.map(drop)
 }

@@ -26,7 +26,7 @@ pub fn list(migrations: &[Migration]) -> String {
     table(["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "PAUSE"], migrations.iter().map(row))
 }
 
-/// One line on how it stands or ended.
+/// One line on how a migration stands or ended.
 pub fn headline(migration: &Migration) -> String {
     let Migration { vm, source, destination, phase, figures, .. } = migration;
     let mut line = format!("{vm}: {source} -> {destination} {}", word(phase));
@@ -57,8 +57,8 @@ pub fn headline(migration: &Migration) -> String {
     line
 }
 
-/// All that is known of it. `vm` is its VM as it stands now.
-pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
+/// The text of `migration show`. `vm` is its VM as it stands now.
+pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
     let figures = &migration.figures;
     let mut facts = vec![
         ("id", format!("{}, epoch {}", migration.id, migration.epoch)),
@@ -96,7 +96,7 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
         let [p50, p99, max] = [p50_us, p99_us, max_us].map(micros);
         ("fault latency", format!("median {p50}, p99 {p99}, longest {max}"))
     }));
-    facts.push(("the VM now", whereabouts(vm)));
+    facts.push(("the VM now", vm_location(vm)));
     facts.extend(advice(migration, vm).map(|advice| ("what to do", advice)));
     let facts: String = facts.iter().map(|(name, fact)| format!("\n{name:<15}{fact}")).collect();
 
@@ -118,7 +118,7 @@ pub fn story(migration: &Migration, vm: Option<&Vm>) -> String {
     )
 }
 
-/// For how much of the time the guest is stopped, was at most, and may be.
+/// The throttle: its current value, its peak and its limit.
 fn throttle(Migration { goals, figures, phase, .. }: &Migration) -> Option<String> {
     let now = format!("{}% now, ", figures.throttle_percent);
     let now = if phase.is_over() { "" } else { &now };
@@ -126,7 +126,7 @@ fn throttle(Migration { goals, figures, phase, .. }: &Migration) -> Option<Strin
     (goals.postcopy == Postcopy::Never).then(|| format!("{now}{peak}% at most, limit {limit}%"))
 }
 
-/// What came about, what was forecast and what was asked for, as far as each is known.
+/// The brownout: as measured, as forecast and its goal, as far as each is known.
 fn brownout(Migration { goals, figures, .. }: &Migration) -> Option<String> {
     let forecast = figures.brownout_forecast_us.map(|time| format!("forecast {}", micros(time)));
     let goal = match goals.max_brownout_ms {
@@ -152,7 +152,7 @@ fn explain(cause: BrownoutMiss) -> &'static str {
     }
 }
 
-fn whereabouts(vm: Option<&Vm>) -> String {
+fn vm_location(vm: Option<&Vm>) -> String {
     let Some(Vm { state, host, reason, .. }) = vm else { return "stopped".into() };
     let reason = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     match state {
@@ -161,7 +161,8 @@ fn whereabouts(vm: Option<&Vm>) -> String {
     }
 }
 
-/// After a failure. This goes by the VM's state, since the controller or an operator may have acted already.
+/// What to do after a failure. This goes by the VM's state, since the controller or an operator may
+/// have acted already.
 fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     let Migration { vm: name, source, destination, id, .. } = migration;
     let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);

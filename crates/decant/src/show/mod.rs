@@ -64,7 +64,7 @@ pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {
 }
 
 /// Why a host is unreachable, and where to look next.
-pub fn silence(Host { name, silence, .. }: &Host) -> String {
+pub fn unreachable_reason(Host { name, silence, .. }: &Host) -> String {
     let cause = silence.as_deref().unwrap_or("its agent does not answer");
     format!("{cause}; `sudo decant doctor` on {name} checks its agent")
 }

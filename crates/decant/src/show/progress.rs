@@ -53,13 +53,13 @@ impl Progress {
         } else if self.screen.is_hidden() && is_news {
             self.say(&format!(
                 "{vm}: {source} -> {destination} {}",
-                standing(*phase, figures, goals)
+                status_line(*phase, figures, goals)
             ));
         } else {
             bar.set_length(figures.total_bytes.max(1));
             let done = figures.total_bytes.saturating_sub(figures.remaining_bytes);
             bar.set_position(if figures.sent_bytes > 0 { done } else { 0 });
-            bar.set_message(standing(*phase, figures, goals));
+            bar.set_message(status_line(*phase, figures, goals));
         }
         self.shown.insert(*id, Shown { bar, told });
     }
@@ -75,7 +75,7 @@ impl Progress {
 }
 
 /// The phase and what is left; and the rate and the time that implies, once the source has measured it.
-fn standing(phase: Phase, figures: &Figures, goals: &Goals) -> String {
+fn status_line(phase: Phase, figures: &Figures, goals: &Goals) -> String {
     let (left, rate) = (figures.remaining_bytes, figures.transfer_rate);
     let mut text = format!("{}, {} left", word(phase), units::bytes(left));
     // The rate is that of precopy, which says nothing of later phases if it was capped.
@@ -111,7 +111,7 @@ mod tests {
         let figures =
             Figures { remaining_bytes: 3 << 30, transfer_rate: 1 << 30, ..Figures::default() };
         let capped = Goals { bandwidth: Some(1 << 30), ..Goals::default() };
-        let told = |phase| standing(phase, &figures, &capped);
+        let told = |phase| status_line(phase, &figures, &capped);
         assert_eq!(told(Phase::Active), "active, 3.0 GiB left at 8.6 Gbit/s, about 3.0 s");
         assert_eq!(told(Phase::PostcopyActive), "postcopy-active, 3.0 GiB left");
     }
@@ -120,6 +120,6 @@ mod tests {
     fn no_time_is_promised_for_a_precopy_that_may_never_end() {
         let figures = Figures { transfer_rate: 1 << 30, dirty_rate: 1 << 30, ..Figures::default() };
         let never = Goals { postcopy: Postcopy::Never, ..Goals::default() };
-        assert!(standing(Phase::Active, &figures, &never).ends_with("guest writes 8.6 Gbit/s"));
+        assert!(status_line(Phase::Active, &figures, &never).ends_with("guest writes 8.6 Gbit/s"));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::ProblemKind;
-use decant_http::{AgentClient, Refusal};
+use decant_http::{AgentClient, ErrorResponse};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -211,7 +211,7 @@ impl Leader {
         &self,
         pace: Duration,
         mut find: impl FnMut(&Fleet) -> Option<T>,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, ErrorResponse> {
         let mut news = self.news.subscribe();
         while !self.over.is_cancelled() {
             if let Some(found) = self.read(&mut find) {
@@ -223,22 +223,25 @@ impl Leader {
             self.over.run_until_cancelled(news.changed()).await;
         }
         let message = "the controller lost the lead; repeat the request";
-        Err(Refusal::new(ProblemKind::Unavailable, message))
+        Err(ErrorResponse::new(ProblemKind::Unavailable, message))
     }
 
     /// Waits until every change so far is safe in the store.
-    pub async fn saved(&self) -> Result<(), Refusal> {
+    pub async fn saved(&self) -> Result<(), ErrorResponse> {
         self.saved_up_to(Fleet::changes_made).await
     }
 
     /// Waits until as many changes are safe as `count` gives now.
-    pub async fn saved_up_to(&self, count: impl FnOnce(&Fleet) -> u64) -> Result<(), Refusal> {
+    pub async fn saved_up_to(
+        &self,
+        count: impl FnOnce(&Fleet) -> u64,
+    ) -> Result<(), ErrorResponse> {
         let count = self.read(count);
         self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= count).then_some(())).await
     }
 
     /// Holds back a view that has just been read until every final outcome in it is safe in the store.
-    pub async fn once_durable<T>(&self, view: T) -> Result<T, Refusal> {
+    pub async fn once_durable<T>(&self, view: T) -> Result<T, ErrorResponse> {
         self.saved_up_to(Fleet::last_outcome_change).await.map(|()| view)
     }
 

@@ -10,7 +10,7 @@ use decant_api::MigrationId;
 use decant_api::events::Event;
 use decant_api::overview::{Overview, Sample};
 use decant_http::routes::{METRICS, OPENAPI, controller as route};
-use decant_http::{Caller, Json, Path, Refusal, Reply, RouterExt, Scrape, lines};
+use decant_http::{Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, lines};
 use futures_util::StreamExt;
 
 use super::{Leading, Operator, Seat, metrics};
@@ -52,7 +52,11 @@ pub(super) fn router(setup: Setup) -> Router<Seat> {
 }
 
 /// A controller that does not lead answers too, so that `up` means that it is alive.
-async fn scrape(caller: Caller, State(seat): State<Seat>, setup: Setup) -> Result<Scrape, Refusal> {
+async fn scrape(
+    caller: Caller,
+    State(seat): State<Seat>,
+    setup: Setup,
+) -> Result<Scrape, ErrorResponse> {
     let scrape = Scrape::begin(&caller, setup.identity.as_ref())?;
     scrape.add(&setup.events.migrations_ended);
     let leader = seat.borrow().clone().filter(|it| !it.tenure.certain_for().is_zero());

@@ -11,7 +11,7 @@ const STAGES: [&str; 6] = ["waiting", "draining", "patching", "returning", "patc
 
 pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape) {
     show_hosts(&overview.hosts, scrape);
-    scrape.census("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
+    scrape.count_by_kind("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
     scrape.gauges(
         "decant_vm_trouble",
         "1 for each VM that is paused, held, failed or unknown.",
@@ -22,7 +22,7 @@ pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape
             .map(|it| ([it.vm.clone(), it.host.clone(), word(it.state)], 1.0)),
     );
     let phases = overview.migrations.iter().map(|it| it.phase).filter(|phase| !phase.is_over());
-    scrape.census(
+    scrape.count_by_kind(
         "decant_migrations",
         "Migrations under way.",
         ("phase", Phase::UNDER_WAY),
@@ -35,7 +35,12 @@ pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape
 
 fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
     let conditions = hosts.iter().map(|host| host.condition);
-    scrape.census("decant_hosts", "Hosts in the fleet.", ("condition", Condition::ALL), conditions);
+    scrape.count_by_kind(
+        "decant_hosts",
+        "Hosts in the fleet.",
+        ("condition", Condition::ALL),
+        conditions,
+    );
     let troubled = hosts.iter().filter(|host| host.condition.is_trouble());
     scrape.gauges(
         "decant_host_trouble",
@@ -52,9 +57,14 @@ fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
 
 fn show_rollout(rollout: &Rollout, scrape: &Scrape) {
     let (states, state) = (("state", STATES.map(String::from)), [word(&rollout.state)]);
-    scrape.census("decant_rollout_state", "1 for the latest rollout's state.", states, state);
+    scrape.count_by_kind(
+        "decant_rollout_state",
+        "1 for the latest rollout's state.",
+        states,
+        state,
+    );
     let stages = rollout.hosts.iter().map(|host| word(&host.stage));
-    scrape.census(
+    scrape.count_by_kind(
         "decant_rollout_hosts",
         "Its hosts.",
         ("stage", STAGES.map(String::from)),

@@ -18,7 +18,8 @@ use decant_api::events::News;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
 use decant_http::routes::controller as route;
 use decant_http::{
-    AgentClient, Caller, Json, Path, Refusal, Reply, RouterExt, audited, lines, revocation_routes,
+    AgentClient, Caller, ErrorResponse, Json, Path, Reply, RouterExt, audited, lines,
+    revocation_routes,
 };
 use decant_trust::Principal;
 use futures_util::stream;
@@ -73,9 +74,9 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
 struct Operator;
 
 impl FromRequestParts<Seat> for Operator {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, ErrorResponse> {
         let caller = Caller::from_request_parts(parts, seat).await?;
         caller.require(|principal| matches!(principal, Principal::Operator(_))).map(|()| Self)
     }
@@ -86,9 +87,9 @@ impl FromRequestParts<Seat> for Operator {
 struct Leading(Arc<Leader>);
 
 impl FromRequestParts<Seat> for Leading {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, ErrorResponse> {
         Operator::from_request_parts(parts, seat).await?;
         let leader = seat.borrow().clone();
         let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
@@ -101,7 +102,7 @@ impl FromRequestParts<Seat> for Leading {
         }
         let advice =
             "this controller does not lead; ask the others too, and check that etcd has a quorum";
-        Err(Refusal::new(ProblemKind::NotLeader, advice))
+        Err(ErrorResponse::new(ProblemKind::NotLeader, advice))
     }
 }
 
@@ -116,7 +117,7 @@ async fn host(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Host>
 async fn watch_host(
     Leading(leader): Leading,
     Path(name): Path<String>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     watch(leader, Duration::ZERO, move |fleet| fleet.host(&name))
 }
 
@@ -145,7 +146,10 @@ async fn add_host(
     host(Leading(leader), Path(name)).await
 }
 
-async fn remove_host(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+async fn remove_host(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Result<(), ErrorResponse> {
     leader.update(|fleet| fleet.remove_host(&name).map(|()| leader.disconnect(&name)))?;
     leader.saved().await
 }
@@ -177,7 +181,7 @@ async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Rep
     Ok(Json(vm))
 }
 
-async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), ErrorResponse> {
     let holders = leader.update(|fleet| fleet.stop_vm(&name))?;
     for host in holders {
         // Killing one copy of a moving VM may end the other, so the outcome is judged by what is
@@ -188,7 +192,10 @@ async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(
     leader.saved().await
 }
 
-async fn stop_failed_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), Refusal> {
+async fn stop_failed_vm(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Result<(), ErrorResponse> {
     for (host, discard) in leader.update(|fleet| fleet.stop_failed_vm(&name))? {
         // The outcome is judged by what is left, as above.
         let _ = leader.command(&host, async |agent| agent.release_vm(&name, &discard).await).await;
@@ -243,7 +250,7 @@ async fn release_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
     Json(request): Json<ReleaseVm>,
-) -> Result<(), Refusal> {
+) -> Result<(), ErrorResponse> {
     let (host, release) = leader.read(|fleet| fleet.release_vm(&name, request))?;
     Ok(leader.command(&host, async |agent| agent.release_vm(&name, &release).await).await?)
 }
@@ -261,7 +268,7 @@ async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Rep
 async fn watch_migration(
     Leading(leader): Leading,
     Path(id): Path<MigrationId>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     leader.read(|fleet| fleet.migration(id))?;
     Ok(lines(stream::unfold((leader, None), move |(leader, last)| async move {
         let changed = |fleet: &Fleet| {
@@ -307,7 +314,7 @@ fn watch<T: Clone + PartialEq + Serialize + Send + Sync + 'static>(
     leader: Arc<Leader>,
     pace: Duration,
     view: impl Fn(&Fleet) -> Result<T, state::Error> + Send + Sync + 'static,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     leader.read(&view)?;
     Ok(lines(stream::unfold((leader, view, None), move |(leader, view, last)| async move {
         let changed =

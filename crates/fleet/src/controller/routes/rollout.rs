@@ -7,7 +7,7 @@ use axum::response::Response;
 use decant_api::ProblemKind;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_http::routes::controller as route;
-use decant_http::{Json, Path, Refusal, Reply, RouterExt};
+use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
 
 use super::{Leading, Seat, watch};
 use crate::controller::leader::now_ms;
@@ -35,7 +35,7 @@ async fn status(Leading(leader): Leading) -> Reply<Rollout> {
     Ok(Json(leader.read(Fleet::rollout)?))
 }
 
-async fn watch_rollout(Leading(leader): Leading) -> Result<Response, Refusal> {
+async fn watch_rollout(Leading(leader): Leading) -> Result<Response, ErrorResponse> {
     let hosts = leader.read(Fleet::rollout)?.hosts.len();
     watch(leader, WATCH_PACE_PER_HOST * hosts as u32, Fleet::rollout)
 }
@@ -53,7 +53,7 @@ async fn amend(
     status(Leading(leader)).await
 }
 
-async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), Refusal> {
+async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), ErrorResponse> {
     leader.update(|fleet| fleet.patch_done(&host))?;
     leader.saved().await
 }
@@ -61,5 +61,7 @@ async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), 
 async fn dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Reply<Forecast> {
     let (intent, reports) = leader.read(Fleet::at_rest);
     let outcome = tokio::task::spawn_blocking(|| forecast(intent, reports, request)).await;
-    Ok(Json(outcome.map_err(|error| Refusal::new(ProblemKind::Internal, error.to_string()))??))
+    Ok(Json(
+        outcome.map_err(|error| ErrorResponse::new(ProblemKind::Internal, error.to_string()))??,
+    ))
 }

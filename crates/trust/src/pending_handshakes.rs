@@ -18,10 +18,10 @@ const COUNTING_PERIOD: Duration = Duration::from_secs(600);
 /// When it is full, a connection from an address that has never authenticated is evicted: the
 /// oldest from the address that has made the most attempts. A flood must keep reconnecting to
 /// evict anyone, so it soon evicts only itself. Addresses that have authenticated before are spared,
-/// unless they hold three quarters of the room. Then the peer with the most loses its oldest.
+/// unless they hold three quarters of the places. Then the peer with the most loses its oldest.
 #[derive(Debug)]
-pub struct Lobby<T> {
-    room: usize,
+pub struct PendingHandshakes<T> {
+    capacity: usize,
     waiting: VecDeque<(IpAddr, T)>,
     /// Who last authenticated from each address.
     known: HashMap<IpAddr, Principal>,
@@ -30,11 +30,11 @@ pub struct Lobby<T> {
     counting_since: Instant,
 }
 
-impl<T> Lobby<T> {
-    /// A lobby for `room` connections.
-    pub fn new(room: usize) -> Self {
+impl<T> PendingHandshakes<T> {
+    /// Holds at most `capacity` connections.
+    pub fn new(capacity: usize) -> Self {
         let (waiting, known, attempts) = Default::default();
-        Self { room, waiting, known, attempts, counting_since: Instant::now() }
+        Self { capacity, waiting, known, attempts, counting_since: Instant::now() }
     }
 
     /// Forgets the connections that have authenticated, or gone.
@@ -53,7 +53,7 @@ impl<T> Lobby<T> {
         }
     }
 
-    /// Lets a connection in, and gives the one to close if there are now too many. That may be the
+    /// Adds a connection, and gives the one to close if there are now too many. That may be the
     /// new one.
     pub fn enter(&mut self, from: IpAddr, handle: T) -> Option<T> {
         if self.attempts.len() >= MAX_COUNTED || self.counting_since.elapsed() > COUNTING_PERIOD {
@@ -61,7 +61,7 @@ impl<T> Lobby<T> {
         }
         *self.attempts.entry(from).or_default() += 1;
         self.waiting.push_back((from, handle));
-        if self.waiting.len() <= self.room {
+        if self.waiting.len() <= self.capacity {
             return None;
         }
         self.waiting.remove(self.choose_victim()?).map(|(_, handle)| handle)
@@ -72,7 +72,7 @@ impl<T> Lobby<T> {
         for peer in self.waiting.iter().filter_map(|(from, _)| self.known.get(from)) {
             *held.entry(peer).or_default() += 1;
         }
-        let spare_known = held.values().sum::<u64>() <= self.room as u64 * 3 / 4;
+        let spare_known = held.values().sum::<u64>() <= self.capacity as u64 * 3 / 4;
         let score = |from: &IpAddr| match (self.known.get(from), spare_known) {
             (None, true) => Some(self.attempts.get(from).copied().unwrap_or_default()),
             (Some(peer), false) => Some(held[peer]),
@@ -95,32 +95,32 @@ mod tests {
     #[test]
     fn a_crowd_pushes_out_only_its_own() {
         let (host, crowd) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2]));
-        let mut lobby = Lobby::new(5);
-        assert_eq!(lobby.enter(host, 100), None);
-        let pushed_out: Vec<_> = (0..8).filter_map(|number| lobby.enter(crowd, number)).collect();
+        let mut pending = PendingHandshakes::new(5);
+        assert_eq!(pending.enter(host, 100), None);
+        let pushed_out: Vec<_> = (0..8).filter_map(|number| pending.enter(crowd, number)).collect();
         assert_eq!(pushed_out, [0, 1, 2, 3]);
-        assert_eq!(lobby.enter(host, 101), Some(4));
-        lobby.retain(|&number| number != 100);
-        assert_eq!(lobby.enter(crowd, 8), None);
+        assert_eq!(pending.enter(host, 101), Some(4));
+        pending.retain(|&number| number != 100);
+        assert_eq!(pending.enter(crowd, 8), None);
     }
 
     #[test]
     fn a_known_peer_outlasts_a_flood_that_never_uses_an_address_twice() {
-        let mut lobby = Lobby::new(64);
-        lobby.authenticated(address(0), &Principal::Host("a".into()));
-        (0..16).for_each(|_| assert_eq!(lobby.enter(address(0), "honest"), None));
-        assert!((1..70_000).all(|it| lobby.enter(address(it), "flood") != Some("honest")));
+        let mut pending = PendingHandshakes::new(64);
+        pending.authenticated(address(0), &Principal::Host("a".into()));
+        (0..16).for_each(|_| assert_eq!(pending.enter(address(0), "honest"), None));
+        assert!((1..70_000).all(|it| pending.enter(address(it), "flood") != Some("honest")));
     }
 
     #[test]
     fn a_hostile_peer_with_many_addresses_evicts_no_other_peer() {
-        let mut lobby = Lobby::new(64);
-        lobby.authenticated(address(0), &Principal::Host("a".into()));
-        (0..16).for_each(|_| assert_eq!(lobby.enter(address(0), "honest"), None));
+        let mut pending = PendingHandshakes::new(64);
+        pending.authenticated(address(0), &Principal::Host("a".into()));
+        (0..16).for_each(|_| assert_eq!(pending.enter(address(0), "honest"), None));
         for from in (1..1000).map(address) {
-            lobby.authenticated(from, &Principal::Host("hostile".into()));
-            assert!((0..20).all(|_| lobby.enter(from, "flood") != Some("honest")));
+            pending.authenticated(from, &Principal::Host("hostile".into()));
+            assert!((0..20).all(|_| pending.enter(from, "flood") != Some("honest")));
         }
-        assert_eq!(lobby.known.len(), 1 + ADDRESSES_PER_PEER);
+        assert_eq!(pending.known.len(), 1 + ADDRESSES_PER_PEER);
     }
 }

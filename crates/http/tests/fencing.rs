@@ -3,12 +3,12 @@
 use axum::Router;
 use axum::routing::delete;
 use decant_api::agent::Fence;
-use decant_http::{AgentClient, Gate, serve};
+use decant_http::{AgentClient, FenceGate, serve};
 use tokio::net::TcpListener;
 
 #[tokio::test]
 async fn only_a_current_fence_gets_through() {
-    let gate = Gate::new("boot".into());
+    let gate = FenceGate::new("boot".into());
     let inside = gate.clone();
     let stop_vm = move || async move { assert_eq!(inside.stamp().busy, 1) };
     let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(stop_vm)));

@@ -9,25 +9,25 @@ use crate::Principal;
 
 /// Why a handshake refuses a certificate. Each message goes on from "the certificate".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Flaw {
-    /// It was valid until then.
+pub enum CertError {
+    /// The certificate expired at this time.
     #[error("expired at {}; make a new one with `decant certs DIR --renew`", date(*.0))]
     Expired(SystemTime),
-    /// It will be valid from then.
+    /// The certificate is not valid before this time.
     #[error("is not valid before {}; set the clocks right", date(*.0))]
     Early(SystemTime),
-    /// Our authority did not sign it.
+    /// No trusted authority signed the certificate.
     #[error("is from another authority; make all of a fleet's in one `decant certs` directory")]
     Foreign,
-    /// It is on the revocation list.
+    /// The certificate is on the revocation list.
     #[error("was revoked; replace it with the fresh one that `decant certs DIR --revoke` made")]
     Revoked,
-    /// It names someone else.
+    /// The certificate names another principal.
     #[error("is that of {0}; check the address, and which directory was copied where")]
     Misnamed(Principal),
 }
 
-impl Flaw {
+impl CertError {
     /// What a failed handshake found wrong with the peer's certificate, if that is why it failed.
     pub fn of(error: &rustls::Error) -> Option<Self> {
         let rustls::Error::InvalidCertificate(error) = error else { return None };

@@ -1,4 +1,4 @@
-//! Keeps a deposed controller's commands from an agent.
+//! Fencing tokens: an agent refuses the commands of a controller that may no longer lead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -13,7 +13,7 @@ use decant_trust::Principal;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Caller, Refusal};
+use crate::{Caller, ErrorResponse};
 
 pub(crate) const FENCE_HEADER: &str = "decant-fence";
 
@@ -23,20 +23,20 @@ pub(crate) const FENCE_HEADER: &str = "decant-fence";
 /// a stamp shows a later term or time and nothing busy, an earlier command has either had its
 /// effect or never will.
 #[derive(Debug)]
-pub struct Gate {
+pub struct FenceGate {
     boot: String,
-    /// The latest term, and the most saves in it.
+    /// The highest term seen, and the highest store revision (`saves`) in it.
     latest: Mutex<(u64, u64)>,
     busy: AtomicUsize,
 }
 
-impl Gate {
-    /// `boot` is what the agent reports as such.
+impl FenceGate {
+    /// `boot` is the boot ID in the agent's reports.
     pub fn new(boot: String) -> Arc<Self> {
         Arc::new(Self { boot, latest: Mutex::default(), busy: AtomicUsize::new(0) })
     }
 
-    /// Puts the gate before all of a router's routes.
+    /// Applies the check to all of a router's routes.
     pub fn guard(self: &Arc<Self>, router: Router) -> Router {
         router.layer(from_fn_with_state(self.clone(), admit))
     }
@@ -47,7 +47,7 @@ impl Gate {
         Stamp { clock_us, term, saves, busy: self.busy.load(SeqCst) }
     }
 
-    fn check(&self, fence: &Fence) -> Result<(), Refusal> {
+    fn check(&self, fence: &Fence) -> Result<(), ErrorResponse> {
         let (latest, _) = *self.latest.lock();
         let cause = if fence.term < latest {
             format!(
@@ -61,16 +61,19 @@ impl Gate {
         } else {
             return Ok(());
         };
-        Err(Refusal::new(ProblemKind::Unavailable, format!("the command was refused: {cause}")))
+        Err(ErrorResponse::new(
+            ProblemKind::Unavailable,
+            format!("the command was refused: {cause}"),
+        ))
     }
 }
 
 async fn admit(
-    State(gate): State<Arc<Gate>>,
+    State(gate): State<Arc<FenceGate>>,
     caller: Caller,
     request: Request,
     next: Next,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorResponse> {
     let fence = fence_of(&request)?;
     if let Some(fence) = &fence {
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
@@ -89,14 +92,14 @@ async fn admit(
     response
 }
 
-fn fence_of(request: &Request) -> Result<Option<Fence>, Refusal> {
+fn fence_of(request: &Request) -> Result<Option<Fence>, ErrorResponse> {
     let header = request.headers().get(FENCE_HEADER);
     header.map(|value| serde_json::from_slice(value.as_bytes())).transpose().map_err(|error| {
-        Refusal::new(ProblemKind::Invalid, format!("bad `{FENCE_HEADER}` header: {error}"))
+        ErrorResponse::new(ProblemKind::Invalid, format!("bad `{FENCE_HEADER}` header: {error}"))
     })
 }
 
-/// Unlike `Instant`, this can be compared across the agent's restarts.
+/// `CLOCK_BOOTTIME`, which unlike `Instant` can be compared across the agent's restarts.
 fn clock_us() -> u64 {
     let now = clock_gettime(ClockId::Boottime);
     now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1_000
