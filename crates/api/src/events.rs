@@ -15,13 +15,14 @@ pub struct Event {
     pub at_ms: u64,
     /// What happened.
     #[serde(flatten)]
-    pub news: News,
+    pub kind: EventKind,
 }
 
 /// What can happen. A state that lasts less than a tenth of a second may go untold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "event", rename_all = "kebab-case")]
-pub enum News {
+#[schema(as = News)]
+pub enum EventKind {
     /// This controller took the lead. It goes on to tell of all that is not at rest.
     Leading {
         /// Raised by each new leader.

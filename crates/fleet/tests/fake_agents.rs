@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
-use decant_api::events::News;
+use decant_api::events::EventKind;
 use decant_api::{Figures, Migration, Phase, ProblemKind, Vm, VmSpec, VmState};
 use decant_fleet::controller::Controller;
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
@@ -129,8 +129,8 @@ async fn terms_once_b_is_unreachable(api: &ControllerClient) -> Vec<u64> {
         .await;
     assert!(api.host("a").await.unwrap().reachable);
     let events = api.events().await.unwrap().into_iter();
-    let term = |news| if let News::Leading { term } = news { Some(term) } else { None };
-    events.filter_map(|event| term(event.news)).collect()
+    let term = |kind| if let EventKind::Leading { term } = kind { Some(term) } else { None };
+    events.filter_map(|event| term(event.kind)).collect()
 }
 
 #[tokio::test]

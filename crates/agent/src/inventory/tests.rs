@@ -139,3 +139,10 @@ fn a_release_touches_only_the_held_copy_that_it_names() {
         assert_eq!(settle(state, 5, false), None);
     }
 }
+
+#[test]
+fn an_entry_keeps_its_state_under_the_key_that_earlier_releases_wrote() {
+    let host = holding(CopyState::Held("why".into()));
+    let record = serde_json::to_value(&host.entries["vm"]).unwrap();
+    assert_eq!(record["stage"], serde_json::json!({ "held": "why" }));
+}

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use decant_api::events::{Event, News};
+use decant_api::events::{Event, EventKind};
 use decant_api::rollout::State;
 use decant_api::word;
 use serde_json::json;
@@ -64,30 +64,30 @@ async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
 }
 
 fn line(event: &Event) -> String {
-    let (what, why) = match &event.news {
-        News::Leading { term } => (format!("this controller leads, in term {term}"), None),
-        News::Command(it) => {
+    let (what, why) = match &event.kind {
+        EventKind::Leading { term } => (format!("this controller leads, in term {term}"), None),
+        EventKind::Command(it) => {
             (format!("{} asked {}, and got {}", it.who, it.request, it.status), it.body.clone())
         }
-        News::Host(it) => (
+        EventKind::Host(it) => (
             format!("host {} is {}", it.host, word(it.condition)),
             Some(obstacles(&it.obstacles, "; ")).filter(|why| !why.is_empty()),
         ),
-        News::Vm(it) if it.state == decant_api::VmState::Unknown => {
+        EventKind::Vm(it) if it.state == decant_api::VmState::Unknown => {
             (format!("VM {} is unknown", it.vm), it.reason.clone())
         }
-        News::Vm(it) => {
+        EventKind::Vm(it) => {
             (format!("VM {} is {} on {}", it.vm, word(it.state), it.host), it.reason.clone())
         }
-        News::Migration(it) => {
+        EventKind::Migration(it) => {
             let route = format!("{} from {} to {}", it.vm, it.source, it.destination);
             let why = it.failure.as_ref().map(|failure| failure.message.clone());
             (format!("migration {} of {route} is {}", it.migration, word(it.phase)), why)
         }
-        News::Rollout(State::Paused { reason }) => {
+        EventKind::Rollout(State::Paused { reason }) => {
             ("the rollout is paused".into(), Some(reason.clone()))
         }
-        News::Rollout(state) => (format!("the rollout is {}", word(state)), None),
+        EventKind::Rollout(state) => (format!("the rollout is {}", word(state)), None),
     };
     let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.at_ms));
     format!("{time}  {what}{}", why.map(|why| format!(": {why}")).unwrap_or_default())

@@ -13,11 +13,11 @@ use crate::store::{EtcdConfig, Store};
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where it serves the API.
+    /// The address of the controller's API.
     pub listen: SocketAddr,
     /// The embedded store's file.
     pub store: Option<PathBuf>,
-    /// Instead of that, the etcd that this controller shares with others.
+    /// Instead of `store`, the etcd that this controller shares with others.
     pub etcd: Option<EtcdConfig>,
     /// The program, with its arguments, that patches and reboots the host named in `DECANT_HOST`.
     #[serde(default)]
@@ -45,7 +45,7 @@ impl Config {
         }
     }
 
-    /// Its certificate, unless it does without TLS.
+    /// The controller's certificate, or `None` without TLS.
     pub fn identity(&self) -> Result<Option<Identity>, Error> {
         match (&self.certs, self.plaintext) {
             (Some(dir), false) => Ok(Some(Identity::load(dir)?.require(&Principal::controller())?)),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::events::{Event, News};
+use decant_api::events::{Event, EventKind};
 use decant_api::overview::MigrationSummary;
 use decant_api::word;
 use futures_util::{Stream, StreamExt, stream};
@@ -13,9 +13,9 @@ use tokio::sync::watch;
 
 use super::leader::{Leader, now_ms};
 
-const KEPT: usize = 4096;
-/// The time between looks at the fleet, which is how often an agent reports on a migration.
-const PACE: Duration = Duration::from_millis(100);
+const MAX_EVENTS: usize = 4096;
+/// The time between polls of the fleet, which is how often an agent reports on a migration.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub(super) struct Events {
@@ -34,19 +34,19 @@ impl Events {
         Self { latest: watch::Sender::default(), migrations_ended }
     }
 
-    pub fn publish(&self, news: News) {
-        log(&news);
-        if let News::Migration(migration) = &news
+    pub fn publish(&self, kind: EventKind) {
+        log(&kind);
+        if let EventKind::Migration(migration) = &kind
             && let Some(outcome) = migration.outcome()
         {
             self.migrations_ended.with_label_values(&[outcome]).inc();
         }
         self.latest.send_modify(|latest| {
             let number = latest.back().map_or(1, |last| last.number + 1);
-            if latest.len() == KEPT {
+            if latest.len() == MAX_EVENTS {
                 latest.pop_front();
             }
-            latest.push_back(Event { number, at_ms: now_ms(), news });
+            latest.push_back(Event { number, at_ms: now_ms(), kind });
         });
     }
 
@@ -54,16 +54,16 @@ impl Events {
         self.latest.borrow().iter().cloned().collect()
     }
 
-    /// Those that are kept, then each as it comes. A slow reader misses some, and holds up nobody.
+    /// Streams the kept events, then each new one. A slow reader misses some, and blocks nobody.
     pub fn watch(&self) -> impl Stream<Item = Event> + use<> {
         let batches =
-            stream::unfold((self.latest.subscribe(), 0), |(mut latest, told)| async move {
-                let is_new = |event: &&Event| event.number > told;
+            stream::unfold((self.latest.subscribe(), 0), |(mut latest, last_sent)| async move {
+                let is_new = |event: &&Event| event.number > last_sent;
                 let all = latest.wait_for(|all| all.back().filter(is_new).is_some()).await.ok()?;
                 let batch: Vec<_> = all.iter().filter(is_new).cloned().collect();
                 drop(all);
-                let told = batch.last()?.number;
-                Some((stream::iter(batch), (latest, told)))
+                let last_sent = batch.last()?.number;
+                Some((stream::iter(batch), (latest, last_sent)))
             });
         batches.flatten()
     }
@@ -72,30 +72,31 @@ impl Events {
 impl Leader {
     pub async fn keep_publishing(self: Arc<Self>) {
         let events = &self.setup.events;
-        events.publish(News::Leading { term: self.tenure.term() });
-        let look = |fleet: &_| Some(self.chronicle.lock().look(fleet)).filter(|it| !it.is_empty());
-        while let Ok(news) = self.until(PACE, look).await
-            && let Ok(news) = self.once_durable(news).await
+        events.publish(EventKind::Leading { term: self.leadership.term() });
+        let poll =
+            |fleet: &_| Some(self.event_recorder.lock().poll(fleet)).filter(|it| !it.is_empty());
+        while let Ok(batch) = self.until(POLL_INTERVAL, poll).await
+            && let Ok(batch) = self.once_durable(batch).await
         {
-            news.into_iter().for_each(|news| events.publish(news));
-            tokio::time::sleep(PACE).await;
+            batch.into_iter().for_each(|kind| events.publish(kind));
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 }
 
-fn log(news: &News) {
-    match news {
+fn log(kind: &EventKind) {
+    match kind {
         // These are logged where they happen.
-        News::Leading { .. } | News::Command(_) => {}
-        News::Host(it) => {
+        EventKind::Leading { .. } | EventKind::Command(_) => {}
+        EventKind::Host(it) => {
             let reason = it.obstacles.first().map(|obstacle| &obstacle.reason);
             tracing::info!(host = it.host, reason, "the host is {}", word(it.condition));
         }
-        News::Vm(it) => {
+        EventKind::Vm(it) => {
             let reason = it.reason.as_ref();
             tracing::info!(vm = it.vm, host = it.host, reason, "the VM is {}", word(it.state));
         }
-        News::Migration(it) => {
+        EventKind::Migration(it) => {
             let _span = tracing::error_span!("migration", id = %it.migration, vm = it.vm).entered();
             let (outcome, reason) = (it.outcome(), it.failure.as_ref().map(|it| &it.message));
             tracing::info!(
@@ -106,6 +107,6 @@ fn log(news: &News) {
                 word(it.phase)
             );
         }
-        News::Rollout(state) => tracing::info!("the rollout is {}", word(state)),
+        EventKind::Rollout(state) => tracing::info!("the rollout is {}", word(state)),
     }
 }

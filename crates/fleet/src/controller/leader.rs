@@ -14,66 +14,64 @@ use tokio::sync::{Notify, SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Setup;
+use super::agent_connection::AgentConnection;
 use super::cpu_limit::limit_cpu;
-use super::link::Link;
-use crate::state::{Change, Chronicle, Fleet, Intent};
-use crate::store::{self, Tenure};
+use crate::state::{Change, EventRecorder, Fleet, Intent};
+use crate::store::{self, Leadership};
 
-/// With no news, a step is still taken this often, for waits that have run out.
+/// The planner runs at least this often, so that timeouts and backoffs expire.
 const TICK: Duration = Duration::from_millis(250);
-/// For each step, the planner rests this many times as long. So however much a big fleet has to
-/// tell, planning takes a bounded share of one core, while a small fleet's steps seldom add up to a
-/// rest.
-const REST: u32 = 4;
-const SHORTEST_REST: Duration = Duration::from_millis(2);
-/// How many agents are told of each save, so that a store that is put back to before it can be
-/// found out.
-const WITNESSES: usize = 3;
-/// How long a save waits for the first of them.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
-/// A leader that hears no agent for this long may be the one that is cut off, so it lets another
-/// try.
-const LONELINESS: Duration = Duration::from_secs(10);
+/// The planner sleeps this many times as long as it has run, which limits it to a fifth of a core.
+const SLEEP_FACTOR: u32 = 4;
+/// Shorter sleeps are saved up, so a small fleet's planner seldom sleeps.
+const MIN_SLEEP: Duration = Duration::from_millis(2);
+/// How many agents are sent the store's revision after a save, so that a store that is restored
+/// from an older backup can be detected.
+const REVISION_REPLICAS: usize = 3;
+/// How long a save waits for the first of those agents.
+const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A leader that reaches no agent for this long may be partitioned itself, so it steps down.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a term ended.
 #[derive(Debug)]
 pub(super) enum End {
     /// The store failed, or has another leader.
     Store(store::Error),
-    /// The agent of `host` knows more of `term` than the store does.
-    Outranked { term: u64, host: String },
+    /// The agent of `host` has seen a later `term`, or a later revision in it, than the store has.
+    StaleTerm { term: u64, host: String },
     /// No agent answers, and there are other controllers.
-    Lonely,
+    Isolated,
 }
 
 #[derive(Debug)]
 pub(super) struct Leader {
-    pub tenure: Tenure,
+    pub leadership: Leadership,
     pub setup: Setup,
     /// When the term began, and the time of day then.
     began: (Instant, u64),
     fleet: Mutex<Fleet>,
-    pub chronicle: Mutex<Chronicle>,
-    links: Mutex<HashMap<String, Arc<Link>>>,
+    pub event_recorder: Mutex<EventRecorder>,
+    connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
     wake_planner: Notify,
     wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
-    news: watch::Sender<()>,
-    /// A term of which an agent knows more than the store does, and that agent's host.
-    pub outranked: SetOnce<(u64, String)>,
-    /// Hosts whose word ended the terms just before this one. Such a host has told all it knows, and
-    /// if it could end this term too, it could keep every controller from leading.
-    pub outranked_by: BTreeSet<String>,
-    /// Ends all that was started in this term.
-    pub over: CancellationToken,
+    changed: watch::Sender<()>,
+    /// Set when an agent shows that our term or store is stale: the agent's term, and its host.
+    pub stale_term: SetOnce<(u64, String)>,
+    /// The hosts that made the terms just before this one stale. They may not end this term too, or
+    /// one lying host could keep every controller from leading.
+    pub stale_term_reporters: BTreeSet<String>,
+    /// Cancels every task of this term.
+    pub term_ended: CancellationToken,
 }
 
 impl Leader {
     pub fn start(
-        tenure: Tenure,
+        leadership: Leadership,
         intent: Intent,
         setup: Setup,
-        outranked_by: BTreeSet<String>,
+        stale_term_reporters: BTreeSet<String>,
     ) -> Arc<Self> {
         let hosts = intent.hosts.clone();
         let mut fleet = Fleet::new(intent, rand::make_rng());
@@ -81,18 +79,18 @@ impl Leader {
             fleet.adopt_hooks();
         }
         let leader = Arc::new(Self {
-            tenure,
+            leadership,
             setup,
             began: (Instant::now(), now_ms()),
             fleet: Mutex::new(fleet),
-            chronicle: Mutex::default(),
-            links: Mutex::default(),
+            event_recorder: Mutex::default(),
+            connections: Mutex::default(),
             wake_planner: Notify::new(),
             wake_saver: Notify::new(),
-            news: watch::Sender::new(()),
-            outranked: SetOnce::new(),
-            outranked_by,
-            over: CancellationToken::new(),
+            changed: watch::Sender::new(()),
+            stale_term: SetOnce::new(),
+            stale_term_reporters,
+            term_ended: CancellationToken::new(),
         });
         for (name, host) in hosts {
             leader.connect(&name, host.address, true);
@@ -102,87 +100,88 @@ impl Leader {
     }
 
     pub async fn run(self: &Arc<Self>) -> End {
-        let _over = self.over.drop_guard_ref();
+        let _over = self.term_ended.drop_guard_ref();
         tokio::select! {
             never = self.keep_planning() => never,
             error = self.keep_saving() => End::Store(error),
-            () = self.tenure.lost() => End::Store(store::Error::Deposed),
-            (term, host) = self.give_way() => End::Outranked { term, host },
-            () = self.grow_lonely(), if self.tenure.is_contested() => End::Lonely,
+            () = self.leadership.lost() => End::Store(store::Error::Deposed),
+            (term, host) = self.wait_for_stale_term() => End::StaleTerm { term, host },
+            () = self.wait_until_isolated(), if self.leadership.is_contested() => End::Isolated,
         }
     }
 
-    /// Either this controller was deposed, and can save nothing, or the store was restored from an
-    /// old copy.
-    async fn give_way(&self) -> (u64, String) {
-        let claim = self.outranked.wait().await.clone();
+    /// Returns once an agent has shown the term to be stale. Either this controller was deposed,
+    /// and can save nothing, or the store was restored from an old backup.
+    async fn wait_for_stale_term(&self) -> (u64, String) {
+        let claim = self.stale_term.wait().await.clone();
         self.update(Fleet::handle_old_store);
         let _ = self.saved().await;
         claim
     }
 
-    async fn grow_lonely(&self) {
-        let mut last_company = Instant::now();
-        while last_company.elapsed() < LONELINESS {
+    async fn wait_until_isolated(&self) {
+        let mut last_contact = Instant::now();
+        while last_contact.elapsed() < ISOLATION_TIMEOUT {
             tokio::time::sleep(TICK).await;
-            if !self.read(Fleet::hears_nobody) {
-                last_company = Instant::now();
+            if !self.read(Fleet::is_isolated) {
+                last_contact = Instant::now();
             }
         }
     }
 
     async fn keep_planning(self: &Arc<Self>) -> ! {
-        let mut rested = Instant::now();
+        let mut sleep_until = Instant::now();
         loop {
             let started = Instant::now();
             for order in self.update(|fleet| fleet.step(self.steady_ms())) {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }
-            rested = rested.max(started) + started.elapsed() * (1 + REST);
-            if rested >= Instant::now() + SHORTEST_REST {
-                tokio::time::sleep_until(rested.into()).await;
+            sleep_until = sleep_until.max(started) + started.elapsed() * (1 + SLEEP_FACTOR);
+            if sleep_until >= Instant::now() + MIN_SLEEP {
+                tokio::time::sleep_until(sleep_until.into()).await;
             }
             let _ = tokio::time::timeout(TICK, self.wake_planner.notified()).await;
         }
     }
 
-    /// Changes take effect in memory first, so no move waits for a disk. What must wait for it says
-    /// so.
+    /// Changes take effect in memory first, so no move waits for a disk. A caller that needs
+    /// durability awaits [`Self::saved`].
     async fn keep_saving(&self) -> store::Error {
         loop {
             self.wake_saver.notified().await;
             let (changes, count) = self.fleet.lock().take_changes();
             if !changes.is_empty() {
-                // Losing the roll or an outcome could not send a VM into a reboot.
+                // Losing a registry entry or an outcome could not send a VM into a reboot.
                 let irreplaceable =
                     changes.iter().any(|it| !matches!(it, Change::Vm(..) | Change::Outcome(..)));
-                if let Err(error) = self.tenure.save(changes).await {
+                if let Err(error) = self.leadership.save(changes).await {
                     return error;
                 }
                 if irreplaceable {
-                    self.tell_witnesses().await;
+                    self.replicate_revision().await;
                 }
                 self.update(|fleet| fleet.handle_saved(count));
             }
         }
     }
 
-    /// Shows a few agents a fence, which counts the saves. Returns when one has seen it; the others
-    /// get it meanwhile.
-    async fn tell_witnesses(&self) {
+    /// Sends a few agents a fencing token, which carries the store's revision. Returns when one has
+    /// answered; the other requests go on in the background.
+    async fn replicate_revision(&self) {
         let hosts: Vec<_> = self.read(|fleet| {
-            let chosen = fleet.reachable().sample(&mut rand::rng(), WITNESSES);
+            let chosen = fleet.reachable().sample(&mut rand::rng(), REVISION_REPLICAS);
             chosen.into_iter().map(String::from).collect()
         });
-        let agents = hosts.iter().filter_map(|host| self.link(host)?.commander(self));
+        let agents = hosts.iter().filter_map(|host| self.connection(host)?.command_client(self));
         let tell = |agent: AgentClient| tokio::spawn(async move { agent.stamp().await });
         let told: FuturesUnordered<_> = agents.map(tell).collect();
         let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
-        let _ = tokio::time::timeout(WITNESS_PATIENCE, any).await;
+        let _ = tokio::time::timeout(REPLICATION_TIMEOUT, any).await;
     }
 
-    /// The time of day, had nobody set the clock in this term. Setting it must neither end a wait nor prolong one.
+    /// The wall-clock time at the start of the term plus the monotonic time since, so that setting
+    /// the clock affects no timeout.
     pub fn steady_ms(&self) -> u64 {
         self.began.1 + self.began.0.elapsed().as_millis() as u64
     }
@@ -201,26 +200,25 @@ impl Leader {
         if fleet.changes_made() > fleet.changes_saved() {
             self.wake_saver.notify_one();
         }
-        self.news.send_replace(());
+        self.changed.send_replace(());
         result
     }
 
-    /// Waits until `find` finds something. It looks whenever there is news, but leaves `pace`
-    /// between looks.
+    /// Waits until `find` returns `Some`. It is called at each change, at least `pace` apart.
     pub async fn until<T>(
         &self,
         pace: Duration,
         mut find: impl FnMut(&Fleet) -> Option<T>,
     ) -> Result<T, ErrorResponse> {
-        let mut news = self.news.subscribe();
-        while !self.over.is_cancelled() {
+        let mut changed = self.changed.subscribe();
+        while !self.term_ended.is_cancelled() {
             if let Some(found) = self.read(&mut find) {
                 return Ok(found);
             }
             if !pace.is_zero() {
                 tokio::time::sleep(pace).await;
             }
-            self.over.run_until_cancelled(news.changed()).await;
+            self.term_ended.run_until_cancelled(changed.changed()).await;
         }
         let message = "the controller lost the lead; repeat the request";
         Err(ErrorResponse::new(ProblemKind::Unavailable, message))
@@ -254,34 +252,37 @@ impl Leader {
         host: &str,
         address: SocketAddr,
         from_store: bool,
-    ) -> Arc<Link> {
-        if let Some(link) = self.link(host).filter(|link| link.address == address) {
-            return link;
+    ) -> Arc<AgentConnection> {
+        if let Some(connection) =
+            self.connection(host).filter(|connection| connection.address == address)
+        {
+            return connection;
         }
-        let link = Arc::new(Link::new(host, address, self.setup.identity.as_ref()));
-        if let Some(earlier) = self.links.lock().insert(host.into(), link.clone()) {
+        let connection =
+            Arc::new(AgentConnection::new(host, address, self.setup.identity.as_ref()));
+        if let Some(earlier) = self.connections.lock().insert(host.into(), connection.clone()) {
             earlier.closed.cancel();
         }
-        let (leader, follower) = (self.clone(), link.clone());
+        let (leader, follower) = (self.clone(), connection.clone());
         self.spawn(async move {
             let following = limit_cpu(follower.follow(&leader, from_store));
             follower.closed.run_until_cancelled(following).await
         });
-        link
+        connection
     }
 
     pub fn disconnect(&self, host: &str) {
-        if let Some(link) = self.links.lock().remove(host) {
-            link.closed.cancel();
+        if let Some(connection) = self.connections.lock().remove(host) {
+            connection.closed.cancel();
         }
     }
 
-    pub fn link(&self, host: &str) -> Option<Arc<Link>> {
-        self.links.lock().get(host).cloned()
+    pub fn connection(&self, host: &str) -> Option<Arc<AgentConnection>> {
+        self.connections.lock().get(host).cloned()
     }
 
     pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
-        tokio::spawn(self.over.clone().run_until_cancelled_owned(task));
+        tokio::spawn(self.term_ended.clone().run_until_cancelled_owned(task));
     }
 }
 

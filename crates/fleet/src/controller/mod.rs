@@ -1,11 +1,11 @@
 //! The daemon: it drives a [`Fleet`](crate::state::Fleet) with real agents, operators and time.
 
+mod agent_connection;
 mod config;
 mod cpu_limit;
 mod events;
 mod hook;
 mod leader;
-mod link;
 mod orders;
 mod revocations;
 mod routes;
@@ -27,16 +27,16 @@ use leader::{End, Leader};
 /// Why the controller could not start, or go on.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Its file is wrong.
+    /// The configuration file is invalid.
     #[error("bad configuration: {0}")]
     Config(String),
-    /// Its certificates are.
+    /// The certificates cannot be used.
     #[error(transparent)]
     Certificates(#[from] decant_trust::Error),
-    /// Its address is taken, or not this machine's.
+    /// The API's address is taken, or not this machine's.
     #[error("cannot listen on {0}: {1}; set `listen` to a free port of this machine")]
     Listen(SocketAddr, std::io::Error),
-    /// Its store failed.
+    /// The store failed.
     #[error(transparent)]
     Store(#[from] store::Error),
 }
@@ -58,7 +58,7 @@ struct Setup {
 }
 
 /// Holds this controller's [`Leader`] while it leads.
-type Seat = watch::Sender<Option<Arc<Leader>>>;
+type CurrentLeader = watch::Sender<Option<Arc<Leader>>>;
 
 impl Controller {
     /// Does all that can fail for a mistake in the configuration.
@@ -71,7 +71,7 @@ impl Controller {
         Ok(Self { listener, setup, store })
     }
 
-    /// Where it serves the API.
+    /// The address of the API.
     pub fn address(&self) -> SocketAddr {
         self.listener.local_addr().expect("a bound listener has an address")
     }
@@ -79,43 +79,48 @@ impl Controller {
     /// Serves until the store fails. Dropping the future stops the controller, but no migration.
     pub async fn run(self) -> Result<Infallible, Error> {
         tracing::info!(address = %self.address(), "serving");
-        let seat = Seat::new(None);
-        let router = routes::router(seat.subscribe(), self.setup.clone());
+        let current_leader = CurrentLeader::new(None);
+        let router = routes::router(current_leader.subscribe(), self.setup.clone());
         tokio::select! {
             never = decant_http::serve(self.listener, self.setup.identity.clone(), router) => never,
-            outcome = lead(&self.store, &self.setup, &seat) => outcome,
+            outcome = lead(&self.store, &self.setup, &current_leader) => outcome,
         }
     }
 }
 
 /// Takes the lead whenever it can be had. Each term starts afresh from the store and the agents.
-async fn lead(store: &Store, setup: &Setup, seat: &Seat) -> Result<Infallible, Error> {
-    let (mut floor, mut outranked_by) = (0, BTreeSet::new());
+async fn lead(
+    store: &Store,
+    setup: &Setup,
+    current_leader: &CurrentLeader,
+) -> Result<Infallible, Error> {
+    let (mut floor, mut stale_term_reporters) = (0, BTreeSet::new());
     loop {
         let end = match store.lead(floor).await {
-            Ok((tenure, intent)) => {
-                tracing::info!(term = tenure.term(), hosts = intent.hosts.len(), "leading");
-                let leader = Leader::start(tenure, intent, setup.clone(), outranked_by.clone());
-                seat.send_replace(Some(leader.clone()));
+            Ok((leadership, intent)) => {
+                tracing::info!(term = leadership.term(), hosts = intent.hosts.len(), "leading");
+                let leader =
+                    Leader::start(leadership, intent, setup.clone(), stale_term_reporters.clone());
+                current_leader.send_replace(Some(leader.clone()));
                 leader.run().await
             }
             Err(error) => End::Store(error),
         };
-        seat.send_replace(None);
-        if !matches!(end, End::Outranked { .. }) {
-            outranked_by.clear();
+        current_leader.send_replace(None);
+        if !matches!(end, End::StaleTerm { .. }) {
+            stale_term_reporters.clear();
         }
         match end {
-            End::Outranked { term, host } => {
+            End::StaleTerm { term, host } => {
                 tracing::warn!(
                     term,
                     host,
                     "an agent knows more than the store; if that was restored, empty hosts are now cordoned"
                 );
                 floor = term;
-                outranked_by.insert(host);
+                stale_term_reporters.insert(host);
             }
-            End::Lonely => {
+            End::Isolated => {
                 tracing::warn!("no agent answers; leaving the lead to another controller");
                 tokio::time::sleep(store::LEASE * 2).await;
             }

@@ -37,7 +37,7 @@ impl Leader {
         let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
         let span = tracing::error_span!("migration", %id, vm = vm.name);
         span.in_scope(|| tracing::info!(source, destination, "starting a move"));
-        let outcome = self.tell_both(&outgoing).await;
+        let outcome = self.send_attempt(&outgoing).await;
         let refusal = outcome.as_ref().err().map(|(error, fate)| {
             span.in_scope(|| tracing::warn!(%error, "the move did not start"));
             let kind = match error {
@@ -51,15 +51,15 @@ impl Leader {
         outcome.map_err(|(error, _)| error)
     }
 
-    /// A destination that hears of the attempt only late is harmless: no source will come, and the
-    /// fleet cancels it.
-    async fn tell_both(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
+    /// Sends an attempt to its destination, then to its source. If the destination gets it only after
+    /// we have given up, that is harmless: no source will come, and the fleet cancels it.
+    async fn send_attempt(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
         let attempt = &outgoing.attempt;
         // A drain that etcd never hears of must move nothing. A lone controller need not wait for
         // its disk, unless the VM has only just come to its host.
-        let needed = |fleet: &Fleet| match self.tenure.is_contested() {
+        let needed = |fleet: &Fleet| match self.leadership.is_contested() {
             true => fleet.changes_made(),
-            false => fleet.last_roll_change(&attempt.vm.name),
+            false => fleet.last_registry_change(&attempt.vm.name),
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
@@ -131,13 +131,14 @@ impl Leader {
 
     fn agent(&self, host: &str) -> Result<AgentClient, Error> {
         let refuse = |error: state::Error| Error::Refused(error.into());
-        let link = self.link(host).ok_or_else(|| refuse(state::Error::NoSuchHost(host.into())))?;
-        link.commander(self).ok_or_else(|| refuse(state::Error::Unheard(host.into())))
+        let connection =
+            self.connection(host).ok_or_else(|| refuse(state::Error::NoSuchHost(host.into())))?;
+        connection.command_client(self).ok_or_else(|| refuse(state::Error::Unheard(host.into())))
     }
 
     async fn refresh(&self, host: &str) {
-        if let Some(link) = self.link(host) {
-            link.refresh(self).await;
+        if let Some(connection) = self.connection(host) {
+            connection.refresh(self).await;
         }
     }
 }

@@ -50,7 +50,7 @@ impl<'a> Rehearsal<'a> {
     ) -> Self {
         let names: Vec<_> = intent.hosts.keys().cloned().collect();
         let mut fleet = Fleet::new(intent, StdRng::seed_from_u64(0));
-        names.iter().for_each(|name| fleet.handle_silence(name, "it is off, or cut off"));
+        names.iter().for_each(|name| fleet.handle_unreachable(name, "it is off, or cut off"));
         let hosts = Hosts::new(reports, link_rate);
         let mut this = Self {
             fleet,
@@ -105,7 +105,7 @@ impl<'a> Rehearsal<'a> {
     pub fn set_reachable(&mut self, host: &str, reachable: bool) {
         self.hosts.set_reachable(host, reachable);
         if !reachable {
-            self.fleet.handle_silence(host, "it is off, or cut off");
+            self.fleet.handle_unreachable(host, "it is off, or cut off");
         }
         self.deliver_reports();
     }

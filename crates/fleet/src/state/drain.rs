@@ -3,8 +3,8 @@
 use decant_api::Phase;
 use decant_api::controller::{Drain, DrainPlan, StartDrain};
 
-use super::moves::Move;
-use super::{Error, Fleet, Host};
+use super::moves::MoveRecord;
+use super::{Error, Fleet, HostRecord};
 use crate::planner;
 
 impl Fleet {
@@ -31,7 +31,7 @@ impl Fleet {
         self.drain_with(name, StartDrain::default())
     }
 
-    /// The same. A goal in `request` holds for moves that start from now on, until the drain ends.
+    /// Like [`Self::drain`]. A goal in `request` applies to the drain's moves that start from now on.
     pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
         self.known(name)?;
         self.amend(name, |intent| {
@@ -39,9 +39,9 @@ impl Fleet {
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {
-            self.setbacks.forgive(&copy.spec.name);
+            self.backoff.reset(&copy.spec.name);
         }
-        self.setbacks.forget_refusals();
+        self.backoff.forget_refusals();
         self.plan.blocked.remove(name);
         self.needs_step = true;
         Ok(())
@@ -53,7 +53,7 @@ impl Fleet {
         Ok(planner::preview(self.snapshot(now_ms), &self.plan.bookings, name))
     }
 
-    pub(super) fn drain_progress(&self, name: &str, host: &Host) -> Drain {
+    pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {
         match self.plan.blocked.get(name) {
             _ if self.is_drained(name, host) => Drain::Drained,
             Some(obstacles) => Drain::Blocked { obstacles: obstacles.clone() },
@@ -63,14 +63,14 @@ impl Fleet {
 
     /// Whether a draining host may be rebooted. This never rests on the plan, only on what agents
     /// say.
-    pub(super) fn is_drained(&self, name: &str, host: &Host) -> bool {
+    pub(super) fn is_drained(&self, name: &str, host: &HostRecord) -> bool {
         // Were the cordon lost in a crash, the next controller could send VMs into the reboot.
         let cordon_saved = host.last_change <= self.changes.saved;
-        let needs_pages = |record: &Move| {
+        let needs_pages = |record: &MoveRecord| {
             let destination = &record.attempt.destination;
             record.attempt.source == name
                 && (record.ordered || record.source.is_some())
-                && self.answers(destination)
+                && self.is_reachable(destination)
                 && matches!(
                     record.outcome(|_| true).0,
                     Phase::PostcopyActive | Phase::PostcopyPaused

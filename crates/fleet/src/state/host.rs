@@ -5,49 +5,50 @@ use std::collections::BTreeSet;
 use decant_api::agent::Report;
 use decant_api::{Goals, MigrationId, Postcopy, Vm, VmSpec, VmState};
 
-use super::intent::{HostIntent, Turn};
+use super::backoff::Backoff;
+use super::intent::{HostIntent, RolloutStep};
 use super::quota::WriteQuota;
-use super::setbacks::Setbacks;
 use crate::planner::{self, Motion, Patch, Service};
 
 #[derive(Debug)]
-pub(super) struct Host {
+pub(super) struct HostRecord {
     pub intent: HostIntent,
     /// The number of the last change to `intent`. Zero while that is as the store had it.
     pub last_change: u64,
-    /// Its turn has reached `Patching`, but nobody is told until the store has that.
-    pub handover_unsaved: bool,
-    /// Since when its drain has been blocked.
+    /// The host has reached `Patching`, but the patch is not ordered until the store has that.
+    pub patch_order_pending: bool,
+    /// Since when the host's drain has been blocked.
     pub blocked_ms: Option<u64>,
-    /// Since when this controller has waited for its patching. An earlier one's time would be by another clock.
+    /// Since when this controller has waited for the patch. It is not stored, since the next leader
+    /// has another clock.
     pub patching_ms: Option<u64>,
     pub reachable: bool,
-    /// Why its agent last failed to answer.
-    pub silence: Option<String>,
-    /// The latest, however old. Its migrations are kept in [`Moves`](super::moves::Moves).
+    /// Why the agent last failed to answer.
+    pub unreachable_reason: Option<String>,
+    /// The latest report, however old. Its migrations are kept in [`MoveRecords`](super::moves::MoveRecords).
     pub report: Option<Report>,
-    /// The migrations that its agent still remembers.
+    /// The migrations that the agent still remembers.
     pub listed: BTreeSet<MigrationId>,
     /// VMs that an unfinished order may put here.
     pub expected: Vec<VmSpec>,
-    /// VMs that an order may have put here since it fell silent.
+    /// VMs that an order may have put here since the host became unreachable.
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
     pub quota: WriteQuota,
 }
 
-impl Host {
+impl HostRecord {
     pub fn new(intent: HostIntent) -> Self {
         let (report, listed, expected, unconfirmed, departing) = Default::default();
         Self {
             intent,
             last_change: 0,
-            handover_unsaved: false,
+            patch_order_pending: false,
             blocked_ms: None,
             patching_ms: None,
             reachable: false,
-            silence: None,
+            unreachable_reason: None,
             report,
             listed,
             expected,
@@ -61,7 +62,7 @@ impl Host {
     /// affected.
     pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
         let last = self.report.take().unwrap_or_default();
-        let news =
+        let has_changed =
             !report.vms.is_empty() || !gone.is_empty() || report.stamp.busy != last.stamp.busy;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
@@ -69,10 +70,10 @@ impl Host {
         });
         report.vms.extend(changed);
         self.report = Some(report);
-        news
+        has_changed
     }
 
-    /// Its copies of VMs, as last reported.
+    /// The host's copies of VMs, as last reported.
     pub fn copies(&self) -> &[Vm] {
         self.report.as_ref().map_or(&[], |report| &report.vms)
     }
@@ -85,7 +86,7 @@ impl Host {
         self.live_copies().find(|vm| vm.spec.name == name)
     }
 
-    /// What takes up its capacity: its live copies, and those that are ordered but not reported
+    /// What takes up the host's capacity: live copies, and those that are ordered but not reported
     /// yet.
     pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Motion)> {
         let reported = self.live_copies().map(|vm| {
@@ -103,7 +104,7 @@ impl Host {
         reported.chain(unreported.map(|spec| (spec, Motion::Arriving)))
     }
 
-    /// Whether its agent vouches that no VM is here, and nothing could still put one here.
+    /// Whether the agent confirms that no VM is here, and nothing could still put one here.
     pub fn is_empty(&self) -> bool {
         let idle = self.report.as_ref().is_some_and(|report| report.stamp.busy == 0);
         self.reachable && idle && self.occupants().next().is_none()
@@ -111,26 +112,26 @@ impl Host {
 
     pub fn service(&self) -> Service {
         match self.intent {
-            HostIntent { drain: true, .. } | HostIntent { turn: Some(Turn::Draining), .. } => {
-                Service::Draining
-            }
+            HostIntent { drain: true, .. }
+            | HostIntent { rollout_step: Some(RolloutStep::Draining), .. } => Service::Draining,
             _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
             _ => Service::Open,
         }
     }
 
     pub fn is_patching(&self) -> bool {
-        matches!(self.intent.turn, Some(Turn::Patching { .. }))
+        matches!(self.intent.rollout_step, Some(RolloutStep::Patching { .. }))
     }
 
-    /// Whether a rollout has it out of service.
+    /// Whether a rollout has the host out of service.
     pub fn is_out(&self) -> bool {
-        self.is_patching() || self.intent.turn == Some(Turn::Draining)
+        self.is_patching() || self.intent.rollout_step == Some(RolloutStep::Draining)
     }
 
-    /// Whether it may hold VMs that this controller has never heard of.
+    /// Whether the host may hold VMs that this controller has never heard of.
     pub fn is_unknown(&self) -> bool {
-        let failed = matches!(self.intent.turn, Some(Turn::Failed { .. })) && self.intent.cordoned;
+        let failed = matches!(self.intent.rollout_step, Some(RolloutStep::Failed { .. }))
+            && self.intent.cordoned;
         self.report.is_none() && !self.is_patching() && !failed
     }
 
@@ -146,17 +147,17 @@ impl Host {
         &'a self,
         name: &'a str,
         patch: Patch,
-        setbacks: &'a Setbacks,
+        backoff: &'a Backoff,
         goals_for: impl Fn(Goals) -> Goals,
     ) -> planner::Host<'a> {
         let vm = |(spec, motion): (&'a VmSpec, _)| {
             let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
-            let redirected_from = setbacks.redirects(&spec.name).last().map(String::as_str);
+            let redirected_from = backoff.redirects(&spec.name).last().map(String::as_str);
             let Goals { postcopy, max_brownout_ms, .. } = goals_for(spec.goals);
             planner::Vm {
                 must_converge: postcopy == Postcopy::Never
                     || postcopy == Postcopy::Auto && max_brownout_ms > 0,
-                setbacks: setbacks.of(spec),
+                setbacks: backoff.of(spec),
                 redirected_from,
                 ..planner::Vm::new(spec, motion, stats)
             }

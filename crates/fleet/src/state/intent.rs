@@ -16,7 +16,7 @@ pub struct Intent {
     pub vms: BTreeMap<String, Vm>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
-    /// How the migrations ended that an agent may still tell of.
+    /// The final outcomes of the migrations that an agent may still report.
     pub outcomes: BTreeMap<MigrationId, Outcome>,
 }
 
@@ -25,7 +25,7 @@ pub struct Intent {
 pub struct Outcome {
     /// The source and the destination.
     pub hosts: [String; 2],
-    /// None if it completed.
+    /// `None` if the migration completed.
     pub failure: Option<Failure>,
     /// The downtime, as it was known when the migration ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -35,19 +35,20 @@ pub struct Outcome {
 /// What is wanted of one host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostIntent {
-    /// Its agent's API.
+    /// The address of the agent's API.
     pub address: SocketAddr,
-    /// Its rack.
+    /// The host's rack.
     pub rack: Option<String>,
-    /// It takes no VMs.
+    /// The host takes no further VMs.
     pub cordoned: bool,
-    /// Its VMs must leave.
+    /// The host's VMs must leave.
     pub drain: bool,
     /// The brownout goal of that drain, in place of each VM's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_brownout_ms: Option<u64>,
-    /// How far it has come in the latest rollout. None until that takes it out.
-    pub turn: Option<Turn>,
+    /// The host's step in the latest rollout. `None` until that takes the host out of service.
+    #[serde(rename = "turn")]
+    pub rollout_step: Option<RolloutStep>,
     /// This record is from an old copy of the store, and the host has not been heard since that was
     /// found.
     #[serde(default)]
@@ -63,30 +64,30 @@ impl HostIntent {
             cordoned: false,
             drain: false,
             max_brownout_ms: None,
-            turn: None,
+            rollout_step: None,
             outdated: false,
         }
     }
 }
 
-/// A host's turn in a rollout.
+/// How far a host has come in a rollout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Turn {
-    /// Its VMs must leave.
+pub enum RolloutStep {
+    /// The host's VMs must leave.
     Draining,
-    /// It was handed over, and may reboot at any moment.
+    /// The host is being patched, and may reboot at any moment.
     Patching {
-        /// Its boot at that time.
+        /// The host's boot ID before the patch.
         boot: String,
-        /// The operator's step has ended.
+        /// The patch hook has ended, or the operator has said `rollout done`.
         done: bool,
     },
-    /// It came back.
+    /// The host is back in service.
     Patched,
-    /// It did not.
+    /// The patch failed, or the host did not return in time.
     Failed {
-        /// Why.
+        /// The cause, for the operator.
         reason: String,
     },
 }
@@ -97,13 +98,13 @@ pub enum Turn {
 pub struct RolloutIntent {
     /// The hosts to patch.
     pub hosts: BTreeSet<String>,
-    /// Its limits.
+    /// The rollout's limits.
     pub policy: Policy,
     /// Never `Blocked`, which is worked out afresh.
     pub state: State,
-    /// Milliseconds since 1970.
+    /// When the rollout started, in milliseconds since 1970.
     pub started_ms: u64,
-    /// When it finished or was aborted.
+    /// When the rollout finished or was aborted.
     pub ended_ms: Option<u64>,
     /// Failed hosts and lost VMs, since it started or was last resumed.
     pub failures: usize,
@@ -131,9 +132,9 @@ pub(super) struct Changes {
     pub made: u64,
     /// How many of them the store has confirmed.
     pub saved: u64,
-    /// The number of the last that recorded an outcome.
+    /// The number of the last change that recorded an outcome.
     pub last_outcome: u64,
-    /// The number of the last change to each VM on the roll, until it is saved.
+    /// The number of the last change to each VM in the registry, until it is saved.
     pub unsaved_vms: BTreeMap<String, u64>,
 }
 
@@ -148,5 +149,20 @@ impl Changes {
         }
         self.unwritten.push(change);
         self.made
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_keeps_the_keys_that_earlier_releases_stored() {
+        let stored = serde_json::json!({
+            "address": "192.0.2.1:7401", "rack": null, "cordoned": false, "drain": false,
+            "turn": { "patching": { "boot": "b", "done": true } }, "outdated": false,
+        });
+        let host: HostIntent = serde_json::from_value(stored.clone()).unwrap();
+        assert_eq!(serde_json::to_value(host).unwrap(), stored);
     }
 }

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use decant_api::{Fate, Vm, VmState};
 
 use super::Fleet;
-use super::moves::Move;
+use super::moves::MoveRecord;
 use super::views::rank;
 
 impl Fleet {
-    /// The copy that counts of each VM whose name is `wanted`, by name.
+    /// The authoritative copy (see [`rank`]) of each VM whose name is `wanted`, sorted by name.
     pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
         let all =
             self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
@@ -20,19 +20,21 @@ impl Fleet {
 
         // One pass over all moves and copies, however many VMs have died.
         let dead = best.iter().filter(|vm| vm.state == VmState::Failed);
-        let mut traces: BTreeMap<_, _> =
-            dead.map(|vm| (vm.spec.name.clone(), Traces::default())).collect();
-        if traces.is_empty() {
+        let mut evidence: BTreeMap<_, _> =
+            dead.map(|vm| (vm.spec.name.clone(), Evidence::default())).collect();
+        if evidence.is_empty() {
             return best;
         }
         for record in self.moves.all() {
-            traces.get_mut(&record.attempt.vm).into_iter().for_each(|it| it.moves.push(record));
+            evidence.get_mut(&record.attempt.vm).into_iter().for_each(|it| it.moves.push(record));
         }
         for copy in self.copies().filter(|copy| copy.state != VmState::Failed) {
-            traces.get_mut(&copy.spec.name).into_iter().for_each(|it| it.live.push(copy));
+            evidence.get_mut(&copy.spec.name).into_iter().for_each(|it| it.live.push(copy));
         }
         for vm in &mut best {
-            if let Some(truth) = traces.remove(&vm.spec.name).and_then(|it| self.dispute(vm, it)) {
+            if let Some(truth) =
+                evidence.remove(&vm.spec.name).and_then(|it| self.revise_dead_copy(vm, it))
+            {
                 *vm = Cow::Owned(truth);
             }
         }
@@ -40,22 +42,22 @@ impl Fleet {
     }
 
     /// What to show instead of a dead copy, unless the VM surely died with it.
-    fn dispute(&self, dead: &Vm, Traces { moves, mut live }: Traces) -> Option<Vm> {
+    fn revise_dead_copy(&self, dead: &Vm, Evidence { moves, mut live }: Evidence) -> Option<Vm> {
         let name = &dead.spec.name;
-        let is_latest = self.roll.get(name).is_none_or(|last| last.epoch <= dead.epoch);
+        let is_latest = self.registry.get(name).is_none_or(|last| last.epoch <= dead.epoch);
         let fatal_move = moves.iter().find(|record| {
             is_latest && record.attempt.epoch == dead.epoch && record.fate() == Some(Fate::Lost)
         });
         if let Some(record) = fatal_move {
             // The source's copy died with the move, whatever a silent source last said of it.
-            let is_doomed = |copy: &Vm| copy.epoch == dead.epoch || !self.answers(&copy.host);
+            let is_doomed = |copy: &Vm| copy.epoch == dead.epoch || !self.is_reachable(&copy.host);
             live.retain(|copy| !(record.involves(&copy.host) && is_doomed(copy)));
         }
         // The dead copy may be of an earlier VM of this name, whose epoch came from a faster clock.
         let survivor = live.iter().filter(|copy| match copy.state {
             VmState::Held => copy.epoch != dead.epoch,
             state => {
-                matches!(state, VmState::Running | VmState::Paused) && self.answers(&copy.host)
+                matches!(state, VmState::Running | VmState::Paused) && self.is_reachable(&copy.host)
             }
         });
         if let Some(&survivor) = survivor.max_by_key(|copy| rank(copy)) {
@@ -64,12 +66,14 @@ impl Fleet {
 
         let mut hosts: BTreeSet<_> = live.iter().map(|copy| &copy.host).collect();
         if fatal_move.is_none() {
-            hosts.extend(self.hiding(name, &moves).into_iter().filter(|&host| *host != dead.host));
+            hosts.extend(
+                self.possible_holders(name, &moves).into_iter().filter(|&host| *host != dead.host),
+            );
             let unaccounted = moves.iter().filter(|record| {
                 record.attempt.epoch >= dead.epoch
                     && record.may_have_arrived_unseen()
                     && record.attempt.destination != dead.host
-                    && !self.answers(&record.attempt.destination)
+                    && !self.is_reachable(&record.attempt.destination)
             });
             hosts.extend(unaccounted.map(|record| &record.attempt.destination));
         }
@@ -81,11 +85,11 @@ impl Fleet {
 
     /// The known hosts that may hold a copy of `vm` which no report shows. `moves` are the VM's.
     ///
-    /// A VM moves only once the store has its place on the roll. So if the host named there tells
-    /// of sending it to one that was never heard, it cannot have gone on from there to a third.
-    pub(super) fn hiding(&self, vm: &str, moves: &[&Move]) -> Vec<&String> {
+    /// A VM moves only once the store has its host in the registry. So if that host reports sending
+    /// the VM to a host that has never reported, the VM cannot have gone on from there to a third.
+    pub(super) fn possible_holders(&self, vm: &str, moves: &[&MoveRecord]) -> Vec<&String> {
         let is_unheard = |name| self.hosts.get(name).is_some_and(|host| host.is_unknown());
-        let last = self.roll.get(vm);
+        let last = self.registry.get(vm);
         let departures = moves.iter().filter(|record| {
             let attempt = &record.attempt;
             last.is_some_and(|last| attempt.source == last.host && attempt.epoch >= last.epoch)
@@ -93,18 +97,18 @@ impl Fleet {
                 && is_unheard(&attempt.destination)
         });
         let sent_to: Vec<_> = departures.map(|record| &record.attempt.destination).collect();
-        let hiding = self.hosts.iter().filter(|(name, host)| {
+        let possible_holders = self.hosts.iter().filter(|(name, host)| {
             host.unconfirmed.iter().any(|it| it == vm)
                 || host.is_unknown() && (sent_to.is_empty() || sent_to.contains(name))
         });
-        hiding.map(|(name, _)| name).collect()
+        possible_holders.map(|(name, _)| name).collect()
     }
 }
 
 /// What is known of a VM besides its dead copy.
 #[derive(Default)]
-struct Traces<'a> {
-    moves: Vec<&'a Move>,
+struct Evidence<'a> {
+    moves: Vec<&'a MoveRecord>,
     live: Vec<&'a Vm>,
 }
 

@@ -46,7 +46,7 @@ fn a_third_host_has_no_say_in_a_migration() {
 fn a_third_host_cannot_have_a_held_copy_resumed_or_discarded() {
     let (mut script, attempt) = Script::draining();
     script.add("c");
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
     script.says("c", None, failed(&attempt, Fate::Stayed));
     assert_eq!(script.step(), []);
@@ -180,7 +180,7 @@ fn a_host_cannot_fill_the_store_with_invented_outcomes() {
     script.now_ms += 2000;
     script.step();
     script.reboots("c");
-    assert_eq!(script.fleet.silence("c"), None);
+    assert_eq!(script.fleet.unreachable_reason("c"), None);
 }
 
 #[test]
@@ -207,5 +207,5 @@ fn only_the_host_that_invented_outcomes_pays_for_them() {
         script.reboots(host);
     }
     assert_eq!(script.fleet.reachable().collect::<Vec<_>>(), ["a", "b"]);
-    assert!(script.fleet.silence("c").unwrap().contains("faster than"));
+    assert!(script.fleet.unreachable_reason("c").unwrap().contains("faster than"));
 }

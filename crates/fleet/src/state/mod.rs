@@ -4,9 +4,10 @@
 //! [`Fleet::step`] compares the two and gives [`Order`]s. Nothing else has to survive a crash, so a
 //! new `Fleet` carries on from any moment.
 
-mod chronicle;
+mod backoff;
 mod downtime;
 mod drain;
+mod event_recorder;
 mod host;
 mod intent;
 mod liveness;
@@ -16,19 +17,18 @@ mod moves;
 mod orders;
 mod overview;
 mod quota;
+mod registry;
 mod repairs;
 mod requests;
-mod roll;
 mod rollout;
 #[cfg(test)]
 mod script;
-mod setbacks;
 #[cfg(test)]
 mod status_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;
-mod vetting;
+mod validation;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,32 +38,32 @@ use decant_api::{Fate, Migration, MigrationId, Phase, Vm};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Snapshot};
-pub use chronicle::Chronicle;
-use host::Host;
+use backoff::Backoff;
+pub use event_recorder::EventRecorder;
+use host::HostRecord;
 use intent::Changes;
-pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, Turn};
-use moves::{Move, Moves};
+pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, RolloutStep};
+use moves::{MoveRecord, MoveRecords};
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 pub use repairs::Repair;
 pub use requests::Error;
-use setbacks::Setbacks;
-pub(crate) use vetting::make_printable;
+pub(crate) use validation::make_printable;
 
 /// All that one controller knows.
 #[derive(Debug)]
 pub struct Fleet {
-    hosts: BTreeMap<String, Host>,
+    hosts: BTreeMap<String, HostRecord>,
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
-    roll: BTreeMap<String, Vm>,
+    registry: BTreeMap<String, Vm>,
     rollout: Option<RolloutIntent>,
-    moves: Moves,
-    setbacks: Setbacks,
+    moves: MoveRecords,
+    backoff: Backoff,
     rates: PathRates,
     /// The repairs that were ordered, and are not finished.
     repairing: Vec<Order>,
-    /// The last one, whose bookings the next keeps.
+    /// The last plan, whose bookings the next plan keeps.
     plan: Plan,
     changes: Changes,
     needs_step: bool,
@@ -78,11 +78,15 @@ impl Fleet {
     pub fn new(intent: Intent, random: StdRng) -> Self {
         Self {
             unheard: intent.hosts.keys().cloned().collect(),
-            hosts: intent.hosts.into_iter().map(|(name, host)| (name, Host::new(host))).collect(),
-            roll: intent.vms,
+            hosts: intent
+                .hosts
+                .into_iter()
+                .map(|(name, host)| (name, HostRecord::new(host)))
+                .collect(),
+            registry: intent.vms,
             rollout: intent.rollout,
-            moves: Moves::new(intent.outcomes),
-            setbacks: Setbacks::default(),
+            moves: MoveRecords::new(intent.outcomes),
+            backoff: Backoff::default(),
             rates: PathRates::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
@@ -94,7 +98,8 @@ impl Fleet {
     }
 
     /// Takes in a host's whole report. Reports and deltas must come in the order in which the host
-    /// made them. One that no honest agent would make leaves the host [silent](Self::silence).
+    /// made them. One that no honest agent would make makes the host
+    /// [unreachable](Self::unreachable_reason).
     pub fn handle_report(&mut self, report: Report) {
         let mut delta = Delta { report, vms_gone: Vec::new(), migrations_gone: Vec::new() };
         if !self.accept(&mut delta, true) {
@@ -127,8 +132,11 @@ impl Fleet {
 
     fn accept(&mut self, delta: &mut Delta, whole: bool) -> bool {
         let Some(host) = self.hosts.get(&delta.report.host) else { return false };
-        if let Err(flaw) = vetting::vet(delta, host, whole, self.now_ms) {
-            self.handle_silence(&delta.report.host, format!("its report was rejected: {flaw}"));
+        if let Err(error) = validation::validate(delta, host, whole, self.now_ms) {
+            self.handle_unreachable(
+                &delta.report.host,
+                format!("its report was rejected: {error}"),
+            );
             return false;
         }
         // Either party may be the one that is wrong, so this is not held against the reporter.
@@ -138,14 +146,15 @@ impl Fleet {
 
     fn apply(&mut self, Delta { mut report, vms_gone, mut migrations_gone }: Delta) {
         let name = report.host.clone();
-        report.vms.iter().for_each(|copy| self.enrol(copy));
+        report.vms.iter().for_each(|copy| self.register(copy));
         let host = self.hosts.get_mut(&name).expect("the host is known");
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
         migrations_gone.retain(|id| host.listed.remove(id));
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
-            // The outcome may be fixed only at another host's report, which must not pay for it.
+            // Charge now: the outcome may become final at another host's report, and that host
+            // must not pay for it.
             if self.moves.may_settle(&view) {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
                 self.charge(&name, 2, &[&view.source, &view.destination, message]);
@@ -161,18 +170,18 @@ impl Fleet {
 
     /// Notes that a host's agent does not answer, and why. The next report must be one that was
     /// asked for after this.
-    pub fn handle_silence(&mut self, name: &str, cause: impl ToString) {
+    pub fn handle_unreachable(&mut self, name: &str, cause: impl ToString) {
         self.needs_step |= self.unheard.remove(name);
         if let Some(host) = self.hosts.get_mut(name) {
             self.needs_step |= std::mem::take(&mut host.reachable);
-            make_printable(host.silence.insert(cause.to_string()));
+            make_printable(host.unreachable_reason.insert(cause.to_string()));
         }
         self.settle_outcomes();
     }
 
     /// Why a host is unreachable, if it is.
-    pub fn silence(&self, name: &str) -> Option<&str> {
-        self.hosts.get(name).filter(|host| !host.reachable)?.silence.as_deref()
+    pub fn unreachable_reason(&self, name: &str) -> Option<&str> {
+        self.hosts.get(name).filter(|host| !host.reachable)?.unreachable_reason.as_deref()
     }
 
     /// Notes that the store is older than what agents remember. Any host may have been called
@@ -192,12 +201,12 @@ impl Fleet {
         self.hosts.iter().filter(|(_, host)| host.reachable).map(|(name, _)| &**name)
     }
 
-    /// Whether it knows hosts that should answer, and none does.
-    pub fn hears_nobody(&self) -> bool {
-        self.reachable().next().is_none() && !self.hosts.values().all(Host::is_patching)
+    /// Whether there are hosts that should answer, and none does.
+    pub fn is_isolated(&self) -> bool {
+        self.reachable().next().is_none() && !self.hosts.values().all(HostRecord::is_patching)
     }
 
-    /// Whether every host has been heard from, or found silent, since the start.
+    /// Whether every host has been heard from, or found unreachable, since the start.
     pub fn has_caught_up(&self) -> bool {
         self.unheard.is_empty()
     }
@@ -250,33 +259,35 @@ impl Fleet {
         self.changes.made
     }
 
-    /// How many of them are safe in the store.
+    /// How many changes are safe in the store.
     pub fn changes_saved(&self) -> u64 {
         self.changes.saved
     }
 
-    /// How many must be safe before an outcome is told, so that the next controller tells the same.
+    /// How many changes must be saved before an outcome is shown, so that the next leader agrees.
     pub fn last_outcome_change(&self) -> u64 {
         self.changes.last_outcome
     }
 
-    /// How many must be safe before a VM moves, so that the next controller knows where it left from.
-    pub fn last_roll_change(&self, vm: &str) -> u64 {
+    /// How many changes must be saved before a VM moves, so that the next leader knows its source.
+    pub fn last_registry_change(&self, vm: &str) -> u64 {
         self.changes.unsaved_vms.get(vm).copied().unwrap_or(0)
     }
 
-    /// Call this after whatever may end a move, so that no final outcome is seen before it is fixed.
+    /// Call this after whatever may end a move, so that a final outcome is frozen before it is shown.
     fn settle_outcomes(&mut self) {
         if self.has_caught_up() {
-            let answers = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
-            self.moves.settle(answers, &mut self.changes);
+            let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
+            self.moves.settle(is_reachable, &mut self.changes);
         }
     }
 
     /// Tells the planner and the rollout of moves that have ended, once each.
     fn learn_from_outcomes(&mut self, now_ms: u64) {
         let ended: Vec<_> = (self.moves.open())
-            .filter(|it| it.outcome_pending && it.outcome(|host| self.answers(host)).0.is_over())
+            .filter(|it| {
+                it.outcome_pending && it.outcome(|host| self.is_reachable(host)).0.is_over()
+            })
             .map(|it| self.merged(it))
             .collect();
         for migration in ended {
@@ -287,9 +298,9 @@ impl Fleet {
             if !record.is_confirmed() || record.redirected && migration.phase == Phase::Cancelled {
                 continue;
             }
-            let features = |name| self.hosts.get(name).map_or(&[][..], Host::features);
+            let features = |name| self.hosts.get(name).map_or(&[][..], HostRecord::features);
             let (from, to) = (features(&migration.source), features(&migration.destination));
-            self.setbacks.learn(&migration, from, to, now_ms);
+            self.backoff.learn(&migration, from, to, now_ms);
             if migration.failure.is_some_and(|failure| failure.fate != Fate::Stayed) {
                 self.count_failure();
             }
@@ -300,14 +311,14 @@ impl Fleet {
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
         let hosts = self.hosts.iter().map(|(name, host)| {
             let goals_for = |own| self.goals_for(own, host);
-            host.for_planner(name, self.patch_status(name, host), &self.setbacks, goals_for)
+            host.for_planner(name, self.patch_status(name, host), &self.backoff, goals_for)
         });
         Snapshot {
             now_ms,
             hosts: hosts.collect(),
             transfers: self.transfers(),
             rates: &self.rates,
-            verdicts: &self.setbacks.verdicts,
+            verdicts: &self.backoff.compatibility,
             limits: self.limits(),
         }
     }
@@ -340,28 +351,28 @@ impl Fleet {
         }
     }
 
-    fn merged(&self, record: &Move) -> Migration {
-        record.merged(|host| self.answers(host))
+    fn merged(&self, record: &MoveRecord) -> Migration {
+        record.merged(|host| self.is_reachable(host))
     }
 
-    fn known(&self, name: &str) -> Result<&Host, Error> {
+    fn known(&self, name: &str) -> Result<&HostRecord, Error> {
         self.hosts.get(name).ok_or_else(|| Error::NoSuchHost(name.into()))
     }
 
-    fn host_mut(&mut self, name: &str) -> &mut Host {
+    fn host_mut(&mut self, name: &str) -> &mut HostRecord {
         self.hosts.get_mut(name).expect("the host is known")
     }
 
-    fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<String> {
+    fn hosts_where(&self, wanted: impl Fn(&HostRecord) -> bool) -> Vec<String> {
         self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
     }
 
-    fn answers(&self, host: &str) -> bool {
+    fn is_reachable(&self, host: &str) -> bool {
         self.hosts.get(host).is_some_and(|host| host.reachable)
     }
 
     fn copies(&self) -> impl Iterator<Item = &Vm> {
-        self.hosts.values().flat_map(Host::copies)
+        self.hosts.values().flat_map(HostRecord::copies)
     }
 
     fn copies_of(&self, vm: &str) -> impl Iterator<Item = &Vm> {

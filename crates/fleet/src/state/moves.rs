@@ -11,44 +11,44 @@ use crate::planner::rates_differ;
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
 
-/// One attempt.
+/// What the controller knows of one migration.
 #[derive(Debug)]
-pub(super) struct Move {
-    /// As it was ordered, or first heard of. Only what never changes is read from this.
+pub(super) struct MoveRecord {
+    /// The migration as it was ordered, or first reported. Only what never changes is read from this.
     pub attempt: Migration,
     pub source: Option<Migration>,
     pub destination: Option<Migration>,
-    /// This controller ordered it.
+    /// This controller ordered the move.
     pub ordered: bool,
-    /// The planner chose it, not an operator.
+    /// The planner chose the move, not an operator.
     pub planned: bool,
-    /// The planner wants it cancelled, to send the VM down a faster path.
+    /// The planner wants the move cancelled, to send the VM down a faster path.
     pub redirected: bool,
-    /// It has not measured its path, and is expected to soon.
+    /// The move has not measured its path's rate, and is expected to soon.
     pub is_probing: bool,
-    /// Since when it could have.
+    /// Since when the move could have measured that rate.
     pub unmeasured_since_ms: Option<u64>,
-    /// The order that starts it is still being carried out.
+    /// The order that starts the move is still being carried out.
     pub ordering: bool,
     /// Why that order failed.
     pub refusal: Option<Failure>,
-    /// Its source lost both its records and its copy while it was under way.
+    /// The source lost both its records and its copy during the move.
     source_lost: bool,
-    /// An operator has vouched that its destination is off for good.
+    /// An operator has vouched that the destination is off for good.
     destination_removed: bool,
-    /// Once this is set, nothing that a host says changes it.
+    /// The final outcome. Once it is set, no report changes it.
     settled: Option<Outcome>,
-    /// Its outcome is yet to be learnt from.
+    /// The outcome has yet to be passed to the backoff and the rollout.
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
     pub number: u64,
 }
 
-impl Move {
-    /// The best account of it. A host that is silent cannot overrule the other's word that it
-    /// ended.
-    pub fn merged(&self, answers: impl Fn(&str) -> bool) -> Migration {
-        let (phase, failure) = self.outcome(answers);
+impl MoveRecord {
+    /// Merges the two hosts' views. An unreachable host's last report cannot overrule the other's
+    /// report that the move has ended.
+    pub fn merged(&self, is_reachable: impl Fn(&str) -> bool) -> Migration {
+        let (phase, failure) = self.outcome(is_reachable);
         let views = || self.source.iter().chain(&self.destination);
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
@@ -84,7 +84,7 @@ impl Move {
         merged
     }
 
-    pub fn outcome(&self, answers: impl Fn(&str) -> bool) -> (Phase, Option<Failure>) {
+    pub fn outcome(&self, is_reachable: impl Fn(&str) -> bool) -> (Phase, Option<Failure>) {
         let ended = |failure: Option<Failure>| match failure.as_ref().map(|it| it.kind) {
             None => (Phase::Completed, failure),
             Some(FailureKind::Cancelled) => (Phase::Cancelled, failure),
@@ -101,10 +101,10 @@ impl Move {
             Some(Phase::Active) if phases[0] == Some(Phase::Queued) => Phase::Queued,
             furthest => furthest.unwrap_or(Phase::Setup),
         };
-        let undecided =
-            answers(&self.attempt.destination) && phases[1].is_some_and(|phase| !phase.is_over());
+        let undecided = is_reachable(&self.attempt.destination)
+            && phases[1].is_some_and(|phase| !phase.is_over());
         // A source that has not committed is about to settle any doubt, and to give its own cause.
-        let uncommitted = answers(&self.attempt.source)
+        let uncommitted = is_reachable(&self.attempt.source)
             && matches!(
                 phases[0],
                 Some(Phase::Setup | Phase::Queued | Phase::Active | Phase::Handover)
@@ -130,12 +130,12 @@ impl Move {
         measured.or_else(|| self.settled.as_ref()?.pause_us).or_else(estimate)
     }
 
-    /// The final fate of its VM, if it has failed.
+    /// The final fate of the VM, if the move has failed.
     pub fn fate(&self) -> Option<Fate> {
         Some(self.settled.as_ref()?.failure.as_ref()?.fate)
     }
 
-    /// Whether its source says that the guest has yet to be paused.
+    /// Whether the source says that the guest has yet to be paused.
     pub fn is_in_precopy(&self) -> bool {
         let phase = self.source.as_ref().map(|view| view.phase);
         matches!(phase, Some(Phase::Setup | Phase::Queued | Phase::Active))
@@ -145,19 +145,19 @@ impl Move {
         host == self.attempt.source || host == self.attempt.destination
     }
 
-    /// Whether more than one host's word says that it exists.
+    /// Whether this controller ordered the move, or both hosts report it. One host could invent it.
     pub fn is_confirmed(&self) -> bool {
         self.ordered || self.source.is_some() && self.destination.is_some()
     }
 
-    /// Whether its VM may run on the destination, which has not said how the move ended.
+    /// Whether the VM may run on the destination, which has not said how the move ended.
     pub fn may_have_arrived_unseen(&self) -> bool {
         let has_told = self.destination.as_ref().is_some_and(|view| view.phase.is_over());
         self.fate().is_none() && !has_told && !self.destination_removed
     }
 
-    /// The cause as told by whoever saw it first, with the fate as told by whoever can vouch for
-    /// it.
+    /// Merges the failures: the cause from the host that saw it first, and the VM's fate from the
+    /// host that can be sure of it.
     fn failure(&self) -> Option<Failure> {
         let account = |view: &Option<Migration>, host: &String| {
             let failure = view.as_ref()?.failure.as_ref()?;
@@ -216,15 +216,15 @@ impl Move {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Moves {
-    all: BTreeMap<MigrationId, Move>,
-    /// Those that may still change, so that a step need not look at the rest.
+pub(super) struct MoveRecords {
+    all: BTreeMap<MigrationId, MoveRecord>,
+    /// The moves that may still change, so that a step need not look at the rest.
     open: BTreeSet<MigrationId>,
-    /// Those with no final outcome yet.
+    /// The moves with no final outcome yet.
     unsettled: BTreeSet<MigrationId>,
-    /// Outcomes from the store, of attempts that no agent has told of in this term.
+    /// Outcomes from the store, of attempts that no agent has reported in this term.
     inherited: BTreeMap<MigrationId, Outcome>,
-    /// Those of them that a host may tell of yet, since it has not been heard.
+    /// The `inherited` attempts that may yet be reported, by a host that has not reported so far.
     expected: BTreeSet<MigrationId>,
     retired: VecDeque<MigrationId>,
     /// The highest epoch of each VM's attempts, those that never reached the source included.
@@ -232,38 +232,38 @@ pub(super) struct Moves {
     count: u64,
 }
 
-impl Moves {
+impl MoveRecords {
     pub fn new(inherited: BTreeMap<MigrationId, Outcome>) -> Self {
         Self { expected: inherited.keys().copied().collect(), inherited, ..Self::default() }
     }
 
-    pub fn get(&self, id: MigrationId) -> Option<&Move> {
+    pub fn get(&self, id: MigrationId) -> Option<&MoveRecord> {
         self.all.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: MigrationId) -> Option<&mut Move> {
+    pub fn get_mut(&mut self, id: MigrationId) -> Option<&mut MoveRecord> {
         self.all.get_mut(&id)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Move> {
+    pub fn all(&self) -> impl Iterator<Item = &MoveRecord> {
         self.all.values()
     }
 
-    pub fn open(&self) -> impl Iterator<Item = &Move> {
+    pub fn open(&self) -> impl Iterator<Item = &MoveRecord> {
         self.open.iter().map(|id| &self.all[id])
     }
 
-    pub fn for_each_open(&mut self, mut visit: impl FnMut(&mut Move)) {
+    pub fn for_each_open(&mut self, mut visit: impl FnMut(&mut MoveRecord)) {
         self.open.iter().for_each(|id| visit(self.all.get_mut(id).expect("it has a record")));
     }
 
-    /// The `number` of the latest.
+    /// The `number` of the latest move.
     pub fn count(&self) -> u64 {
         self.count
     }
 
-    /// Those with a higher `number` that were under way when first heard of.
-    pub fn witnessed_after(&self, number: u64) -> impl Iterator<Item = &Move> {
+    /// The moves with a higher `number` that were still under way when first reported.
+    pub fn started_after(&self, number: u64) -> impl Iterator<Item = &MoveRecord> {
         self.all().filter(move |record| record.number > number && !record.attempt.phase.is_over())
     }
 
@@ -272,7 +272,7 @@ impl Moves {
     }
 
     /// The record of an attempt, made if there is none.
-    pub fn entry(&mut self, attempt: &Migration) -> &mut Move {
+    pub fn entry(&mut self, attempt: &Migration) -> &mut MoveRecord {
         if !attempt.phase.is_over() {
             self.open.insert(attempt.id);
         }
@@ -286,7 +286,7 @@ impl Moves {
             } else if !self.expected.remove(&attempt.id) {
                 self.retired.retain(|&id| id != attempt.id);
             }
-            Move {
+            MoveRecord {
                 attempt: attempt.clone(),
                 source: None,
                 destination: None,
@@ -310,7 +310,7 @@ impl Moves {
     pub fn contradicts(&self, view: &Migration) -> bool {
         let hosts = [&view.source, &view.destination];
         match self.all.get(&view.id) {
-            Some(Move { attempt: it, .. }) => {
+            Some(MoveRecord { attempt: it, .. }) => {
                 (&it.vm, it.epoch, [&it.source, &it.destination]) != (&view.vm, view.epoch, hosts)
             }
             None => self.inherited.get(&view.id).is_some_and(|it| it.hosts.each_ref() != hosts),
@@ -324,11 +324,11 @@ impl Moves {
         !is_settled && (view.phase.is_over() || view.failure.is_some())
     }
 
-    /// Fixes every outcome that has become final, and queues it for the store.
-    pub fn settle(&mut self, answers: impl Fn(&str) -> bool, changes: &mut Changes) {
+    /// Freezes every outcome that has become final, and queues it for the store.
+    pub fn settle(&mut self, is_reachable: impl Fn(&str) -> bool, changes: &mut Changes) {
         self.unsettled.retain(|id| {
             let record = self.all.get_mut(id).expect("an unsettled attempt has a record");
-            let (phase, failure) = record.outcome(&answers);
+            let (phase, failure) = record.outcome(&is_reachable);
             if phase.is_over() && failure.as_ref().is_none_or(|it| it.fate != Fate::InDoubt) {
                 let (hosts, pause_us) = (record.hosts(), record.pause_us());
                 record.settled = Some(Outcome { hosts, failure, pause_us });
@@ -338,7 +338,7 @@ impl Moves {
         });
     }
 
-    /// Retires the inherited outcomes that no host is left to tell of.
+    /// Retires the inherited outcomes that no host is left to report.
     pub fn retire_unexpected(&mut self, is_unheard: impl Fn(&str) -> bool, changes: &mut Changes) {
         let is_told = |id: &_| !self.inherited[id].hosts.iter().any(|host| is_unheard(host));
         for id in self.expected.extract_if(.., is_told).collect::<Vec<_>>() {
@@ -351,7 +351,7 @@ impl Moves {
         arrivals.for_each(|record| record.destination_removed = true);
     }
 
-    /// Takes in one host's view. Returns whether its phase or its path's rate is news.
+    /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
     pub fn observe(&mut self, host: &str, view: Migration) -> bool {
         let (phase, rate) = (view.phase, view.figures.path_rate);
         let earlier = self.entry(&view).side(host).replace(view);
@@ -362,8 +362,7 @@ impl Moves {
     /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        // Nothing certain is put in a host's mouth: the move may have gone further than its last
-        // report.
+        // The fate is in doubt: the move may have gone further than the host's last report.
         let fate = Fate::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = "it lost its records, as in a reboot".into();
@@ -373,12 +372,12 @@ impl Moves {
         }
     }
 
-    /// Marks an attempt as listed by no agent, which in time drops it.
+    /// Moves an attempt that no agent lists to the bounded history, and drops the oldest there.
     pub fn retire(&mut self, id: MigrationId, changes: &mut Changes) {
         self.retired.push_front(id);
         for old in self.retired.drain(HISTORY.min(self.retired.len())..) {
             let record = self.all.remove(&old);
-            if let Some(Move { attempt, .. }) = &record
+            if let Some(MoveRecord { attempt, .. }) = &record
                 && self.epochs.get(&attempt.vm) == Some(&attempt.epoch)
             {
                 self.epochs.remove(&attempt.vm);

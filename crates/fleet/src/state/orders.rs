@@ -6,11 +6,11 @@ use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
 use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
 use rand::RngExt;
 
-use super::{Fleet, Host, Repair};
+use super::{Fleet, HostRecord, Repair};
 
 /// Work for the driver.
 ///
-/// It must answer each with [`Fleet::finished`], and only after feeding in a report that is later
+/// The driver must answer each order with [`Fleet::finished`], and only after feeding in a report that is later
 /// than the order's effects from each host involved, or saying that the host is unreachable. Until
 /// then the fleet assumes that the order may take effect at any moment.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,9 +20,9 @@ pub enum Order {
     Move(Box<Outgoing>),
     /// Clear up after a move that went wrong.
     Repair {
-        /// Where.
+        /// The host to command.
         host: String,
-        /// How.
+        /// The command.
         repair: Repair,
     },
     /// Run the operator's hook, if there is one, and tell [`Fleet::patch_done`] or
@@ -36,14 +36,14 @@ pub enum Order {
 /// A VM that an operator wants booted, and for which room is held.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Boot {
-    /// Where.
+    /// The host that was chosen.
     pub host: String,
-    /// What.
+    /// The VM to boot.
     pub spec: VmSpec,
 }
 
 impl Fleet {
-    /// Closes an order. `refusal` says why a move did not start.
+    /// Marks an order as done. `refusal` says why a move did not start.
     pub fn finished(&mut self, order: &Order, refusal: Option<Failure>) {
         self.needs_step = true;
         match order {
@@ -70,7 +70,7 @@ impl Fleet {
         self.charge(host, 2, &[message]);
     }
 
-    /// Closes a boot, on the same terms as an order.
+    /// Marks a boot as done. The rules for answering an [`Order`] apply.
     pub fn booted(&mut self, boot: &Boot) {
         self.needs_step = true;
         self.unexpect(&boot.host, &boot.spec, true);
@@ -86,7 +86,7 @@ impl Fleet {
     }
 
     /// A VM's `own` goals, with what the drain of `source` or a rollout at work puts in their place.
-    pub(super) fn goals_for(&self, own: Goals, source: &Host) -> Goals {
+    pub(super) fn goals_for(&self, own: Goals, source: &HostRecord) -> Goals {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
         let max_brownout_ms = source.intent.max_brownout_ms.or(of_rollout);

@@ -9,13 +9,13 @@ use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, V
 use decant_api::rollout::Stage;
 use decant_api::{Vm, VmState};
 
-use super::{Fleet, Host};
+use super::{Fleet, HostRecord};
 
 /// An overview has this many of the latest migrations, besides those under way.
 const LATEST: u64 = 20;
 
 impl Fleet {
-    /// The whole fleet.
+    /// A summary of the whole fleet.
     pub fn overview(&self, now_ms: u64) -> Overview {
         Overview {
             now_ms,
@@ -35,15 +35,16 @@ impl Fleet {
         self.hosts.iter().map(|(name, host)| self.summarise(name, host))
     }
 
-    fn summarise(&self, name: &str, host: &Host) -> HostSummary {
+    fn summarise(&self, name: &str, host: &HostRecord) -> HostSummary {
         let view = self.describe(name, host);
         let because = |reason| vec![Obstacle { vm: None, reason }];
         let (condition, obstacles) = match (self.stage(name, host), view.drain) {
             (Stage::Patching | Stage::Returning, _) => (Condition::Patching, vec![]),
             (Stage::Failed { reason }, _) if view.cordoned => (Condition::Failed, because(reason)),
             _ if !view.reachable => {
-                let silence = view.silence.unwrap_or_else(|| "its agent does not answer".into());
-                (Condition::Unreachable, because(silence))
+                let unreachable_reason =
+                    view.silence.unwrap_or_else(|| "its agent does not answer".into());
+                (Condition::Unreachable, because(unreachable_reason))
             }
             (_, Some(Drain::Blocked { obstacles })) => (Condition::Blocked, obstacles),
             (_, Some(Drain::Draining)) => (Condition::Draining, vec![]),
@@ -85,7 +86,7 @@ impl Fleet {
     }
 
     fn latest_migrations(&self) -> Vec<MigrationSummary> {
-        let latest = self.moves.witnessed_after(self.moves.count().saturating_sub(LATEST));
+        let latest = self.moves.started_after(self.moves.count().saturating_sub(LATEST));
         let mut records: Vec<_> = latest.chain(self.moves.open()).collect();
         records.sort_by_key(|record| Reverse(record.number));
         records.dedup_by_key(|record| record.number);

@@ -1,6 +1,6 @@
 //! Limits how fast one host's reports can make the controller write to its store.
 //!
-//! Vetting bounds the size of a report, but a host may send any number of them, and etcd keeps
+//! Validation bounds the size of a report, but a host may send any number of them, and etcd keeps
 //! every write until it compacts its history. So each host has a token bucket, counted in bytes. A
 //! report is taken whole or not at all, so the bucket may go into debt; the host's reports are then
 //! rejected until the debt is paid.

@@ -3,7 +3,7 @@
 use decant_api::agent::Release;
 use decant_api::{Fate, MigrationId, Phase, Vm, VmState};
 
-use super::moves::Move;
+use super::moves::MoveRecord;
 use super::{Fleet, Order};
 
 /// A command that clears up after a move.
@@ -19,7 +19,7 @@ impl Fleet {
     /// The repairs that are called for and not under way.
     pub(super) fn order_repairs(&mut self) -> Vec<Order> {
         let orphans = (self.moves.open())
-            .filter(|it| it.is_orphan() && self.answers(&it.attempt.source))
+            .filter(|it| it.is_orphan() && self.is_reachable(&it.attempt.source))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
         let redirected = (self.moves.open())
             .filter(|it| it.redirected && it.is_in_precopy())
@@ -27,7 +27,7 @@ impl Fleet {
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,
-                // Left there, it would pass for the VM whenever the real one is out of sight.
+                // Left there, the dead copy would be shown whenever the live one is unreachable.
                 VmState::Failed if self.is_complete_elsewhere(copy) => false,
                 _ => return None,
             };
@@ -35,7 +35,7 @@ impl Fleet {
             Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
         });
         let orders: Vec<_> = (orphans.chain(redirected).chain(held))
-            .filter(|(host, _)| self.answers(host))
+            .filter(|(host, _)| self.is_reachable(host))
             .map(|(host, repair)| Order::Repair { host: host.clone(), repair })
             .filter(|order| !self.repairing.contains(order))
             .collect();
@@ -56,24 +56,24 @@ impl Fleet {
         })
     }
 
-    /// Whether to resume a held copy or discard it. None while there is any doubt: it may be the
-    /// only one.
+    /// Whether to resume a held copy or discard it. `None` while there is any doubt, since it may
+    /// be the VM's only copy.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
         let handover = self.handover_of(held);
         // A destination keeps a dead copy only if it had taken the commit. Any other dead copy,
         // however high its epoch, may be of an earlier VM of this name.
-        let is_dead_heir = |other: &Vm| {
+        let is_dead_successor = |other: &Vm| {
             (other.state, other.epoch) == (VmState::Failed, held.epoch)
                 && handover.is_none_or(|it| it.attempt.destination == other.host)
         };
         if self.is_complete_elsewhere(held) {
             return handover.is_none_or(|it| self.has_moved_on(held, it)).then_some(false);
         }
-        if self.copies_of(&held.spec.name).any(is_dead_heir) {
+        if self.copies_of(&held.spec.name).any(is_dead_successor) {
             return Some(false);
         }
-        let verdict = handover?.destination.as_ref()?;
-        match (verdict.phase, verdict.failure.as_ref().map(|failure| failure.fate)) {
+        let view = handover?.destination.as_ref()?;
+        match (view.phase, view.failure.as_ref().map(|failure| failure.fate)) {
             (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
             (_, Some(Fate::Stayed)) => Some(true),
             _ => None,
@@ -82,17 +82,17 @@ impl Fleet {
 
     /// Whether to believe that a held copy has a successor. While the destination may yet say that
     /// the VM never ran there, a third host's word alone is not enough.
-    fn has_moved_on(&self, held: &Vm, handover: &Move) -> bool {
+    fn has_moved_on(&self, held: &Vm, handover: &MoveRecord) -> bool {
         let destination = &handover.attempt.destination;
         let may_have_stayed = match &handover.destination {
             Some(view) => {
                 !view.phase.is_over()
                     || view.failure.as_ref().is_some_and(|it| it.fate == Fate::Stayed)
             }
-            None => self.hosts.contains_key(destination) && !self.answers(destination),
+            None => self.hosts.contains_key(destination) && !self.is_reachable(destination),
         };
         let was_sent_to = |host: &String| {
-            self.moves.all().any(|Move { attempt, source, .. }| {
+            self.moves.all().any(|MoveRecord { attempt, source, .. }| {
                 (&attempt.vm, &attempt.destination) == (&held.spec.name, host)
                     && attempt.epoch >= held.epoch
                     && source.is_some()
@@ -102,7 +102,7 @@ impl Fleet {
     }
 
     /// The move that left a copy held, unless its record was lost.
-    fn handover_of(&self, held: &Vm) -> Option<&Move> {
+    fn handover_of(&self, held: &Vm) -> Option<&MoveRecord> {
         let candidates = self.moves.all().filter(|it| {
             let attempt = &it.attempt;
             attempt.vm == held.spec.name

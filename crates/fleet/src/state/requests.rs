@@ -6,8 +6,8 @@ use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
 use super::liveness::either;
-use super::vetting::check_spec;
-use super::{Boot, Change, Fleet, Host, HostIntent};
+use super::validation::check_spec;
+use super::{Boot, Change, Fleet, HostIntent, HostRecord};
 use crate::planner::{self, Motion};
 
 /// Why a request was refused.
@@ -100,7 +100,7 @@ impl Fleet {
         } else {
             let intent = HostIntent::new(address, rack);
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
-            self.hosts.insert(name.into(), Host { last_change, ..Host::new(intent) });
+            self.hosts.insert(name.into(), HostRecord { last_change, ..HostRecord::new(intent) });
         }
         Ok(())
     }
@@ -126,12 +126,12 @@ impl Fleet {
 
     /// Finds a host for a new VM. Answer with [`Self::booted`].
     pub fn start_vm(&mut self, StartVm { spec, host }: StartVm) -> Result<Boot, Error> {
-        check_spec(&spec).map_err(|flaw| Error::Invalid(flaw.to_string()))?;
+        check_spec(&spec).map_err(|error| Error::Invalid(error.to_string()))?;
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
         self.check_not_hidden(&spec.name)?;
-        if self.roll.contains_key(&spec.name) {
+        if self.registry.contains_key(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
         let host = self.choose(&spec, None, host.as_deref())?;
@@ -149,11 +149,11 @@ impl Fleet {
     /// passes as soon as the hosts of its last move have tidied up and said so.
     pub fn is_settling(&self, vm: &str) -> bool {
         let answering = self.hosts.values().filter(|host| host.reachable);
-        let in_motion = answering.flat_map(Host::occupants).any(|(spec, motion)| {
+        let in_motion = answering.flat_map(HostRecord::occupants).any(|(spec, motion)| {
             spec.name == vm && matches!(motion, Motion::Leaving | Motion::Arriving)
         });
         let mut moves = self.moves.open().filter(|record| record.attempt.vm == vm);
-        in_motion && moves.all(|record| record.outcome(|host| self.answers(host)).0.is_over())
+        in_motion && moves.all(|record| record.outcome(|host| self.is_reachable(host)).0.is_over())
     }
 
     /// Finds a destination for a VM, or checks the `wanted` one.
@@ -163,12 +163,12 @@ impl Fleet {
             host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
         });
         let (source, (spec, motion)) = occupants
-            .max_by_key(|(host, (_, motion))| (*motion == Motion::Still, self.answers(host)))
+            .max_by_key(|(host, (_, motion))| (*motion == Motion::Still, self.is_reachable(host)))
             .ok_or_else(|| {
                 self.check_not_hidden(vm).err().unwrap_or(Error::NotRunning(vm.into()))
             })?;
         match motion {
-            _ if !self.answers(source) => {
+            _ if !self.is_reachable(source) => {
                 Err(Error::Silent { hosts: vec![source.clone()], vm: vm.into() })
             }
             Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
@@ -193,14 +193,14 @@ impl Fleet {
             self.check_not_hidden(vm)?;
             self.check_listed(vm)?;
         }
-        // Now, so that it is not taken for lost when its hosts report it gone.
-        self.strike_off(vm);
-        self.setbacks.forgive(vm);
+        // Deregister now, so that the VM is not taken for lost when its hosts report it gone.
+        self.deregister(vm);
+        self.backoff.reset(vm);
         Ok(holders)
     }
 
-    /// The same, only if the VM is `failed`. Each host is told to discard one dead or held copy, so
-    /// that not even a late command can touch a guest that runs.
+    /// Like [`Self::stop_vm`], but only if the VM is `failed`. Each host is told to discard one dead
+    /// or held copy, so that not even a late command can touch a guest that runs.
     pub fn stop_failed_vm(&mut self, name: &str) -> Result<Vec<(String, Release)>, Error> {
         let vm = name.to_owned();
         match self.best_copies(|it| it == name).first().map(AsRef::as_ref) {
@@ -230,15 +230,15 @@ impl Fleet {
     /// Fails unless a VM is gone from every host.
     pub fn confirm_stopped(&mut self, vm: &str) -> Result<(), Error> {
         let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
-        if holders.iter().any(|host| !self.answers(host)) {
-            let hosts = holders.into_iter().filter(|host| !self.answers(host)).collect();
+        if holders.iter().any(|host| !self.is_reachable(host)) {
+            let hosts = holders.into_iter().filter(|host| !self.is_reachable(host)).collect();
             return Err(Error::Silent { hosts, vm: vm.into() });
         } else if !holders.is_empty() {
             return Err(Error::Moving(vm.into()));
         }
-        // One copy may have been reported dead, and so enrolled again, while another was being
+        // One copy may have been reported dead, and so registered again, while another was being
         // killed.
-        self.strike_off(vm);
+        self.deregister(vm);
         self.check_not_hidden(vm)
     }
 
@@ -261,14 +261,14 @@ impl Fleet {
         let rival =
             self.copies_of(&vm).find(|it| it.host != copy.host && it.state != VmState::Failed);
         match rival.map(|rival| rival.host.clone()) {
-            Some(host) if self.answers(&host) => Err(Error::SecondCopy { vm, host }),
+            Some(host) if self.is_reachable(&host) => Err(Error::SecondCopy { vm, host }),
             Some(host) => Err(Error::Silent { hosts: vec![host], vm }),
             None => self.check_not_hidden(&vm),
         }
     }
 
     fn check_listed(&self, vm: &str) -> Result<(), Error> {
-        let is_listed = self.roll.contains_key(vm) || self.copies_of(vm).next().is_some();
+        let is_listed = self.registry.contains_key(vm) || self.copies_of(vm).next().is_some();
         if is_listed { Ok(()) } else { Err(Error::NoSuchVm(vm.into())) }
     }
 
@@ -278,11 +278,11 @@ impl Fleet {
 
     /// Fails if a host may hold a copy of a VM that no report shows.
     fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
-        if self.hiding(vm, &[]).is_empty() {
+        if self.possible_holders(vm, &[]).is_empty() {
             return Ok(());
         }
         let moves: Vec<_> = self.moves.all().filter(|record| record.attempt.vm == vm).collect();
-        let hosts = self.hiding(vm, &moves).into_iter().cloned().collect();
+        let hosts = self.possible_holders(vm, &moves).into_iter().cloned().collect();
         Err(Error::Silent { hosts, vm: vm.into() })
     }
 

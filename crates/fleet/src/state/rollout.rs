@@ -10,21 +10,21 @@
 
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 
-use super::intent::{RolloutIntent, Turn};
-use super::{Change, Error, Fleet, Host, Order};
+use super::intent::{RolloutIntent, RolloutStep};
+use super::{Change, Error, Fleet, HostRecord, Order};
 use crate::planner::{Limits, Patch};
 
 /// By default, a rollout bears one failure for this many hosts.
 const HOSTS_PER_FAILURE: usize = 20;
-/// How long a blocked host keeps its turn, and the room booked for it. Blips are shorter.
-const BLOCKED_PATIENCE_MS: u64 = 30_000;
+/// How long a blocked host stays draining, with room reserved for it. Passing trouble is shorter.
+const BLOCKED_TIMEOUT_MS: u64 = 30_000;
 
 impl Fleet {
     /// Starts a rollout, unless the last one is still at work.
     pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
         let StartRollout { hosts, policy } = request;
         let at_work = self.rollout.as_ref().is_some_and(|last| last.ended_ms.is_none());
-        if at_work || self.hosts.values().any(Host::is_out) {
+        if at_work || self.hosts.values().any(HostRecord::is_out) {
             return Err(Error::RolloutAtWork);
         }
         if [policy.max_out, policy.max_out_per_rack, policy.moves_per_host].contains(&Some(0)) {
@@ -32,9 +32,9 @@ impl Fleet {
         }
         hosts.iter().try_for_each(|name| self.known(name).map(drop))?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
-        // The old turns go first, lest a crash in between make their hosts look patched.
-        for name in self.hosts_where(|host| host.intent.turn.is_some()) {
-            self.amend(&name, |intent| intent.turn = None);
+        // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
+        for name in self.hosts_where(|host| host.intent.rollout_step.is_some()) {
+            self.amend(&name, |intent| intent.rollout_step = None);
         }
         self.set_rollout(RolloutIntent {
             hosts: hosts.into_iter().collect(),
@@ -44,7 +44,7 @@ impl Fleet {
             ended_ms: None,
             failures: 0,
         });
-        self.setbacks.forget_refusals();
+        self.backoff.forget_refusals();
         self.plan.held_back.clear();
         Ok(())
     }
@@ -54,7 +54,7 @@ impl Fleet {
         self.amend_rollout(|rollout| rollout.state = State::Paused { reason: reason.into() })
     }
 
-    /// Goes on, with the count of failures at zero.
+    /// Resumes the rollout, with the count of failures at zero.
     pub fn resume_rollout(&mut self) -> Result<(), Error> {
         self.amend_rollout(|rollout| (rollout.state, rollout.failures) = (State::Running, 0))
     }
@@ -62,28 +62,31 @@ impl Fleet {
     /// Ends the rollout. Hosts that were not yet handed over go back into service.
     pub fn abort_rollout(&mut self, now_ms: u64) -> Result<(), Error> {
         self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Aborted, Some(now_ms)))?;
-        for name in self.hosts_where(|host| host.intent.turn == Some(Turn::Draining)) {
-            self.set_turn(&name, None);
+        for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
+        {
+            self.set_rollout_step(&name, None);
         }
         Ok(())
     }
 
     /// Notes that a host's patching is done. It returns to service once its agent is back.
     pub fn patch_done(&mut self, name: &str) -> Result<(), Error> {
-        match self.known(name)?.intent.turn.clone() {
-            Some(Turn::Patching { boot, .. }) => {
-                self.set_turn(name, Some(Turn::Patching { boot, done: true }));
+        match self.known(name)?.intent.rollout_step.clone() {
+            Some(RolloutStep::Patching { boot, .. }) => {
+                self.set_rollout_step(name, Some(RolloutStep::Patching { boot, done: true }));
                 Ok(())
             }
-            Some(Turn::Patched) => Ok(()),
+            Some(RolloutStep::Patched) => Ok(()),
             _ => Err(Error::NotPatching(name.into())),
         }
     }
 
     /// Gives up on a host that is being patched. It stays cordoned.
     pub fn patch_failed(&mut self, name: &str, reason: String) {
-        if self.hosts.get(name).is_some_and(Host::is_patching) {
-            self.amend(name, |it| (it.turn, it.cordoned) = (Some(Turn::Failed { reason }), true));
+        if self.hosts.get(name).is_some_and(HostRecord::is_patching) {
+            self.amend(name, |it| {
+                (it.rollout_step, it.cordoned) = (Some(RolloutStep::Failed { reason }), true)
+            });
             self.count_failure();
         }
     }
@@ -91,11 +94,11 @@ impl Fleet {
     /// Stops waiting for hooks that an earlier controller started: the reboot will tell that they
     /// worked.
     ///
-    /// They are not run again. The first might still be running, and reboot the host when VMs are
-    /// back on it.
+    /// A hook is never run again: its first run might still be going, and reboot the host when VMs
+    /// are back on it.
     pub fn adopt_hooks(&mut self) {
         if self.policy().reboot {
-            for name in self.hosts_where(Host::is_patching) {
+            for name in self.hosts_where(HostRecord::is_patching) {
                 self.patch_done(&name).expect("it is being patched");
             }
         }
@@ -122,17 +125,17 @@ impl Fleet {
         Ok(Rollout { state, policy, started_ms, ended_ms, failures, hosts })
     }
 
-    pub(super) fn stage(&self, name: &str, host: &Host) -> Stage {
-        match &host.intent.turn {
+    pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
+        match &host.intent.rollout_step {
             None => {
                 let obstacles = self.plan.held_back.get(name).cloned().unwrap_or_default();
                 Stage::Waiting { obstacles }
             }
-            Some(Turn::Patching { done: true, .. }) => Stage::Returning,
-            Some(Turn::Patching { .. }) if !host.handover_unsaved => Stage::Patching,
-            Some(Turn::Patching { .. } | Turn::Draining) => Stage::Draining,
-            Some(Turn::Patched) => Stage::Patched,
-            Some(Turn::Failed { reason }) => Stage::Failed { reason: reason.clone() },
+            Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,
+            Some(RolloutStep::Patching { .. }) if !host.patch_order_pending => Stage::Patching,
+            Some(RolloutStep::Patching { .. } | RolloutStep::Draining) => Stage::Draining,
+            Some(RolloutStep::Patched) => Stage::Patched,
+            Some(RolloutStep::Failed { reason }) => Stage::Failed { reason: reason.clone() },
         }
     }
 
@@ -140,27 +143,31 @@ impl Fleet {
     pub(super) fn advance_rollout(&mut self, now_ms: u64) {
         let Some(state) = self.rollout_state().cloned() else { return };
         let policy = self.policy();
-        for name in self.hosts_where(Host::is_out) {
+        for name in self.hosts_where(HostRecord::is_out) {
             let host = &self.hosts[&name];
             let boot_now = host.report.as_ref().map_or("", |report| &report.boot);
-            match host.intent.turn.as_ref().expect("it is out") {
-                Turn::Draining if state == State::Aborted => self.set_turn(&name, None),
-                Turn::Draining if state == State::Running && self.is_drained(&name, host) => {
-                    let turn = Turn::Patching { boot: boot_now.into(), done: false };
-                    self.set_turn(&name, Some(turn));
-                    let host = self.host_mut(&name);
-                    (host.handover_unsaved, host.patching_ms) = (true, Some(now_ms));
+            match host.intent.rollout_step.as_ref().expect("it is out") {
+                RolloutStep::Draining if state == State::Aborted => {
+                    self.set_rollout_step(&name, None)
                 }
-                Turn::Patching { boot, done: true, .. }
+                RolloutStep::Draining
+                    if state == State::Running && self.is_drained(&name, host) =>
+                {
+                    let rollout_step = RolloutStep::Patching { boot: boot_now.into(), done: false };
+                    self.set_rollout_step(&name, Some(rollout_step));
+                    let host = self.host_mut(&name);
+                    (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
+                }
+                RolloutStep::Patching { boot, done: true, .. }
                     if host.is_empty() && (boot != boot_now || !policy.reboot) =>
                 {
-                    self.set_turn(&name, Some(Turn::Patched));
+                    self.set_rollout_step(&name, Some(RolloutStep::Patched));
                 }
-                &Turn::Patching { done, .. } => {
+                &RolloutStep::Patching { done, .. } => {
                     let host = self.host_mut(&name);
                     let since_ms = *host.patching_ms.get_or_insert(now_ms);
                     if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms {
-                        let reason = lateness(done, host.reachable).into();
+                        let reason = timeout_reason(done, host.reachable).into();
                         self.patch_failed(&name, reason);
                     }
                 }
@@ -168,7 +175,7 @@ impl Fleet {
             }
         }
         let unfinished =
-            |(name, host): (&String, &Host)| self.patch_status(name, host) != Patch::Done;
+            |(name, host): (&String, &HostRecord)| self.patch_status(name, host) != Patch::Done;
         if !self.hosts.iter().any(unfinished) {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
@@ -179,22 +186,23 @@ impl Fleet {
     /// over what is ready.
     pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
         for name in std::mem::take(&mut self.plan.admitted) {
-            self.set_turn(&name, Some(Turn::Draining));
+            self.set_rollout_step(&name, Some(RolloutStep::Draining));
         }
-        for name in self.hosts_where(|host| host.intent.turn == Some(Turn::Draining)) {
+        for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
+        {
             let blocked = self.plan.blocked.contains_key(&name);
             let since = &mut self.host_mut(&name).blocked_ms;
             *since = blocked.then(|| since.unwrap_or(now_ms));
-            if since.take_if(|since| now_ms >= *since + BLOCKED_PATIENCE_MS).is_some() {
-                self.set_turn(&name, None);
+            if since.take_if(|since| now_ms >= *since + BLOCKED_TIMEOUT_MS).is_some() {
+                self.set_rollout_step(&name, None);
             }
         }
         let mut orders = Vec::new();
         for name in
-            self.hosts_where(|it| it.handover_unsaved && it.last_change <= self.changes.saved)
+            self.hosts_where(|it| it.patch_order_pending && it.last_change <= self.changes.saved)
         {
             let host = self.host_mut(&name);
-            host.handover_unsaved = false;
+            host.patch_order_pending = false;
             orders.extend(host.is_patching().then_some(Order::Patch { host: name }));
         }
         orders
@@ -211,9 +219,9 @@ impl Fleet {
         });
     }
 
-    pub(super) fn patch_status(&self, name: &str, host: &Host) -> Patch {
+    pub(super) fn patch_status(&self, name: &str, host: &HostRecord) -> Patch {
         let lists = |it: &RolloutIntent| it.ended_ms.is_none() && it.hosts.contains(name);
-        match host.intent.turn {
+        match host.intent.rollout_step {
             None if self.rollout.as_ref().is_some_and(lists) => Patch::Due,
             _ if host.is_out() => Patch::Out,
             _ => Patch::Done,
@@ -236,18 +244,18 @@ impl Fleet {
         }
     }
 
-    /// That of the latest rollout, without the work of telling `Blocked` from `Running`.
+    /// The latest rollout's state, without the work of telling `Blocked` from `Running`.
     pub fn rollout_state(&self) -> Option<&State> {
         self.rollout.as_ref().map(|rollout| &rollout.state)
     }
 
-    /// That of the latest rollout.
+    /// The latest rollout's policy.
     pub fn policy(&self) -> Policy {
         self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
     }
 
-    fn set_turn(&mut self, name: &str, turn: Option<Turn>) {
-        self.amend(name, |intent| intent.turn = turn);
+    fn set_rollout_step(&mut self, name: &str, rollout_step: Option<RolloutStep>) {
+        self.amend(name, |intent| intent.rollout_step = rollout_step);
     }
 
     /// Changes the rollout, if it has not ended.
@@ -265,7 +273,7 @@ impl Fleet {
     }
 }
 
-fn lateness(done: bool, reachable: bool) -> &'static str {
+fn timeout_reason(done: bool, reachable: bool) -> &'static str {
     match (done, reachable) {
         (false, _) => "its patching was not reported done in time",
         (true, false) => "its agent did not come back in time",

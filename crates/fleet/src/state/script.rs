@@ -55,7 +55,8 @@ impl Script {
             };
         }
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        let (vms, rollout, outcomes) = (self.fleet.roll, self.fleet.rollout, self.outcomes.clone());
+        let (vms, rollout, outcomes) =
+            (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
         let intent = Intent { hosts, vms, rollout, outcomes };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
@@ -98,7 +99,7 @@ impl Script {
     pub fn says(&mut self, host: &str, copy: Option<(VmState, u64)>, view: Option<Migration>) {
         let report = self.report(host, copy, view);
         match self.reports.insert(host.into(), report.clone()) {
-            Some(last) if self.fleet.answers(host) => {
+            Some(last) if self.fleet.is_reachable(host) => {
                 self.fleet.handle_delta(Delta::between(&last, &report))
             }
             _ => self.fleet.handle_report(report),

@@ -2,7 +2,7 @@
 
 use decant_api::agent::{Attempt, Release};
 use decant_api::controller::Drain;
-use decant_api::events::News;
+use decant_api::events::EventKind;
 use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmState, word};
 
 use super::script::{Script, failed, going};
@@ -18,8 +18,8 @@ fn moved_unseen() -> (Script, Attempt) {
     let attempt = script.expect_move();
     let mut script = script.with_a_new_controller();
     script.says("a", None, Some(going(&attempt, Phase::Completed)));
-    script.fleet.handle_silence("b", "cut off");
-    script.fleet.handle_silence("c", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
+    script.fleet.handle_unreachable("c", "cut off");
     (script, attempt)
 }
 
@@ -31,7 +31,7 @@ fn shown_as(script: &Script, state: &str) -> String {
     assert_eq!(script.fleet.vm_states(), [vm.state]);
     let [summary] = script.fleet.overview(0).troubled_vms.try_into().unwrap();
     assert_eq!((summary.state, &summary.host, &summary.reason), (vm.state, &vm.host, &vm.reason));
-    assert!(Chronicle::default().look(&script.fleet).contains(&News::Vm(summary)));
+    assert!(EventRecorder::default().poll(&script.fleet).contains(&EventKind::Vm(summary)));
     vm.reason.unwrap()
 }
 
@@ -62,8 +62,8 @@ fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
     let mut script = script.with_a_new_controller();
     script.reboots("a");
     script.reboots("d");
-    script.fleet.handle_silence("b", "cut off");
-    script.fleet.handle_silence("c", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
+    script.fleet.handle_unreachable("c", "cut off");
     let refusal = script.fleet.stop_vm("vm").unwrap_err().to_string();
     for words in [shown_as(&script, "unknown"), refusal] {
         assert!(
@@ -79,7 +79,7 @@ fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
 #[test]
 fn a_vm_that_died_in_postcopy_is_plainly_failed_though_its_source_is_silent() {
     let (mut script, attempt) = Script::draining();
-    script.fleet.handle_silence("a", "cut off");
+    script.fleet.handle_unreachable("a", "cut off");
     script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
     let reason = script.fleet.vms().remove(0).reason.unwrap_or_default();
     assert!(script.fleet.vms()[0].state == Failed && !reason.contains("may"), "{reason}");
@@ -100,7 +100,7 @@ fn a_stop_that_is_only_for_a_failed_vm_touches_no_other() {
 #[test]
 fn stayed_is_final_though_the_source_turns_out_to_have_died() {
     let (mut script, attempt) = Script::draining();
-    script.fleet.handle_silence("a", "cut off");
+    script.fleet.handle_unreachable("a", "cut off");
     script.says("b", None, failed(&attempt, Fate::Stayed));
     let told = failure(&script, &attempt);
     script.reboots("a");
@@ -119,7 +119,7 @@ fn a_new_controller_tells_the_same_outcome_and_cause() {
     // The second never hears of the move, and must keep its outcome for the third.
     let mut script = script.with_a_new_controller();
     script.reboots("a");
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     let mut script = script.with_a_new_controller();
     script.reboots("a");
     script.says("b", None, failed(&attempt, Fate::Stayed));

@@ -46,7 +46,7 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
     script.fleet.handle_saved(script.fleet.changes_made());
     assert_eq!(script.progress("b"), Drain::Drained);
 
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     assert!(matches!(script.progress("b"), Drain::Blocked { .. }));
     let mut busy = script.report("b", None, None);
     busy.stamp.busy = 1;
@@ -122,7 +122,7 @@ fn a_new_controller_gives_a_host_its_time_to_patch_whatever_its_clock_says() {
 
         let mut script = script.with_a_new_controller();
         script.says("a", Some((Running, 1)), None);
-        script.fleet.handle_silence("b", "rebooting");
+        script.fleet.handle_unreachable("b", "rebooting");
         let mut stage_after = |ms| {
             script.now_ms = new_clock_ms + ms;
             script.step();
@@ -136,7 +136,7 @@ fn a_new_controller_gives_a_host_its_time_to_patch_whatever_its_clock_says() {
 #[test]
 fn a_blocked_drain_goes_on_when_its_destination_returns() {
     let (mut script, first) = Script::draining();
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
     assert_eq!(script.progress("a"), Drain::Draining);
     script.now_ms += 1000;
@@ -179,7 +179,7 @@ fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
 
 fn in_doubt() -> (Script, Attempt) {
     let (mut script, attempt) = Script::draining();
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
     assert_eq!(script.step(), []);
     (script, attempt)
@@ -280,7 +280,7 @@ fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
     };
     let mut script = Script::new().with_a_new_controller();
     script.says("b", None, None);
-    script.fleet.handle_silence("a", "cut off");
+    script.fleet.handle_unreachable("a", "cut off");
     assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
     assert!(matches!(listed(&script), (Running, reason) if reason.contains("does not answer")));
     script.reboots("a");
@@ -317,11 +317,11 @@ fn a_vm_is_not_called_failed_while_its_destinations_report_lags() {
 fn a_move_that_falls_between_two_looks_is_told_once_and_an_old_one_never() {
     let (mut script, attempt) = Script::draining();
     let done = going(&attempt, Phase::Completed);
-    let mut chronicle = Chronicle::default();
+    let mut event_recorder = EventRecorder::default();
     let mut ends = |script: &Script| {
-        let mut news = chronicle.look(&script.fleet);
-        news.retain(|it| matches!(it, decant_api::events::News::Migration(_)));
-        news.len()
+        let mut events = event_recorder.poll(&script.fleet);
+        events.retain(|it| matches!(it, decant_api::events::EventKind::Migration(_)));
+        events.len()
     };
     script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
     script.says("b", Some((Running, 2)), Some(done.clone()));
@@ -335,15 +335,15 @@ fn a_move_that_falls_between_two_looks_is_told_once_and_an_old_one_never() {
 #[test]
 fn a_long_moves_plot_stays_short_and_even_and_keeps_its_end() {
     let (mut script, attempt) = Script::draining();
-    let mut chronicle = Chronicle::default();
+    let mut event_recorder = EventRecorder::default();
     for (tenths, phase) in (0..).zip([Phase::Active; 10_000].into_iter().chain([Phase::Completed]))
     {
         let mut report = script.report("a", Some((Leaving, 2)), Some(going(&attempt, phase)));
         report.stamp.clock_us = tenths * 100_000;
         script.fleet.handle_report(report);
-        chronicle.look(&script.fleet);
+        event_recorder.poll(&script.fleet);
     }
-    let samples = chronicle.samples(attempt.id);
+    let samples = event_recorder.samples(attempt.id);
     assert!((200..=400).contains(&samples.len()), "{}", samples.len());
     assert!(samples.windows(2).all(|pair| pair[1].at_ms - pair[0].at_ms <= 10_000));
     assert_eq!(samples.last().unwrap().phase, Phase::Completed);
@@ -383,7 +383,7 @@ fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
     let mut script = Script::without_the_vm();
     let start = || StartVm { spec: spec(), host: None };
     let boot = script.fleet.start_vm(start()).unwrap();
-    script.fleet.handle_silence(&boot.host, "cut off");
+    script.fleet.handle_unreachable(&boot.host, "cut off");
     script.fleet.booted(&boot);
     assert!(matches!(script.fleet.start_vm(start()), Err(Error::Silent { .. })));
     script.says(&boot.host, None, None);
@@ -394,7 +394,7 @@ fn a_boot_that_went_unanswered_is_not_repeated_elsewhere() {
 fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
     let (old, attempt) = Script::draining();
     let mut script = old.with_a_new_controller();
-    script.fleet.handle_silence("a", "cut off");
+    script.fleet.handle_unreachable("a", "cut off");
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
     assert_eq!(script.fleet.stop_vm("vm"), Ok(vec!["b".into()]));
     script.says("b", None, failed(&attempt, Fate::Stayed));
@@ -406,7 +406,7 @@ fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
 fn a_vm_is_not_called_dead_when_its_source_reboots_and_its_destination_is_silent() {
     let (mut script, attempt) = Script::draining();
     let fate = |script: &Script| script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate;
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     script.reboots("a");
     assert_eq!(fate(&script), Fate::InDoubt);
     script.says("b", None, failed(&attempt, Fate::Stayed));
@@ -418,7 +418,7 @@ fn a_dead_copy_that_was_left_behind_does_not_pass_for_the_vm() {
     let (old, _) = Script::draining();
     let mut script = old.with_a_new_controller();
     script.says("a", Some((Failed, 2)), None);
-    script.fleet.handle_silence("b", "cut off");
+    script.fleet.handle_unreachable("b", "cut off");
     assert!(script.fleet.vms()[0].reason.as_ref().is_some_and(|it| it.contains("host `b`")));
     assert_eq!(script.step(), []);
     script.says("b", Some((Running, 2)), None);

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use decant_api::{Figures, Phase};
 
 use super::Fleet;
-use super::moves::Move;
+use super::moves::MoveRecord;
 use crate::planner::{Reading, Transfer};
 
 /// A drain waits this long for a move to measure its path, once it is not queued. The path may be dead, or the agent too
@@ -65,11 +65,11 @@ impl Fleet {
 
     pub(super) fn transfers(&self) -> Vec<Transfer<'_>> {
         let under_way =
-            |it: &&Move| it.source.as_ref().map_or(it.ordering, |it| !it.phase.is_over());
+            |it: &&MoveRecord| it.source.as_ref().map_or(it.ordering, |it| !it.phase.is_over());
         self.moves.open().filter(under_way).map(|record| self.transfer(record)).collect()
     }
 
-    fn transfer<'a>(&self, record: &'a Move) -> Transfer<'a> {
+    fn transfer<'a>(&self, record: &'a MoveRecord) -> Transfer<'a> {
         let view = record.source.as_ref().unwrap_or(&record.attempt);
         Transfer {
             vm: &view.vm,
@@ -82,8 +82,8 @@ impl Fleet {
             may_redirect: record.is_in_precopy()
                 && record.planned
                 && !record.ordering
-                && self.answers(&view.source)
-                && self.setbacks.redirects(&view.vm).len() < MAX_REDIRECTS,
+                && self.is_reachable(&view.source)
+                && self.backoff.redirects(&view.vm).len() < MAX_REDIRECTS,
             is_redirected: record.is_in_precopy() && record.redirected,
         }
     }
@@ -93,7 +93,7 @@ impl Fleet {
         let vms = std::mem::take(&mut self.plan.redirects);
         self.moves.for_each_open(|record| {
             if record.is_in_precopy() && vms.contains(&record.attempt.vm) {
-                self.setbacks.note_redirect(&record.attempt);
+                self.backoff.note_redirect(&record.attempt);
                 (record.redirected, self.needs_step) = (true, true);
             }
         });

@@ -6,8 +6,8 @@ use decant_api::agent::{Report, Stamp};
 use decant_api::controller;
 use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
-use super::moves::Move;
-use super::{Error, Fleet, Host, Intent};
+use super::moves::MoveRecord;
+use super::{Error, Fleet, HostRecord, Intent};
 use crate::planner::Service;
 
 impl Fleet {
@@ -21,16 +21,16 @@ impl Fleet {
         Ok(self.describe(name, self.known(name)?))
     }
 
-    /// The host of a VM's copy that counts.
+    /// The host of a VM's authoritative copy.
     pub fn host_of(&self, vm: &str) -> Result<String, Error> {
         let best = self.copies_of(vm).max_by_key(|copy| rank(copy));
         best.map(|copy| copy.host.clone()).ok_or_else(|| Error::NoSuchVm(vm.into()))
     }
 
-    /// The copy that counts of every VM, by name.
+    /// The authoritative copy of every VM, sorted by name.
     pub fn vms(&self) -> Vec<Vm> {
         let annotate = |vm: Cow<Vm>| {
-            let silent = !self.answers(&vm.host) && vm.state != VmState::Failed;
+            let silent = !self.is_reachable(&vm.host) && vm.state != VmState::Failed;
             let doubt = silent
                 .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
             let reason = vm.reason.clone().or(doubt);
@@ -60,7 +60,7 @@ impl Fleet {
         Ok(self.oldest_first(self.known(name)?.listed.iter().filter_map(|&id| self.moves.get(id))))
     }
 
-    fn oldest_first<'a>(&self, records: impl Iterator<Item = &'a Move>) -> Vec<Migration> {
+    fn oldest_first<'a>(&self, records: impl Iterator<Item = &'a MoveRecord>) -> Vec<Migration> {
         let mut all: Vec<_> = records.collect();
         all.sort_by_key(|record| {
             (record.attempt.timeline.is_empty(), started_us(record), record.number)
@@ -76,12 +76,13 @@ impl Fleet {
     /// Whether one host says that a migration has completed, and the other answers but has yet to
     /// report its final figures.
     pub fn awaits_figures(&self, id: MigrationId) -> bool {
-        let Some(Move { attempt, source: Some(source), destination: Some(destination), .. }) =
-            self.moves.get(id)
+        let Some(MoveRecord {
+            attempt, source: Some(source), destination: Some(destination), ..
+        }) = self.moves.get(id)
         else {
             return false;
         };
-        let lags = |view: &Migration, host| !view.phase.is_over() && self.answers(host);
+        let lags = |view: &Migration, host| !view.phase.is_over() && self.is_reachable(host);
         source.phase == Phase::Completed && lags(destination, &attempt.destination)
             || destination.phase == Phase::Completed && lags(source, &attempt.source)
     }
@@ -109,13 +110,13 @@ impl Fleet {
         (intent, reports.collect())
     }
 
-    pub(super) fn describe(&self, name: &str, host: &Host) -> controller::Host {
+    pub(super) fn describe(&self, name: &str, host: &HostRecord) -> controller::Host {
         controller::Host {
             name: name.into(),
             address: host.intent.address,
             rack: host.intent.rack.clone(),
             reachable: host.reachable,
-            silence: host.silence.clone().filter(|_| !host.reachable),
+            silence: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             capacity_mib: host.capacity_mib(),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
@@ -125,7 +126,7 @@ impl Fleet {
     }
 }
 
-/// Of a VM's copies, the one with the highest rank is the VM.
+/// Of a VM's copies, the one with the highest rank is authoritative.
 pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     let liveliness = match copy.state {
         VmState::Running | VmState::Paused => 4,
@@ -137,7 +138,7 @@ pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     (copy.state != VmState::Incoming, copy.epoch, liveliness)
 }
 
-/// Known only of attempts that an earlier controller ordered.
-fn started_us(record: &Move) -> Option<u64> {
+/// When a move started. This is known only of moves that an earlier controller ordered.
+fn started_us(record: &MoveRecord) -> Option<u64> {
     record.attempt.timeline.first().map(|mark| mark.at_us)
 }

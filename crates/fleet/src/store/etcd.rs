@@ -17,16 +17,16 @@ use super::{Entry, Error, LEASE, Record};
 
 const LEADER: &str = "decant/leader";
 const RECORDS: &str = "decant/records/";
-/// How often a follower looks for a vacancy, and a leader renews its lease.
-const BEAT: Duration = Duration::from_millis(250);
+/// How often a follower checks for a leader, and a leader renews its lease.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before trying the next member.
-const RETRY: Duration = Duration::from_millis(50);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// By default etcd takes 128 operations in one transaction.
 const BATCH: usize = 100;
-/// Given up from the end of each lease, for clocks that run at different speeds.
-const MARGIN: Duration = Duration::from_millis(100);
+/// Subtracted from each lease's time, to allow for clock drift.
+const DRIFT_MARGIN: Duration = Duration::from_millis(100);
 
-/// The lead, while it lasts.
+/// The etcd lease that makes this controller the leader.
 #[derive(Debug)]
 pub(super) struct Lease {
     gateway: Arc<Gateway>,
@@ -48,7 +48,7 @@ impl Lease {
                 Err(error) if !std::mem::replace(&mut failing, true) => tracing::warn!(%error),
                 Err(_) => {}
             }
-            sleep(BEAT).await;
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 
@@ -63,7 +63,7 @@ impl Lease {
         let lease = Self { gateway: gateway.clone(), id, writes: Mutex::new(0), expiry, _renewer };
         let mark = lease.mark(0);
         let won =
-            lease.insist(|| gateway.swap((LEADER, Condition::Absent), (&mark, id), &[])).await?;
+            lease.retry(|| gateway.swap((LEADER, Condition::Absent), (&mark, id), &[])).await?;
         Ok(won.then_some(lease))
     }
 
@@ -76,12 +76,12 @@ impl Lease {
         while expiry.changed().await.is_ok() {}
     }
 
-    /// Only the leader writes, so the pages fit together.
+    /// Reads every record, in several requests. Only the leader writes, so they are consistent.
     pub async fn load(&self) -> Result<Vec<Entry>, Error> {
         let mut entries: Vec<Entry> = Vec::new();
         loop {
             let last = entries.last().map(|(key, _)| format!("{RECORDS}{key}"));
-            let page = self.insist(|| self.gateway.range(RECORDS, last.as_deref())).await?;
+            let page = self.retry(|| self.gateway.range(RECORDS, last.as_deref())).await?;
             if page.is_empty() {
                 return Ok(entries);
             }
@@ -102,7 +102,7 @@ impl Lease {
             let (old, new) = (self.mark(*writes), self.mark(*writes + 1));
             let swap =
                 || self.gateway.swap((LEADER, Condition::Holds(&old)), (&new, self.id), &batch);
-            if !self.insist(swap).await? {
+            if !self.retry(swap).await? {
                 return Err(Error::Deposed);
             }
             *writes += 1;
@@ -116,15 +116,15 @@ impl Lease {
 
     /// Repeats a call until it works, the lead is lost, or a lease's time has passed: it may be
     /// etcd that is full.
-    async fn insist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
+    async fn retry<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let started = Instant::now();
         loop {
             match call().await {
-                Err(_) if self.certain_for() > RETRY && started.elapsed() < LEASE => {
-                    sleep(RETRY).await
+                Err(_) if self.certain_for() > RETRY_INTERVAL && started.elapsed() < LEASE => {
+                    sleep(RETRY_INTERVAL).await
                 }
                 outcome => return outcome,
             }
@@ -132,9 +132,9 @@ impl Lease {
     }
 }
 
-/// Taken before a request is sent, as etcd counts from when it gets it.
+/// Call this before sending a renewal, since etcd counts the TTL from when it gets the request.
 fn expiry_from_now() -> Instant {
-    Instant::now() + LEASE - MARGIN
+    Instant::now() + LEASE - DRIFT_MARGIN
 }
 
 async fn keep_renewing(gateway: Arc<Gateway>, id: i64, expiry: watch::Sender<Instant>) {
@@ -143,9 +143,9 @@ async fn keep_renewing(gateway: Arc<Gateway>, id: i64, expiry: watch::Sender<Ins
         match timeout_at(current.into(), gateway.renew(id)).await {
             Ok(Ok(true)) => {
                 expiry.send_replace(next);
-                sleep(BEAT).await;
+                sleep(HEARTBEAT_INTERVAL).await;
             }
-            Ok(Err(_)) if Instant::now() < current => sleep(RETRY).await,
+            Ok(Err(_)) if Instant::now() < current => sleep(RETRY_INTERVAL).await,
             _ => break,
         }
     }

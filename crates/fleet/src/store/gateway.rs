@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::{Entry, Error, Record};
 
-/// A member that takes longer is passed over. Several must fit into one lease.
+/// After this the next member is tried. Several tries must fit into one lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Entries in one answer. A big fleet's would not all come within that time.
 const PAGE: usize = 200;
@@ -22,7 +22,7 @@ const PAGE: usize = 200;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdConfig {
-    /// Its members' client URLs.
+    /// The members' client URLs.
     pub endpoints: Vec<String>,
     /// For `https`: a directory with etcd's `ca.pem`, and a client's `cert.pem` and `key.pem`.
     pub certs: Option<PathBuf>,
@@ -32,7 +32,7 @@ pub struct EtcdConfig {
 pub(super) struct Gateway {
     http: reqwest::Client,
     endpoints: Vec<Url>,
-    /// Moves on whenever a call fails.
+    /// The index of the member to call. It advances whenever a call fails.
     current: AtomicUsize,
 }
 
@@ -117,8 +117,8 @@ impl Gateway {
     }
 
     async fn call(&self, method: &str, request: Value) -> Result<Value, Error> {
-        let turn = self.current.load(Relaxed);
-        let mut url = self.endpoints[turn % self.endpoints.len()].clone();
+        let index = self.current.load(Relaxed);
+        let mut url = self.endpoints[index % self.endpoints.len()].clone();
         url.set_path(&format!("v3/{method}"));
         let answer =
             async { self.http.post(url).json(&request).send().await?.json::<Value>().await };
@@ -129,7 +129,7 @@ impl Gateway {
             Ok(answer) => answer.to_string(),
             Err(error) => format!("{error}: {}", innermost(&error)),
         };
-        let _ = self.current.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+        let _ = self.current.compare_exchange(index, index + 1, Relaxed, Relaxed);
         Err(Error::Etcd(cause))
     }
 }

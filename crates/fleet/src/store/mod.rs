@@ -57,14 +57,14 @@ pub enum Error {
         "the store's record `{key}` makes no sense ({cause}); was it written by a later release?"
     )]
     Corrupt {
-        /// Which.
+        /// The record's key.
         key: String,
         /// What is wrong with it.
         cause: serde_json::Error,
     },
 }
 
-/// A store that is open, but not yet led.
+/// An open store. [`Self::lead`] gives the right to write to it.
 #[derive(Debug)]
 pub struct Store(Backend<Arc<Gateway>>);
 
@@ -86,7 +86,7 @@ impl Store {
     }
 
     /// Waits for the lead, and takes it in a term above every earlier one and above `floor`.
-    pub async fn lead(&self, floor: u64) -> Result<(Tenure, Intent), Error> {
+    pub async fn lead(&self, floor: u64) -> Result<(Leadership, Intent), Error> {
         let (records, backend) = match &self.0 {
             Backend::Embedded(file) => (file.load()?, Backend::Embedded(file.clone())),
             Backend::Etcd(gateway) => {
@@ -98,15 +98,15 @@ impl Store {
         let term = inherited.0.max(floor).saturating_add(1);
         // What agents know of terms up to `floor` has been allowed for already.
         let inherited = if floor > 0 { inherited.max((floor, u64::MAX)) } else { inherited };
-        let tenure = Tenure { term, saves: AtomicU64::new(0), inherited, backend };
-        tenure.write(vec![number(TERM, term), number(SAVES, 0)]).await?;
-        Ok((tenure, intent))
+        let leadership = Leadership { term, saves: AtomicU64::new(0), inherited, backend };
+        leadership.write(vec![number(TERM, term), number(SAVES, 0)]).await?;
+        Ok((leadership, intent))
     }
 }
 
 /// The right to write to the store and to command agents.
 #[derive(Debug)]
-pub struct Tenure {
+pub struct Leadership {
     term: u64,
     saves: AtomicU64,
     /// The last leader's term and saves, as the store had them.
@@ -114,13 +114,13 @@ pub struct Tenure {
     backend: Backend<Lease>,
 }
 
-impl Tenure {
-    /// Higher than any earlier leader's.
+impl Leadership {
+    /// This leader's term, which is higher than any earlier leader's.
     pub fn term(&self) -> u64 {
         self.term
     }
 
-    /// How many saves have succeeded in this term.
+    /// The store's revision: how many saves have succeeded in this term.
     pub fn saves(&self) -> u64 {
         self.saves.load(Relaxed)
     }

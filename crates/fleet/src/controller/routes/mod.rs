@@ -1,8 +1,8 @@
 //! The API of [`decant_api::controller`].
 
-mod insight;
 mod metrics;
 mod rollout;
+mod status;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use axum::response::Response;
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
 };
-use decant_api::events::News;
+use decant_api::events::EventKind;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
 use decant_http::routes::controller as route;
 use decant_http::{
@@ -36,9 +36,9 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// destination may not learn of the end for much longer.
 const FIGURES_TIMEOUT: Duration = Duration::from_secs(3);
 
-type Seat = watch::Receiver<Option<Arc<Leader>>>;
+type CurrentLeader = watch::Receiver<Option<Arc<Leader>>>;
 
-pub(super) fn router(seat: Seat, setup: Setup) -> Router {
+pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
     let routes = Router::new()
         .on(route::HOSTS, hosts)
         .on(route::HOST, host)
@@ -64,20 +64,23 @@ pub(super) fn router(seat: Seat, setup: Setup) -> Router {
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
         .merge(rollout::router())
-        .merge(insight::router(setup.clone()))
-        .with_state(seat)
+        .merge(status::router(setup.clone()))
+        .with_state(current_leader)
         .merge(revocation_routes(setup.identity.clone()));
-    audited(routes, move |command| setup.events.publish(News::Command(command)))
+    audited(routes, move |command| setup.events.publish(EventKind::Command(command)))
 }
 
-/// An operator is asking.
+/// An extractor that requires an operator's certificate.
 struct Operator;
 
-impl FromRequestParts<Seat> for Operator {
+impl FromRequestParts<CurrentLeader> for Operator {
     type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, ErrorResponse> {
-        let caller = Caller::from_request_parts(parts, seat).await?;
+    async fn from_request_parts(
+        parts: &mut Parts,
+        current_leader: &CurrentLeader,
+    ) -> Result<Self, ErrorResponse> {
+        let caller = Caller::from_request_parts(parts, current_leader).await?;
         caller.require(|principal| matches!(principal, Principal::Operator(_))).map(|()| Self)
     }
 }
@@ -86,19 +89,22 @@ impl FromRequestParts<Seat> for Operator {
 /// has caught up.
 struct Leading(Arc<Leader>);
 
-impl FromRequestParts<Seat> for Leading {
+impl FromRequestParts<CurrentLeader> for Leading {
     type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, seat: &Seat) -> Result<Self, ErrorResponse> {
-        Operator::from_request_parts(parts, seat).await?;
-        let leader = seat.borrow().clone();
+    async fn from_request_parts(
+        parts: &mut Parts,
+        current_leader: &CurrentLeader,
+    ) -> Result<Self, ErrorResponse> {
+        Operator::from_request_parts(parts, current_leader).await?;
+        let leader = current_leader.borrow().clone();
         let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
         if let Some(leader) = leader
             && leader.until(Duration::ZERO, caught_up).await.is_ok()
-            && !leader.tenure.certain_for().is_zero()
+            && !leader.leadership.certain_for().is_zero()
         {
             // A new leader may have learnt from the agents meanwhile that the caller is revoked.
-            return Operator::from_request_parts(parts, seat).await.map(|_| Self(leader));
+            return Operator::from_request_parts(parts, current_leader).await.map(|_| Self(leader));
         }
         let advice =
             "this controller does not lead; ask the others too, and check that etcd has a quorum";
@@ -138,11 +144,14 @@ async fn add_host(
     Json(request): Json<AddHost>,
 ) -> Reply<Host> {
     let address = request.address;
-    let link = leader.update(|fleet| {
+    let connection = leader.update(|fleet| {
         fleet.add_host(&name, request).map(|()| leader.connect(&name, address, false))
     })?;
     leader.saved().await?;
-    leader.over.run_until_cancelled(link.closed.run_until_cancelled(link.tried.wait())).await;
+    leader
+        .term_ended
+        .run_until_cancelled(connection.closed.run_until_cancelled(connection.tried.wait()))
+        .await;
     host(Leading(leader), Path(name)).await
 }
 
@@ -176,7 +185,7 @@ async fn vms(Leading(leader): Leading) -> Json<Vec<Vm>> {
 async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Reply<Vm> {
     let boot = leader.update(|fleet| fleet.start_vm(request))?;
     let vm = leader.boot(boot).await?;
-    // If the lead is lost first, the VM runs all the same, and the next leader enrols it.
+    // If the lead is lost first, the VM runs all the same, and the next leader registers it.
     let _ = leader.saved().await;
     Ok(Json(vm))
 }
@@ -239,7 +248,7 @@ async fn plan_move(
     Ok(Json(leader.read(|fleet| fleet.plan_move(&name, request.destination.as_deref()))?))
 }
 
-/// A move ends on one host's word, and its caller may ask for the next before the other's has come.
+/// A move ends at one host's report, so the next may be asked for before the other host's has come.
 /// After the timeout the request is judged as things stand.
 async fn wait_until_settled(leader: &Leader, vm: &str) {
     let settled = leader.until(Duration::ZERO, |fleet| (!fleet.is_settling(vm)).then_some(()));

@@ -9,7 +9,7 @@ use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_http::routes::controller as route;
 use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
 
-use super::{Leading, Seat, watch};
+use super::{CurrentLeader, Leading, watch};
 use crate::controller::leader::now_ms;
 use crate::rehearsal::forecast;
 use crate::state::{Error, Fleet};
@@ -18,7 +18,7 @@ use crate::state::{Error, Fleet};
 /// is rebuilt.
 const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);
 
-pub(super) fn router() -> Router<Seat> {
+pub(super) fn router() -> Router<CurrentLeader> {
     let pause = |fleet: &mut Fleet| fleet.pause_rollout("an operator paused it");
     Router::new()
         .on(route::ROLLOUT, status)

@@ -169,7 +169,7 @@ fn the_controller_is_as_its_document_says() {
         api.call("POST /v1/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
         api.finish(&[
             include_str!("../../../../fleet/src/controller/routes/mod.rs"),
-            include_str!("../../../../fleet/src/controller/routes/insight.rs"),
+            include_str!("../../../../fleet/src/controller/routes/status.rs"),
             include_str!("../../../../fleet/src/controller/routes/rollout.rs"),
         ]);
     });

@@ -6,9 +6,9 @@
 use decant_api::agent::{Delta, Report};
 use decant_api::{Migration, VmSpec, VmState};
 
-use super::Host;
+use super::HostRecord;
 
-/// The most VMs that a host may list, and that the roll keeps for it.
+/// The most VMs that a host may list, and that the registry keeps for it.
 pub(super) const MAX_VMS: usize = 1024;
 /// An agent keeps 512 migrations at most, and one more for each VM.
 const MAX_MIGRATIONS: usize = 2048;
@@ -23,7 +23,7 @@ const MAX_STREAMS: usize = 1024;
 
 /// What is wrong with a report, or with a VM in it.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Flaw {
+pub(super) enum ReportError {
     #[error("it lists more than {0} {1}")]
     TooMany(usize, &'static str),
     #[error("a name is longer than {MAX_NAME_BYTES} bytes, or has control characters")]
@@ -41,9 +41,14 @@ pub(super) enum Flaw {
 }
 
 /// Checks and trims what `host` has sent. `whole` says that it replaces the host's earlier reports.
-pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool, now_ms: u64) -> Result<(), Flaw> {
+pub(super) fn validate(
+    delta: &mut Delta,
+    host: &HostRecord,
+    whole: bool,
+    now_ms: u64,
+) -> Result<(), ReportError> {
     if host.quota.is_exceeded(now_ms) {
-        return Err(Flaw::TooFast);
+        return Err(ReportError::TooFast);
     }
     check_counts(delta, host, whole)?;
     let Report {
@@ -63,35 +68,36 @@ pub(super) fn vet(delta: &mut Delta, host: &Host, whole: bool, now_ms: u64) -> R
     for vm in vms {
         check_spec(&vm.spec)?;
         if vm.state == VmState::Unknown {
-            return Err(Flaw::UnknownState(vm.spec.name.clone()));
+            return Err(ReportError::UnknownState(vm.spec.name.clone()));
         }
         vm.reason.iter_mut().for_each(make_printable);
     }
-    migrations.iter_mut().try_for_each(|view| vet_migration(view, reporter))
+    migrations.iter_mut().try_for_each(|view| validate_migration(view, reporter))
 }
 
 /// Operators' VMs must pass this too, or their hosts could not report them.
-pub(super) fn check_spec(spec: &VmSpec) -> Result<(), Flaw> {
+pub(super) fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.group))?;
     if spec.memory_mib > MAX_MIB {
-        Err(Flaw::TooBig(spec.memory_mib))
+        Err(ReportError::TooBig(spec.memory_mib))
     } else if !spec.settings.is_null() && spec.settings.to_string().len() > MAX_SPEC_BYTES {
-        Err(Flaw::LongSpec(spec.name.clone()))
+        Err(ReportError::LongSpec(spec.name.clone()))
     } else {
         Ok(())
     }
 }
 
-/// Makes a host's words safe for logs, terminals and the store.
+/// Makes text from a host safe for logs, terminals and the store.
 pub(crate) fn make_printable(text: &mut String) {
     let blank = |it: char| if it.is_control() { ' ' } else { it };
     *text = text.chars().take(MAX_TEXT_CHARS).map(blank).collect();
 }
 
-fn check_counts(delta: &Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
+fn check_counts(delta: &Delta, host: &HostRecord, whole: bool) -> Result<(), ReportError> {
     let Delta { report, vms_gone, migrations_gone } = delta;
-    let check =
-        |count, most, what| if count > most { Err(Flaw::TooMany(most, what)) } else { Ok(()) };
+    let check = |count, most, what| {
+        if count > most { Err(ReportError::TooMany(most, what)) } else { Ok(()) }
+    };
     check(report.features.len().max(report.vmms.len()), MAX_ITEMS, "features or VMMs")?;
     check(report.vms.len().max(vms_gone.len()).max(report.memory_stats.len()), MAX_VMS, "VMs")?;
     check(report.migrations.len().max(migrations_gone.len()), MAX_MIGRATIONS, "migrations")?;
@@ -106,10 +112,10 @@ fn check_counts(delta: &Delta, host: &Host, whole: bool) -> Result<(), Flaw> {
     check(host.listed.len() + added.count(), MAX_MIGRATIONS, "migrations")
 }
 
-fn vet_migration(view: &mut Migration, reporter: &String) -> Result<(), Flaw> {
+fn validate_migration(view: &mut Migration, reporter: &String) -> Result<(), ReportError> {
     check_names([&view.vm, &view.source, &view.destination])?;
     if (view.source == *reporter) == (view.destination == *reporter) {
-        return Err(Flaw::NoParty(view.source.clone(), view.destination.clone()));
+        return Err(ReportError::NoParty(view.source.clone(), view.destination.clone()));
     }
     let message = view.failure.as_mut().map(|failure| &mut failure.message);
     let texts = message.into_iter().chain(&mut view.hindrance).chain(&mut view.figures.switchover);
@@ -120,7 +126,7 @@ fn vet_migration(view: &mut Migration, reporter: &String) -> Result<(), Flaw> {
     Ok(())
 }
 
-fn check_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Result<(), Flaw> {
+fn check_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Result<(), ReportError> {
     let is_bad = |name: &String| name.len() > MAX_NAME_BYTES || name.contains(char::is_control);
-    if names.into_iter().any(is_bad) { Err(Flaw::BadName) } else { Ok(()) }
+    if names.into_iter().any(is_bad) { Err(ReportError::BadName) } else { Ok(()) }
 }

@@ -1,4 +1,5 @@
-//! What ended moves teach the planner.
+//! Exponential backoff for VMs whose moves failed, and a cache of which hosts' stream features are
+//! compatible. The planner reads both.
 
 use std::collections::HashMap;
 
@@ -6,21 +7,21 @@ use decant_api::{FailureKind, Migration, VmSpec};
 
 use crate::planner::{Setback, Verdict};
 
-/// The first wait after trouble that may pass by itself. Each further failure doubles it.
-const SHORT_WAIT_MS: u64 = 500;
-/// The first wait after a failure that is likely to recur.
-const LONG_WAIT_MS: u64 = 60_000;
+/// The first backoff after a failure that may pass by itself. Each further failure doubles it.
+const SHORT_BACKOFF_MS: u64 = 500;
+/// The first backoff after a failure that is likely to recur.
+const LONG_BACKOFF_MS: u64 = 60_000;
 const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Default)]
-pub(super) struct Setbacks {
+pub(super) struct Backoff {
     by_vm: HashMap<String, Vec<Setback>>,
     /// The destinations that each VM was redirected from, since a move of it last completed.
     redirects: HashMap<String, Vec<String>>,
-    pub verdicts: Vec<Verdict>,
+    pub compatibility: Vec<Verdict>,
 }
 
-impl Setbacks {
+impl Backoff {
     pub fn of(&self, vm: &VmSpec) -> &[Setback] {
         self.by_vm.get(&vm.name).map_or(&[], Vec::as_slice)
     }
@@ -28,19 +29,21 @@ impl Setbacks {
     /// `from` and `to` are the features of the migration's hosts.
     pub fn learn(&mut self, ended: &Migration, from: &[String], to: &[String], now_ms: u64) {
         let Some(failure) = &ended.failure else {
-            self.forgive(&ended.vm);
-            return self.judge(from, to, None);
+            self.reset(&ended.vm);
+            return self.record_compatibility(from, to, None);
         };
         let here = Some(ended.destination.clone());
         let (destination, wait_ms) = match failure.kind {
             FailureKind::PeerLost | FailureKind::Host | FailureKind::GuestExited => {
-                (here, SHORT_WAIT_MS)
+                (here, SHORT_BACKOFF_MS)
             }
-            FailureKind::Incompatible if from != to && self.verdict(from, to).is_none() => {
-                return self.judge(from, to, Some(failure.message.clone()));
+            FailureKind::Incompatible
+                if from != to && self.find_compatibility(from, to).is_none() =>
+            {
+                return self.record_compatibility(from, to, Some(failure.message.clone()));
             }
-            FailureKind::Incompatible => (here, LONG_WAIT_MS),
-            FailureKind::NotConverging | FailureKind::Cancelled => (None, LONG_WAIT_MS),
+            FailureKind::Incompatible => (here, LONG_BACKOFF_MS),
+            FailureKind::NotConverging | FailureKind::Cancelled => (None, LONG_BACKOFF_MS),
         };
         let setbacks = self.by_vm.entry(ended.vm.clone()).or_default();
         let earlier = setbacks.iter().position(|setback| setback.destination == destination);
@@ -50,11 +53,11 @@ impl Setbacks {
             reason: failure.message.clone(),
             failures: earlier + 1,
             until_ms: now_ms + (wait_ms << earlier.min(MAX_DOUBLINGS)),
-            passing: earlier == 0 && wait_ms == SHORT_WAIT_MS,
+            passing: earlier == 0 && wait_ms == SHORT_BACKOFF_MS,
         });
     }
 
-    pub fn forgive(&mut self, vm: &str) {
+    pub fn reset(&mut self, vm: &str) {
         self.by_vm.remove(vm);
         self.redirects.remove(vm);
     }
@@ -68,17 +71,17 @@ impl Setbacks {
     }
 
     pub fn forget_refusals(&mut self) {
-        self.verdicts.retain(|verdict| verdict.refusal.is_none());
+        self.compatibility.retain(|entry| entry.refusal.is_none());
     }
 
-    fn verdict(&self, from: &[String], to: &[String]) -> Option<usize> {
-        self.verdicts.iter().position(|verdict| verdict.from == from && verdict.to == to)
+    fn find_compatibility(&self, from: &[String], to: &[String]) -> Option<usize> {
+        self.compatibility.iter().position(|entry| entry.from == from && entry.to == to)
     }
 
-    fn judge(&mut self, from: &[String], to: &[String], refusal: Option<String>) {
-        match self.verdict(from, to) {
-            Some(index) => self.verdicts[index].refusal = refusal,
-            None => self.verdicts.push(Verdict { from: from.into(), to: to.into(), refusal }),
+    fn record_compatibility(&mut self, from: &[String], to: &[String], refusal: Option<String>) {
+        match self.find_compatibility(from, to) {
+            Some(index) => self.compatibility[index].refusal = refusal,
+            None => self.compatibility.push(Verdict { from: from.into(), to: to.into(), refusal }),
         }
     }
 }

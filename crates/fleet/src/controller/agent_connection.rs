@@ -1,4 +1,4 @@
-//! The leader's line to one agent.
+//! The leader's connection to one agent: its stream of reports, and fencing tokens for commands.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -15,21 +15,21 @@ use super::leader::Leader;
 use super::revocations::CrlSync;
 
 /// An agent reports every second. After this long without a report, its host is unreachable.
-const SILENCE: Duration = Duration::from_secs(3);
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-pub(super) struct Link {
+pub(super) struct AgentConnection {
     host: String,
     pub address: SocketAddr,
     client: AgentClient,
     /// The agent's boot and clock, and when they were heard.
     clock: Mutex<Option<(String, u64, Instant)>>,
     /// The fleet knows all that the host did before this time on its clock. Zero while the host is
-    /// silent.
+    /// unreachable.
     known_us: watch::Sender<u64>,
-    /// Cancelled and replaced when the host is called silent, which ends the stream of its reports.
+    /// Cancelled and replaced when the host becomes unreachable, which ends its stream of reports.
     contact: Mutex<CancellationToken>,
     /// Set once the first try to reach the agent has worked or failed.
     pub tried: SetOnce<()>,
@@ -38,22 +38,22 @@ pub(super) struct Link {
 
 /// Why a host counts as unreachable.
 #[derive(Debug, thiserror::Error)]
-enum Silence {
+enum Unreachable {
     #[error(transparent)]
     Call(#[from] decant_http::Error),
-    #[error("no report came for {SILENCE:?}")]
+    #[error("no report came for {REPORT_TIMEOUT:?}")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
     #[error("it obeys a later controller")]
-    Outranked,
+    StaleTerm,
     #[error("it claims term {0}, which no controller can have had; restart its agent")]
     FalseTerm(u64),
     #[error("{0}")]
     Rejected(String),
 }
 
-impl Link {
+impl AgentConnection {
     pub fn new(host: &str, address: SocketAddr, identity: Option<&Identity>) -> Self {
         Self {
             host: host.into(),
@@ -67,9 +67,9 @@ impl Link {
         }
     }
 
-    /// A client for commands, once the agent has been heard. Any sooner, a fence would spoil
-    /// [`Self::check_store`].
-    pub fn commander(&self, leader: &Leader) -> Option<AgentClient> {
+    /// A client for commands, once the agent has reported. Any sooner, our fencing token would
+    /// overwrite the term that [`Self::check_store`] reads.
+    pub fn command_client(&self, leader: &Leader) -> Option<AgentClient> {
         let heard = self.clock.lock().is_some();
         heard.then(|| self.fenced(leader))
     }
@@ -80,68 +80,73 @@ impl Link {
         // early side.
         let (boot, until_us) = match &*self.clock.lock() {
             Some((boot, clock_us, heard)) => {
-                let ahead = heard.elapsed() + leader.tenure.certain_for();
+                let ahead = heard.elapsed() + leader.leadership.certain_for();
                 (boot.clone(), clock_us.saturating_add(ahead.as_micros() as u64))
             }
             None => (String::new(), 0),
         };
-        let (term, saves) = (leader.tenure.term(), leader.tenure.saves());
+        let (term, saves) = (leader.leadership.term(), leader.leadership.saves());
         self.client.fenced(&Fence { term, saves, boot, until_us })
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
     pub async fn follow(&self, leader: &Leader, mut store_unchecked: bool) {
-        let mut retry = FIRST_RETRY;
+        let mut backoff = MIN_BACKOFF;
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
                 // First, so that nothing is taken from a host or done for an operator that is revoked.
                 let mut crl_sync =
                     CrlSync::new(&self.host, &self.client, leader.setup.identity.as_ref());
-                timeout(SILENCE, crl_sync.run()).await??;
+                timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
                 if store_unchecked {
                     self.check_store(leader).await?;
                     store_unchecked = false;
                 }
-                let mut deltas = timeout(SILENCE, self.fenced(leader).deltas()).await??;
+                let mut deltas = timeout(REPORT_TIMEOUT, self.fenced(leader).deltas()).await??;
                 let mut whole = true;
                 loop {
-                    self.deliver(leader, &contact, timeout(SILENCE, deltas.next()).await??, whole)?;
-                    timeout(SILENCE, crl_sync.run()).await??;
+                    self.deliver(
+                        leader,
+                        &contact,
+                        timeout(REPORT_TIMEOUT, deltas.next()).await??,
+                        whole,
+                    )?;
+                    timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
                     whole = false;
-                    retry = FIRST_RETRY;
+                    backoff = MIN_BACKOFF;
                     // The next report may always be there already.
                     tokio::task::yield_now().await;
                 }
             };
             if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await {
-                self.lose(leader, &contact, cause);
+                self.mark_unreachable(leader, &contact, cause);
             }
-            tokio::time::sleep(retry).await;
-            retry = SLOWEST_RETRY.min(retry * 2);
+            tokio::time::sleep(backoff).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
 
-    /// Ends the term if the agent knows more than the store. It asks without a fence, which would
-    /// replace the answer.
-    async fn check_store(&self, leader: &Leader) -> Result<(), Silence> {
-        let stamp = timeout(SILENCE, self.client.stamp()).await??;
-        if leader.tenure.is_behind(&stamp) {
-            self.outrank(leader, stamp.term)?;
-            // While a host is neither heard nor silent, a new leader plans nothing and answers
-            // nobody.
+    /// Ends the term if the agent has seen a later revision than the store has. The request carries
+    /// no fencing token, since that would overwrite what the agent has seen.
+    async fn check_store(&self, leader: &Leader) -> Result<(), Unreachable> {
+        let stamp = timeout(REPORT_TIMEOUT, self.client.stamp()).await??;
+        if leader.leadership.is_behind(&stamp) {
+            self.report_stale_term(leader, stamp.term)?;
+            // While a host has neither reported nor failed to, a new leader plans nothing and
+            // answers nobody.
             std::future::pending().await
         }
         Ok(())
     }
 
-    /// Ends the leader's term on the agent's word, unless that cannot be true.
-    fn outrank(&self, leader: &Leader, term: u64) -> Result<(), Silence> {
-        let limit = counter_limit(leader.steady_ms()).max(leader.tenure.term());
-        if term > limit || leader.outranked_by.contains(&self.host) {
-            return Err(Silence::FalseTerm(term));
+    /// Ends the leader's term because the agent has seen `term`, unless that claim is implausible.
+    fn report_stale_term(&self, leader: &Leader, term: u64) -> Result<(), Unreachable> {
+        let limit = counter_limit(leader.steady_ms()).max(leader.leadership.term());
+        if term > limit || leader.stale_term_reporters.contains(&self.host) {
+            return Err(Unreachable::FalseTerm(term));
         }
-        let _ = leader.outranked.set((term, self.host.clone()));
+        let _ = leader.stale_term.set((term, self.host.clone()));
         Ok(())
     }
 
@@ -150,13 +155,14 @@ impl Link {
     pub async fn refresh(&self, leader: &Leader) {
         let contact = self.contact.lock().clone();
         let catching_up = async {
-            let now_us = timeout(SILENCE, self.client.stamp()).await??.clock_us;
+            let now_us = timeout(REPORT_TIMEOUT, self.client.stamp()).await??.clock_us;
             let mut known_us = self.known_us.subscribe();
-            let _ = timeout(SILENCE, known_us.wait_for(|&known_us| known_us >= now_us)).await?;
+            let _ =
+                timeout(REPORT_TIMEOUT, known_us.wait_for(|&known_us| known_us >= now_us)).await?;
             Ok(())
         };
         if let Some(Err(cause)) = contact.run_until_cancelled(catching_up).await {
-            self.lose(leader, &contact, cause);
+            self.mark_unreachable(leader, &contact, cause);
         }
     }
 
@@ -166,16 +172,16 @@ impl Link {
         contact: &CancellationToken,
         delta: Delta,
         whole: bool,
-    ) -> Result<(), Silence> {
+    ) -> Result<(), Unreachable> {
         let report = &delta.report;
         let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
         if let Some(other) = named.find(|&name| *name != self.host) {
-            return Err(Silence::Impostor(other.chars().take(253).collect()));
+            return Err(Unreachable::Impostor(other.chars().take(253).collect()));
         }
         let stamp = report.stamp;
-        if stamp.term > leader.tenure.term() {
-            self.outrank(leader, stamp.term)?;
-            return Err(Silence::Outranked);
+        if stamp.term > leader.leadership.term() {
+            self.report_stale_term(leader, stamp.term)?;
+            return Err(Unreachable::StaleTerm);
         }
         *self.clock.lock() = Some((report.boot.clone(), stamp.clock_us, Instant::now()));
         leader.update(|fleet| {
@@ -185,8 +191,8 @@ impl Link {
                 } else {
                     fleet.handle_delta(delta)
                 }
-                if let Some(cause) = fleet.silence(&self.host) {
-                    return Err(Silence::Rejected(cause.into()));
+                if let Some(cause) = fleet.unreachable_reason(&self.host) {
+                    return Err(Unreachable::Rejected(cause.into()));
                 }
                 self.known_us.send_replace(stamp.clock_us);
             }
@@ -196,7 +202,7 @@ impl Link {
         Ok(())
     }
 
-    fn lose(&self, leader: &Leader, contact: &CancellationToken, cause: Silence) {
+    fn mark_unreachable(&self, leader: &Leader, contact: &CancellationToken, cause: Unreachable) {
         leader.update(|fleet| {
             if contact.is_cancelled() {
                 return;
@@ -207,7 +213,7 @@ impl Link {
             }
             std::mem::take(&mut *self.contact.lock()).cancel();
             self.known_us.send_replace(0);
-            fleet.handle_silence(&self.host, cause);
+            fleet.handle_unreachable(&self.host, cause);
         });
         let _ = self.tried.set(());
     }

@@ -1,4 +1,4 @@
-//! The routes that only tell: overview, events, metrics, the API's own description and the web
+//! The read-only routes: overview, events, metrics, the API's own description and the web
 //! page.
 
 use axum::Router;
@@ -13,7 +13,7 @@ use decant_http::routes::{METRICS, OPENAPI, controller as route};
 use decant_http::{Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, lines};
 use futures_util::StreamExt;
 
-use super::{Leading, Operator, Seat, metrics};
+use super::{CurrentLeader, Leading, Operator, metrics};
 use crate::controller::Setup;
 use crate::controller::leader::now_ms;
 
@@ -36,9 +36,9 @@ const PAGE: [(&str, &str, &str); 7] = [
 /// The browser itself refuses outside assets, and any script that a host's name might smuggle in.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-pub(super) fn router(setup: Setup) -> Router<Seat> {
+pub(super) fn router(setup: Setup) -> Router<CurrentLeader> {
     let api = Router::new()
-        .on(METRICS, move |caller, seat| scrape(caller, seat, setup.clone()))
+        .on(METRICS, move |caller, current_leader| scrape(caller, current_leader, setup.clone()))
         .on(OPENAPI, async |_: Operator| Json(route::openapi()))
         .on(route::OVERVIEW, overview)
         .on(route::EVENTS, list_events)
@@ -54,12 +54,13 @@ pub(super) fn router(setup: Setup) -> Router<Seat> {
 /// A controller that does not lead answers too, so that `up` means that it is alive.
 async fn scrape(
     caller: Caller,
-    State(seat): State<Seat>,
+    State(current_leader): State<CurrentLeader>,
     setup: Setup,
 ) -> Result<Scrape, ErrorResponse> {
     let scrape = Scrape::begin(&caller, setup.identity.as_ref())?;
     scrape.add(&setup.events.migrations_ended);
-    let leader = seat.borrow().clone().filter(|it| !it.tenure.certain_for().is_zero());
+    let leader =
+        current_leader.borrow().clone().filter(|it| !it.leadership.certain_for().is_zero());
     let view = leader.and_then(|leader| {
         leader.read(|fleet| {
             fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_states()))
@@ -82,10 +83,10 @@ async fn list_events(Leading(leader): Leading) -> Json<Vec<Event>> {
 }
 
 async fn watch_events(Leading(leader): Leading) -> Response {
-    lines(leader.setup.events.watch().take_until(leader.over.clone().cancelled_owned()))
+    lines(leader.setup.events.watch().take_until(leader.term_ended.clone().cancelled_owned()))
 }
 
 async fn samples(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Vec<Sample>> {
     leader.read(|fleet| fleet.migration(id))?;
-    Ok(Json(leader.chronicle.lock().samples(id).to_vec()))
+    Ok(Json(leader.event_recorder.lock().samples(id).to_vec()))
 }

@@ -1,17 +1,17 @@
-//! Turns a series of looks at a [`Fleet`] into news, and into a plot of each migration.
+//! Polls a [`Fleet`] and diffs its state, to make events and a time series for each migration.
 //!
-//! It only reads, so no decision depends on it, and the fleet need not remember to tell it
+//! The recorder only reads, so no decision depends on it, and the fleet need not remember to tell it
 //! anything.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use decant_api::events::News;
+use decant_api::events::EventKind;
 use decant_api::overview::{Condition, Sample, VmSummary};
 use decant_api::rollout::State;
 use decant_api::{Migration, MigrationId, Phase};
 
 use super::Fleet;
-use super::moves::Move;
+use super::moves::MoveRecord;
 use super::overview::summarise_vm;
 
 /// How many ended migrations keep their plots.
@@ -19,21 +19,21 @@ const PLOTS: usize = 1000;
 /// At this many samples, a plot is thinned out by half.
 const MAX_SAMPLES: usize = 400;
 
-/// What has been told so far.
+/// The state as of the last poll.
 #[derive(Debug, Default)]
-pub struct Chronicle {
+pub struct EventRecorder {
     hosts: HashMap<String, Condition>,
     troubled_vms: Vec<VmSummary>,
     rollout: Option<State>,
     /// How many migrations the fleet had heard of.
     migrations: u64,
-    followed: BTreeMap<MigrationId, Story>,
+    followed: BTreeMap<MigrationId, TrackedMigration>,
     ended: VecDeque<(MigrationId, Plot)>,
 }
 
 #[derive(Debug, Default)]
-struct Story {
-    told: Option<Phase>,
+struct TrackedMigration {
+    published: Option<Phase>,
     plot: Plot,
 }
 
@@ -46,75 +46,76 @@ struct Plot {
     samples: Vec<Sample>,
 }
 
-impl Chronicle {
-    /// What has changed since the last look.
-    pub fn look(&mut self, fleet: &Fleet) -> Vec<News> {
-        let mut news = Vec::new();
+impl EventRecorder {
+    /// The events since the last poll.
+    pub fn poll(&mut self, fleet: &Fleet) -> Vec<EventKind> {
+        let mut events = Vec::new();
         if fleet.has_caught_up() {
-            self.look_at_migrations(fleet, &mut news);
-            self.look_at_vms(fleet, &mut news);
-            self.look_at_hosts(fleet, &mut news);
+            self.diff_migrations(fleet, &mut events);
+            self.diff_vms(fleet, &mut events);
+            self.diff_hosts(fleet, &mut events);
             let state = fleet.rollout().ok().map(|rollout| rollout.state);
             if state != self.rollout {
-                news.extend(state.clone().map(News::Rollout));
+                events.extend(state.clone().map(EventKind::Rollout));
                 self.rollout = state;
             }
         }
-        news
+        events
     }
 
     /// The plot of a migration. It is empty unless the migration was seen under way.
     pub fn samples(&self, id: MigrationId) -> &[Sample] {
         let ended = || self.ended.iter().find(|(other, _)| *other == id).map(|(_, plot)| plot);
-        let plot = self.followed.get(&id).map(|story| &story.plot).or_else(ended);
+        let plot = self.followed.get(&id).map(|tracked| &tracked.plot).or_else(ended);
         plot.map_or(&[], |plot| &plot.samples)
     }
 
-    fn look_at_hosts(&mut self, fleet: &Fleet, news: &mut Vec<News>) {
+    fn diff_hosts(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
         let before = std::mem::take(&mut self.hosts);
         for host in fleet.host_summaries() {
             self.hosts.insert(host.host.clone(), host.condition);
             if host.condition != *before.get(&host.host).unwrap_or(&Condition::InService) {
-                news.push(News::Host(host));
+                events.push(EventKind::Host(host));
             }
         }
     }
 
-    fn look_at_vms(&mut self, fleet: &Fleet, news: &mut Vec<News>) {
+    fn diff_vms(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
         let before = std::mem::replace(&mut self.troubled_vms, fleet.troubled_vms());
         let now = &self.troubled_vms;
         if before == *now {
             return;
         }
-        news.extend(now.iter().filter(|vm| !before.contains(vm)).cloned().map(News::Vm));
+        events.extend(now.iter().filter(|vm| !before.contains(vm)).cloned().map(EventKind::Vm));
         let lists = |list: &[VmSummary], name: &str| list.iter().any(|it| it.vm == name);
         let recovered = fleet.best_copies(|name| lists(&before, name) && !lists(now, name));
-        news.extend(recovered.iter().map(|vm| News::Vm(summarise_vm(vm))));
+        events.extend(recovered.iter().map(|vm| EventKind::Vm(summarise_vm(vm))));
     }
 
-    fn look_at_migrations(&mut self, fleet: &Fleet, news: &mut Vec<News>) {
+    fn diff_migrations(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
         let known = std::mem::replace(&mut self.migrations, fleet.moves.count());
         if known < self.migrations {
-            let new = fleet.moves.witnessed_after(known);
-            self.followed.extend(new.map(|record| (record.attempt.id, Story::default())));
+            let new = fleet.moves.started_after(known);
+            self.followed
+                .extend(new.map(|record| (record.attempt.id, TrackedMigration::default())));
         }
-        let finished = self.followed.extract_if(.., |&id, story| {
-            fleet.moves.get(id).is_none_or(|record| story.follow(fleet, record, news))
+        let finished = self.followed.extract_if(.., |&id, tracked| {
+            fleet.moves.get(id).is_none_or(|record| tracked.follow(fleet, record, events))
         });
-        for (id, story) in finished {
-            self.ended.push_front((id, story.plot));
+        for (id, tracked) in finished {
+            self.ended.push_front((id, tracked.plot));
         }
         self.ended.truncate(PLOTS);
     }
 }
 
-impl Story {
-    /// Says whether the story is over.
-    fn follow(&mut self, fleet: &Fleet, record: &Move, news: &mut Vec<News>) -> bool {
-        let phase = record.outcome(|host| fleet.answers(host)).0;
-        if self.told.is_none_or(|told| told != phase && !told.is_over()) {
-            self.told = Some(phase);
-            news.push(News::Migration(fleet.merged(record).into()));
+impl TrackedMigration {
+    /// Adds an event if the phase has changed, and a sample. Returns whether the migration is over.
+    fn follow(&mut self, fleet: &Fleet, record: &MoveRecord, events: &mut Vec<EventKind>) -> bool {
+        let phase = record.outcome(|host| fleet.is_reachable(host)).0;
+        if self.published.is_none_or(|published| published != phase && !published.is_over()) {
+            self.published = Some(phase);
+            events.push(EventKind::Migration(fleet.merged(record).into()));
         }
         let host = fleet.hosts.get(&record.attempt.source).filter(|host| host.reachable);
         let latest = record.source.as_ref().zip(host.and_then(|host| host.report.as_ref()));
@@ -122,7 +123,8 @@ impl Story {
             self.plot.add(report.stamp.clock_us, view);
         }
         // The destination may report the end first, and the plot's last point is the source's.
-        self.told.is_some_and(Phase::is_over) && latest.is_none_or(|(view, _)| view.phase.is_over())
+        self.published.is_some_and(Phase::is_over)
+            && latest.is_none_or(|(view, _)| view.phase.is_over())
     }
 }
 
