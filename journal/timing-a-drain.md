@@ -7,7 +7,7 @@ It knew no path's rate and no guest's dirty rate, and the first drain of a fresh
 
 ## How to learn a path's rate
 
-The figures are from the rehearsal (`rehearsal/drain_tests.rs`): the real state machine, over a fluid model of the links. The last four columns each have 42 to 50 drawn fleets, and give the mean and the worst of
+The figures are from the fleet's simulator (`simulator/drain_tests.rs`): the real state machine, over a fluid model of the links. The last four columns each have 42 to 50 drawn fleets, and give the mean and the worst of
 the drain's time over a lower bound that is loose where room is tight. The first three give the time over the wire's. The rows are one planner with parts switched off, so no loser was committed.
 
 | | `host-uneven` | one huge VM | a path turns slow | roomy | tight | many destinations | three VMs |

@@ -3,12 +3,12 @@
 //! - [`planner`] is a pure function that says which VM goes where.
 //! - [`state`] is a state machine round it, without I/O: reports and requests go in, orders come
 //!   out.
-//! - [`rehearsal`] runs that against a model of the hosts, for dry runs.
+//! - [`simulator`] runs that against a model of the hosts, for dry runs.
 //! - [`store`] keeps what operators asked for.
 //! - [`controller`] connects those to agents and operators.
 
 pub mod controller;
 pub mod planner;
-pub mod rehearsal;
+pub mod simulator;
 pub mod state;
 pub mod store;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use decant_api::VmState;
 use decant_api::rollout::{Stage, StartRollout, State};
-use decant_fleet::rehearsal::Rehearsal;
+use decant_fleet::simulator::FleetSimulator;
 use decant_fleet::state::Order;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -77,7 +77,7 @@ enum Event {
 }
 
 struct Night {
-    rehearsal: Rehearsal<'static>,
+    simulator: FleetSimulator<'static>,
     hosts: Vec<String>,
     random: Generator,
     agenda: BTreeMap<u64, Vec<(String, Event)>>,
@@ -95,7 +95,7 @@ pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Inva
     let (mut random, link_rate) = (generator([seed]), LINK_RATE * link_share);
     let machines = draw::machines(hosts, &mut random);
     let mut night = Night {
-        rehearsal: model::stage(&machines, link_rate),
+        simulator: model::stage(&machines, link_rate),
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),
         random,
         agenda: BTreeMap::new(),
@@ -106,7 +106,7 @@ pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Inva
             ..Report::default()
         },
     };
-    night.rehearsal.fleet.start_rollout(StartRollout::default(), 0).map_err(Invalid::new)?;
+    night.simulator.fleet.start_rollout(StartRollout::default(), 0).map_err(Invalid::new)?;
     while night.goes_on() {
         night.tick();
     }
@@ -115,12 +115,12 @@ pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Inva
 
 impl Night {
     fn goes_on(&self) -> bool {
-        let running = self.rehearsal.fleet.rollout_state() == Some(&State::Running);
-        running && (self.rehearsal.now_ms() as f64) < GIVE_UP_HOURS * HOUR_MS
+        let running = self.simulator.fleet.rollout_state() == Some(&State::Running);
+        running && (self.simulator.now_ms() as f64) < GIVE_UP_HOURS * HOUR_MS
     }
 
     fn tick(&mut self) {
-        let now_ms = self.rehearsal.now_ms();
+        let now_ms = self.simulator.now_ms();
         let later = self.agenda.split_off(&(now_ms + 1));
         for (host, event) in std::mem::replace(&mut self.agenda, later).into_values().flatten() {
             self.happen(&host, event);
@@ -129,32 +129,32 @@ impl Night {
         if self.random.random_bool(chance.min(1.0)) {
             self.blip();
         }
-        for order in self.rehearsal.tick(TICK_MS) {
+        for order in self.simulator.tick(TICK_MS) {
             match order {
                 Order::Move(_) => self.moves += 1,
                 Order::Patch { host } => self.patch(host),
                 Order::Repair { .. } => {}
             }
         }
-        self.report.most_out = self.report.most_out.max(self.rehearsal.fleet.hosts_out());
+        self.report.most_out = self.report.most_out.max(self.simulator.fleet.hosts_out());
         if now_ms.is_multiple_of(ACCOUNTING_MS) {
             let is_overdue =
                 |host: &str| self.switched_off.get(host).is_some_and(|off| now_ms > off + PATCH_MS);
             let hours = ACCOUNTING_MS as f64 / HOUR_MS;
-            self.report.spare_hours.add(hours, &self.rehearsal, draw::CAPACITY_MIB, is_overdue);
+            self.report.spare_hours.add(hours, &self.simulator, draw::CAPACITY_MIB, is_overdue);
         }
     }
 
     fn happen(&mut self, host: &str, event: Event) {
         match event {
-            Event::PrecopiesFail => self.rehearsal.break_precopies(host),
+            Event::PrecopiesFail => self.simulator.break_precopies(host),
             Event::LinkReturns => {
-                self.rehearsal.set_reachable(host, !self.switched_off.contains_key(host))
+                self.simulator.set_reachable(host, !self.switched_off.contains_key(host))
             }
             Event::Boots => {
                 self.switched_off.remove(host);
-                self.rehearsal.set_reachable(host, true);
-                self.rehearsal.fleet.patch_done(host).expect("it is back within the timeout");
+                self.simulator.set_reachable(host, true);
+                self.simulator.fleet.patch_done(host).expect("it is back within the timeout");
             }
         }
     }
@@ -162,7 +162,7 @@ impl Night {
     fn blip(&mut self) {
         let host = self.hosts.choose(&mut self.random).expect("there are hosts").clone();
         let length_ms = self.random.random_range(TICK_MS..=LONGEST_BLIP_MS);
-        self.rehearsal.set_reachable(&host, false);
+        self.simulator.set_reachable(&host, false);
         if length_ms > PRECOPY_PATIENCE_MS {
             self.schedule(PRECOPY_PATIENCE_MS, &host, Event::PrecopiesFail);
         }
@@ -172,38 +172,38 @@ impl Night {
 
     /// Takes the controller at its word: whatever is still on the host dies.
     fn patch(&mut self, host: String) {
-        self.rehearsal.power_off(&host);
+        self.simulator.power_off(&host);
         if !self.random.random_bool(NEVER_RETURNS) {
             self.schedule(PATCH_MS, &host, Event::Boots);
         }
-        self.switched_off.insert(host, self.rehearsal.now_ms());
+        self.switched_off.insert(host, self.simulator.now_ms());
     }
 
     fn schedule(&mut self, in_ms: u64, host: &str, event: Event) {
-        self.agenda.entry(self.rehearsal.now_ms() + in_ms).or_default().push((host.into(), event));
+        self.agenda.entry(self.simulator.now_ms() + in_ms).or_default().push((host.into(), event));
     }
 
     fn finish(self, vms: usize) -> Report {
-        let rollout = self.rehearsal.fleet.rollout().expect("it was started");
+        let rollout = self.simulator.fleet.rollout().expect("it was started");
         let count = |wanted: fn(&Stage) -> bool| {
             rollout.hosts.iter().filter(|it| wanted(&it.stage)).count()
         };
         let mut copies = BTreeMap::<_, usize>::new();
         let runs = |state| matches!(state, VmState::Running | VmState::Leaving);
-        for copy in self.rehearsal.copies().filter(|copy| runs(copy.state)) {
+        for copy in self.simulator.copies().filter(|copy| runs(copy.state)) {
             *copies.entry(&copy.spec.name).or_default() += 1;
         }
         let vms_lost = vms - copies.values().filter(|&&count| count == 1).count();
         Report {
             ok: rollout.state == State::Finished && vms_lost == 0,
             simulation: true,
-            hours: self.rehearsal.now_ms() as f64 / HOUR_MS,
+            hours: self.simulator.now_ms() as f64 / HOUR_MS,
             moves_per_vm: self.moves as f64 / vms as f64,
             vms_lost,
             hosts_patched: count(|stage| *stage == Stage::Patched),
             hosts_failed: count(|stage| matches!(stage, Stage::Failed { .. })),
             slowest_step_ms: self
-                .rehearsal
+                .simulator
                 .slowest_step()
                 .div_duration_f64(Duration::from_millis(1)),
             ..self.report

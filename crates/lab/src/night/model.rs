@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use decant_api::agent::{MemoryStats, Report};
 use decant_api::controller::Drain;
 use decant_api::{Vm, VmSpec, VmState};
-use decant_fleet::rehearsal::{Rehearsal, Work};
+use decant_fleet::simulator::{FleetSimulator, Work};
 use decant_fleet::state::{HostIntent, Intent};
 use decant_memory::PAGE_BYTES;
 
@@ -99,7 +99,7 @@ fn writers(group: &Group, guest_pages: u64) -> Vec<Writer> {
     bands.into_iter().map(writer).collect()
 }
 
-/// A host for a rehearsal: its name, its capacity and its VMs.
+/// A host for the simulator: its name, its capacity and its VMs.
 pub struct Machine {
     pub name: String,
     pub capacity_mib: u64,
@@ -108,13 +108,13 @@ pub struct Machine {
 }
 
 /// A real controller before these hosts, whose links carry `link_rate` bytes a second.
-pub fn stage(machines: &[Machine], link_rate: f64) -> Rehearsal<'static> {
+pub fn stage(machines: &[Machine], link_rate: f64) -> FleetSimulator<'static> {
     let nowhere = HostIntent::new(([0, 0, 0, 0], 0).into(), None);
     let hosts = machines.iter().map(|machine| (machine.name.clone(), nowhere.clone())).collect();
     let vms = machines.iter().flat_map(|machine| &machine.vms);
     let loads: HashMap<_, _> = vms.map(|(name, _, load)| (name.clone(), load.clone())).collect();
     let reports = machines.iter().map(Machine::report).collect();
-    Rehearsal::new(
+    FleetSimulator::new(
         Intent { hosts, ..Intent::default() },
         reports,
         link_rate as u64,
@@ -152,20 +152,20 @@ pub fn predict(fleet: &Fleet) -> Result<Seconds, Invalid> {
             .map(|vm| (vm.name.clone(), vm.guest.memory_mib, Load::of(&vm.guest)))
             .collect(),
     });
-    let mut rehearsal = stage(&machines.collect::<Vec<_>>(), LINK_RATE);
+    let mut simulator = stage(&machines.collect::<Vec<_>>(), LINK_RATE);
     for host in &fleet.hosts {
-        rehearsal.set_link_rate(&host.name, (host.link_gbit * 1e9 / 8.0) as u64);
+        simulator.set_link_rate(&host.name, (host.link_gbit * 1e9 / 8.0) as u64);
     }
     for host in &fleet.drain {
-        rehearsal.fleet.drain(host).map_err(Invalid::new)?;
+        simulator.fleet.drain(host).map_err(Invalid::new)?;
     }
     loop {
-        rehearsal.tick(1);
+        simulator.tick(1);
         let drains: Vec<_> =
-            rehearsal.fleet.hosts().into_iter().filter_map(|host| host.drain).collect();
+            simulator.fleet.hosts().into_iter().filter_map(|host| host.drain).collect();
         if drains.iter().all(|drain| *drain == Drain::Drained) {
-            return Ok(rehearsal.now_ms() as f64 / 1e3);
-        } else if !drains.contains(&Drain::Draining) && !rehearsal.is_moving() {
+            return Ok(simulator.now_ms() as f64 / 1e3);
+        } else if !drains.contains(&Drain::Draining) && !simulator.is_moving() {
             return Err(Invalid::new("this drain is blocked"));
         }
     }

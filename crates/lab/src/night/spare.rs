@@ -8,7 +8,7 @@ use std::fmt;
 
 use decant_api::VmState;
 use decant_api::rollout::Stage;
-use decant_fleet::rehearsal::Rehearsal;
+use decant_fleet::simulator::FleetSimulator;
 use serde::Serialize;
 
 /// The hours of a night, by where the spare capacity was.
@@ -33,18 +33,18 @@ impl SpareHours {
     pub(super) fn add(
         &mut self,
         hours: f64,
-        rehearsal: &Rehearsal,
+        simulator: &FleetSimulator,
         capacity_mib: u64,
         is_overdue: impl Fn(&str) -> bool,
     ) {
         let (mut used_mib, mut moving_mib) = (HashMap::<_, u64>::new(), 0);
-        for copy in rehearsal.copies() {
+        for copy in simulator.copies() {
             *used_mib.entry(&copy.host).or_default() += copy.spec.memory_mib;
             if matches!(copy.state, VmState::Incoming | VmState::Arriving) {
                 moving_mib += copy.spec.memory_mib;
             }
         }
-        let hosts = rehearsal.fleet.rollout().expect("it was started").hosts;
+        let hosts = simulator.fleet.rollout().expect("it was started").hosts;
         let spare_mib =
             capacity_mib * hosts.len() as u64 + moving_mib - used_mib.values().sum::<u64>();
         let share = |mib: u64| hours * mib as f64 / spare_mib as f64;

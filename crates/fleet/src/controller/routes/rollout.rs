@@ -11,7 +11,7 @@ use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
 
 use super::{CurrentLeader, Leading, watch};
 use crate::controller::leader::now_ms;
-use crate::rehearsal::forecast;
+use crate::simulator::forecast;
 use crate::state::{Error, Fleet};
 
 /// A rollout's view covers every host, and every host reports. So the more hosts, the less often it

@@ -7,7 +7,7 @@ use decant_api::controller::AddHost;
 use decant_api::overview::{Condition, Overview};
 use decant_api::rollout::{Policy, StartRollout};
 use decant_api::{Goals, Vm, VmSpec, VmState};
-use decant_fleet::rehearsal::{Rehearsal, Work};
+use decant_fleet::simulator::{FleetSimulator, Work};
 use decant_fleet::state::{HostIntent, Intent, Order};
 use decant_lab::testbed::Testbed;
 use decant_lab::{clock, run};
@@ -116,7 +116,7 @@ fn simulated_night() -> Overview {
     };
     let intent = Intent { hosts: names().map(intent).collect(), ..Intent::default() };
     let work = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
-    let mut night = Rehearsal::new(intent, names().map(report).collect(), 3_125_000_000, work);
+    let mut night = FleetSimulator::new(intent, names().map(report).collect(), 3_125_000_000, work);
     let policy =
         Policy { max_out: Some(36), window_ms: Some(300 * MINUTE_MS), ..Policy::default() };
     night.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();

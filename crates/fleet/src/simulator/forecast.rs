@@ -1,4 +1,4 @@
-//! A dry run.
+//! A rollout's dry run.
 
 use std::collections::VecDeque;
 
@@ -6,14 +6,14 @@ use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
 use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
 
-use super::{Rehearsal, Work};
+use super::{FleetSimulator, Work};
 use crate::state::{Error, Intent, Order};
 
 /// A tick is about this fraction of one host's turn, which bounds both the error and the number of
 /// plans.
 const TICKS_PER_TURN: u64 = 200;
 
-/// Rehearses a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
+/// Simulates a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
 pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
     let DryRun { mut rollout, link_rate, patch_ms } = request;
     if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms {
@@ -27,24 +27,24 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
     rollout.policy.patch_timeout_ms = u64::MAX;
 
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
-    let mut rehearsal = Rehearsal::new(intent, reports, link_rate, once);
-    rehearsal.fleet.start_rollout(rollout, 0)?;
-    play(rehearsal, tick_ms, patch_ms)
+    let mut simulator = FleetSimulator::new(intent, reports, link_rate, once);
+    simulator.fleet.start_rollout(rollout, 0)?;
+    play(simulator, tick_ms, patch_ms)
 }
 
 /// Patches each host that is handed over, until nothing is left to happen.
-fn play(mut rehearsal: Rehearsal, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
+fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
     let mut patching: VecDeque<Turn> = VecDeque::new();
     loop {
-        let now_ms = rehearsal.now_ms();
+        let now_ms = simulator.now_ms();
         while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
-            rehearsal.set_reachable(&turn.host, true);
-            rehearsal.fleet.patch_done(&turn.host)?;
+            simulator.set_reachable(&turn.host, true);
+            simulator.fleet.patch_done(&turn.host)?;
             forecast.duration_ms = turn.back_ms;
             forecast.turns.push(turn);
         }
-        for order in rehearsal.tick(tick_ms) {
+        for order in simulator.tick(tick_ms) {
             match order {
                 Order::Move(outgoing) => {
                     let Attempt { vm, source, destination, .. } = outgoing.attempt;
@@ -56,17 +56,17 @@ fn play(mut rehearsal: Rehearsal, tick_ms: u64, patch_ms: u64) -> Result<Forecas
                     });
                 }
                 Order::Patch { host } => {
-                    rehearsal.power_off(&host);
+                    simulator.power_off(&host);
                     let back_ms = now_ms.saturating_add(patch_ms);
                     patching.push_back(Turn { host, drained_ms: now_ms, back_ms });
                 }
                 Order::Repair { .. } => {}
             }
         }
-        let out = rehearsal.fleet.hosts_out();
+        let out = simulator.fleet.hosts_out();
         forecast.most_out = forecast.most_out.max(out);
-        if out == 0 && !rehearsal.is_moving() && !rehearsal.fleet.needs_step() {
-            forecast.blocked = rehearsal.fleet.rollout()?.hosts;
+        if out == 0 && !simulator.is_moving() && !simulator.fleet.needs_step() {
+            forecast.blocked = simulator.fleet.rollout()?.hosts;
             forecast.blocked.retain(|member| member.stage != Stage::Patched);
             return Ok(forecast);
         }

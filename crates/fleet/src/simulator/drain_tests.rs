@@ -42,7 +42,7 @@ fn work(stats: MemoryStats, rate: u64) -> Work {
 
 /// The drain of a source with VMs `vm0`, `vm1` and so on, to hosts `h0`, `h1` and so on.
 struct Trial {
-    rehearsal: Rehearsal<'static>,
+    rehearsal: FleetSimulator<'static>,
     /// The time that the source's link needs for every page once.
     wire_s: f64,
     moves: usize,
@@ -74,7 +74,7 @@ impl Trial {
         let hosts = reports.iter().map(|it| (it.host.clone(), nowhere.clone())).collect();
         let intent = Intent { hosts, ..Intent::default() };
         let model = move |vm: &VmSpec, rate| work(stats[&vm.name], rate);
-        let mut rehearsal = Rehearsal::new(intent, reports, rate(source_gbit), model);
+        let mut rehearsal = FleetSimulator::new(intent, reports, rate(source_gbit), model);
         for (index, destination) in destinations.iter().enumerate() {
             rehearsal.set_link_rate(&format!("h{index}"), rate(destination.1));
         }

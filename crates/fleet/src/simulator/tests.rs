@@ -35,19 +35,19 @@ fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
     (intent, reports)
 }
 
-fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> Rehearsal<'static> {
+fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> FleetSimulator<'static> {
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
-    let mut rehearsal = Rehearsal::new(intent, reports, LINK_RATE, once);
-    rehearsal.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
-    rehearsal
+    let mut simulator = FleetSimulator::new(intent, reports, LINK_RATE, once);
+    simulator.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
+    simulator
 }
 
-fn one_at_a_time() -> Rehearsal<'static> {
+fn one_at_a_time() -> FleetSimulator<'static> {
     let policy = Policy { max_out: Some(1), patch_timeout_ms: 60_000, ..Policy::default() };
     start(fleet(&[(9, &[3]), (9, &[2]), (9, &[1])]), policy)
 }
 
-impl Rehearsal<'_> {
+impl FleetSimulator<'_> {
     /// The hosts that are handed over in this many ticks.
     fn handovers(&mut self, ticks: usize) -> Vec<String> {
         let orders = (0..ticks).flat_map(|_| self.tick(TICK_MS));
@@ -90,52 +90,52 @@ impl Rehearsal<'_> {
 
 #[test]
 fn a_host_returns_only_when_it_is_done_and_has_rebooted() {
-    let mut rehearsal = one_at_a_time();
-    assert_eq!(rehearsal.fleet.patch_done("a"), Err(Error::NotPatching("a".into())));
-    let [host] = &rehearsal.handovers(9)[..] else { panic!() };
-    assert_eq!(rehearsal.fleet.uncordon(host), Err(Error::InRollout(host.clone())));
+    let mut simulator = one_at_a_time();
+    assert_eq!(simulator.fleet.patch_done("a"), Err(Error::NotPatching("a".into())));
+    let [host] = &simulator.handovers(9)[..] else { panic!() };
+    assert_eq!(simulator.fleet.uncordon(host), Err(Error::InRollout(host.clone())));
 
-    rehearsal.fleet.patch_done(host).unwrap();
-    rehearsal.handovers(9);
-    assert_eq!(rehearsal.stage(host), Stage::Returning);
-    rehearsal.patch(host);
-    rehearsal.handovers(1);
-    assert_eq!(rehearsal.stage(host), Stage::Patched);
-    assert!(!rehearsal.cordoned().contains(host));
+    simulator.fleet.patch_done(host).unwrap();
+    simulator.handovers(9);
+    assert_eq!(simulator.stage(host), Stage::Returning);
+    simulator.patch(host);
+    simulator.handovers(1);
+    assert_eq!(simulator.stage(host), Stage::Patched);
+    assert!(!simulator.cordoned().contains(host));
 }
 
 #[test]
 fn a_host_that_never_returns_stays_cordoned_and_pauses_the_rollout() {
-    let mut rehearsal = one_at_a_time();
-    let dead = rehearsal.handovers(9).remove(0);
-    rehearsal.power_off(&dead);
-    assert_eq!(rehearsal.handovers(99), [""; 0]);
-    assert!(matches!(rehearsal.stage(&dead), Stage::Failed { .. }));
-    assert!(matches!(rehearsal.state(), State::Paused { .. }));
+    let mut simulator = one_at_a_time();
+    let dead = simulator.handovers(9).remove(0);
+    simulator.power_off(&dead);
+    assert_eq!(simulator.handovers(99), [""; 0]);
+    assert!(matches!(simulator.stage(&dead), Stage::Failed { .. }));
+    assert!(matches!(simulator.state(), State::Paused { .. }));
 
-    rehearsal.fleet.resume_rollout().unwrap();
-    rehearsal.play(|_| ());
-    assert_eq!((rehearsal.state(), rehearsal.cordoned()), (State::Finished, vec![dead]));
+    simulator.fleet.resume_rollout().unwrap();
+    simulator.play(|_| ());
+    assert_eq!((simulator.state(), simulator.cordoned()), (State::Finished, vec![dead]));
 }
 
 #[test]
 fn an_abort_fails_no_host_whatever_the_time_of_day() {
-    let mut rehearsal = one_at_a_time();
-    let host = rehearsal.handovers(9).remove(0);
-    rehearsal.fleet.abort_rollout(u64::MAX).unwrap();
-    rehearsal.handovers(1);
-    assert_eq!(rehearsal.stage(&host), Stage::Patching);
+    let mut simulator = one_at_a_time();
+    let host = simulator.handovers(9).remove(0);
+    simulator.fleet.abort_rollout(u64::MAX).unwrap();
+    simulator.handovers(1);
+    assert_eq!(simulator.stage(&host), Stage::Patching);
 }
 
 #[test]
 fn a_pause_hands_nothing_over_and_an_abort_puts_the_host_back() {
-    let mut rehearsal = one_at_a_time();
-    rehearsal.handovers(1);
-    rehearsal.fleet.pause_rollout("why not").unwrap();
-    assert_eq!(rehearsal.handovers(99), [""; 0]);
-    assert_eq!(rehearsal.cordoned().len(), 1);
-    rehearsal.fleet.abort_rollout(0).unwrap();
-    assert_eq!((rehearsal.handovers(99), rehearsal.cordoned()), (vec![], vec![]));
+    let mut simulator = one_at_a_time();
+    simulator.handovers(1);
+    simulator.fleet.pause_rollout("why not").unwrap();
+    assert_eq!(simulator.handovers(99), [""; 0]);
+    assert_eq!(simulator.cordoned().len(), 1);
+    simulator.fleet.abort_rollout(0).unwrap();
+    assert_eq!((simulator.handovers(99), simulator.cordoned()), (vec![], vec![]));
 }
 
 #[test]
@@ -154,33 +154,33 @@ fn a_host_is_handed_over_only_once_the_store_knows() {
 #[test]
 fn a_vm_that_cannot_move_blocks_only_its_own_host() {
     let policy = Policy { max_out: Some(1), ..Policy::default() };
-    let mut rehearsal = start(fleet(&[(21, &[20, 1]), (9, &[2]), (9, &[1])]), policy);
-    rehearsal.play(|_| ());
-    assert_eq!(rehearsal.state(), State::Blocked);
-    assert_eq!([rehearsal.stage("b"), rehearsal.stage("c")], [Stage::Patched, Stage::Patched]);
-    let Stage::Waiting { obstacles } = rehearsal.stage("a") else { panic!() };
+    let mut simulator = start(fleet(&[(21, &[20, 1]), (9, &[2]), (9, &[1])]), policy);
+    simulator.play(|_| ());
+    assert_eq!(simulator.state(), State::Blocked);
+    assert_eq!([simulator.stage("b"), simulator.stage("c")], [Stage::Patched, Stage::Patched]);
+    let Stage::Waiting { obstacles } = simulator.stage("a") else { panic!() };
     assert_eq!(obstacles.iter().map(|it| it.vm.as_deref()).collect::<Vec<_>>(), [Some("a0")]);
 }
 
 #[test]
 fn a_draining_host_keeps_its_turn_through_a_blip_but_not_through_an_outage() {
-    let mut rehearsal = one_at_a_time();
-    rehearsal.handovers(1);
-    let cut_off = rehearsal.cordoned().remove(0);
-    rehearsal.set_reachable(&cut_off, false);
-    assert_eq!((rehearsal.handovers(20), rehearsal.stage(&cut_off)), (vec![], Stage::Draining));
-    assert_eq!(rehearsal.handovers(40).len(), 1);
+    let mut simulator = one_at_a_time();
+    simulator.handovers(1);
+    let cut_off = simulator.cordoned().remove(0);
+    simulator.set_reachable(&cut_off, false);
+    assert_eq!((simulator.handovers(20), simulator.stage(&cut_off)), (vec![], Stage::Draining));
+    assert_eq!(simulator.handovers(40).len(), 1);
     assert!(
-        matches!(rehearsal.stage(&cut_off), Stage::Waiting { obstacles } if !obstacles.is_empty())
+        matches!(simulator.stage(&cut_off), Stage::Waiting { obstacles } if !obstacles.is_empty())
     );
 }
 
 #[test]
 fn room_is_made_when_no_host_has_it() {
     let crowded: [(u64, &[u64]); 4] = [(10, &[5, 1, 1]); 4];
-    let mut rehearsal = start(fleet(&crowded), Policy::default());
-    rehearsal.play(|_| ());
-    assert_eq!(rehearsal.state(), State::Finished);
+    let mut simulator = start(fleet(&crowded), Policy::default());
+    simulator.play(|_| ());
+    assert_eq!(simulator.state(), State::Finished);
 }
 
 #[test]
@@ -222,18 +222,18 @@ proptest! {
         let [max_out, max_out_per_rack, moves_per_host] = limits;
         let policy = Policy { max_out, max_out_per_rack, moves_per_host, ..Policy::default() };
 
-        let mut rehearsal = start((intent, reports), policy);
-        rehearsal.play(|rehearsal| {
-            let out: Vec<_> = rehearsal.fleet.hosts().into_iter().filter(|it| it.cordoned).collect();
+        let mut simulator = start((intent, reports), policy);
+        simulator.play(|simulator| {
+            let out: Vec<_> = simulator.fleet.hosts().into_iter().filter(|it| it.cordoned).collect();
             assert!(Some(out.len()) <= max_out);
             assert!(out.iter().all(|a| out.iter().filter(|b| a.rack == b.rack).count() <= per_rack));
-            let leaving: Vec<_> = rehearsal.copies().filter(|it| it.state == VmState::Leaving).collect();
+            let leaving: Vec<_> = simulator.copies().filter(|it| it.state == VmState::Leaving).collect();
             assert!(leaving.iter().all(|a| leaving.iter().filter(|b| a.host == b.host).count() <= moves));
             let mut seen = BTreeSet::new();
-            let mut grouped = rehearsal.copies().filter(|it| it.spec.group.is_some());
+            let mut grouped = simulator.copies().filter(|it| it.spec.group.is_some());
             assert!(grouped.all(|it| seen.insert((&it.host, &it.spec.group))));
         });
-        prop_assert!(matches!(rehearsal.state(), State::Finished | State::Blocked));
-        prop_assert_eq!(rehearsal.cordoned(), [""; 0]);
+        prop_assert!(matches!(simulator.state(), State::Finished | State::Blocked));
+        prop_assert_eq!(simulator.cordoned(), [""; 0]);
     }
 }

@@ -1,4 +1,4 @@
-//! A real [`Fleet`], run on a made-up clock against a model of its hosts.
+//! A real [`Fleet`], run on a simulated clock against a model of its hosts.
 //!
 //! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad
 //! luck to it.
@@ -21,15 +21,15 @@ pub use forecast::forecast;
 use hosts::Hosts;
 pub use hosts::Work;
 
-/// Without news, the fleet is given a step this often, or after this many short ticks.
+/// When nothing changes, the fleet is given a step this often, or after this many short ticks.
 const IDLE_STEP_MS: u64 = 5_000;
 const IDLE_STEP_TICKS: u64 = 25;
 
 /// What a VM's move takes, on a path of so many bytes a second.
 type Model<'a> = dyn Fn(&VmSpec, u64) -> Work + 'a;
 
-/// The controller and its hosts.
-pub struct Rehearsal<'a> {
+/// A controller and its simulated hosts.
+pub struct FleetSimulator<'a> {
     /// The controller. Its store never fails, and takes no time.
     pub fleet: Fleet,
     hosts: Hosts,
@@ -39,7 +39,7 @@ pub struct Rehearsal<'a> {
     slowest_step: Duration,
 }
 
-impl<'a> Rehearsal<'a> {
+impl<'a> FleetSimulator<'a> {
     /// Each report is a host that is up. `link_rate` is in bytes a second, and `work` says what a
     /// VM's move takes at a rate.
     pub fn new(
@@ -69,8 +69,8 @@ impl<'a> Rehearsal<'a> {
         self.now_ms
     }
 
-    /// Lets the controller act, and then time pass. Returns its orders: moves have started,
-    /// patching is the caller's.
+    /// Lets the controller act, and then time pass. Returns its orders. The moves among them have
+    /// been started, but the caller must do the patching.
     pub fn tick(&mut self, ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
         let idle_step_ms = IDLE_STEP_MS.min(ms * IDLE_STEP_TICKS);
