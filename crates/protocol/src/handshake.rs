@@ -55,6 +55,7 @@ impl Format {
                 compression::FEATURE,
                 message::JOINT_ANSWERS,
                 message::FAILOVER,
+                message::SHARING,
                 delta::FEATURE,
                 frame::TLS_INTEGRITY,
             ]

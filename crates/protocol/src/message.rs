@@ -19,6 +19,9 @@ pub const JOINT_ANSWERS: &str = "joint-answers";
 /// The feature that lets any connection of a session do the work of any other.
 pub const FAILOVER: &str = "failover";
 
+/// The feature that lets a destination share its link among its sources, by [`Advice`].
+pub const SHARING: &str = "sharing";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -34,6 +37,8 @@ pub enum ToDestination {
     State(#[serde(with = "serde_bytes")] Vec<u8>),
     /// With [`FAILOVER`]: the connection that carries this is now the control connection.
     MoveControl,
+    /// With [`SHARING`]: each `Ping` from now on stands for this demand, and gets a `PongWith`.
+    Demand(Demand),
 }
 
 /// From the destination, on the control connection.
@@ -59,6 +64,39 @@ pub enum ToSource {
     UrgentStalled,
     /// With [deltas](crate::delta): as `Placed`, but the deltas for these pages were refused.
     Refused(BatchId, Vec<Page>),
+    /// With [`SHARING`]: answers a `Ping` that follows a `Demand`.
+    PongWith(Advice),
+}
+
+/// What a source wants of the destination's link, for all its migrations there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Demand {
+    /// Nothing, for now.
+    Idle,
+    /// Whatever TCP gets.
+    Bulk,
+    /// That all sources keep to their shares. Its guest is in a long postcopy, or it is starved.
+    ShortQueues,
+    /// That other sources' precopy stops. Its guest is about to be paused, or in a brief postcopy.
+    Handover,
+}
+
+/// How a source should use the destination's link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    /// A guest there is in a long postcopy, or another source is starved.
+    pub needs_short_queues: bool,
+    /// Another source is handing a guest over.
+    pub must_yield: bool,
+    /// If there are other sources: an even part of the most bytes a second that have come in.
+    pub fair_rate: Option<u64>,
+}
+
+impl Advice {
+    /// All that a plain `Pong` says.
+    pub fn of_pong(has_arrivals: bool) -> Self {
+        Self { needs_short_queues: has_arrivals, ..Self::default() }
+    }
 }
 
 /// All that the destination sends on the urgent connection, without [`FAILOVER`]. The answer is a

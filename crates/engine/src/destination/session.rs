@@ -14,7 +14,7 @@ use decant_protocol::delta::Hasher;
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
-use decant_protocol::message::{self, FAILOVER, Fetch, ToDestination, ToSource};
+use decant_protocol::message::{self, Demand, FAILOVER, Fetch, ToDestination, ToSource};
 use decant_protocol::pages::Pages;
 use decant_protocol::{BatchId, Page, Round};
 use parking_lot::{Condvar, Mutex};
@@ -34,6 +34,8 @@ pub struct Session {
     id: u64,
     this: Move,
     link: Link,
+    /// What the source wants of the link, if it has said.
+    demand: Mutex<Option<Demand>>,
     /// Gone once the attempt is over. The session stays to tell the outcome, without the guest's RAM.
     arrival: Weak<Arrival>,
     pub can_fail_over: bool,
@@ -90,6 +92,7 @@ impl Session {
                 arrival: Arc::downgrade(arrival),
                 can_fail_over: hello.format.features().contains(FAILOVER),
                 hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
+                demand: Mutex::default(),
                 telling: false.into(),
                 lanes: Mutex::default(),
                 emptied: Condvar::new(),
@@ -267,6 +270,7 @@ impl Session {
         loop {
             let (header, body) =
                 receiver.frame(&[Kind::Message, Kind::Pages, Kind::PackedPages])?;
+            self.link.on_received(body.len());
             match header.kind {
                 Kind::Pages => self.place(header, body, sender)?,
                 Kind::PackedPages => self.place(header, codec.unpack(body)?, sender)?,
@@ -289,8 +293,15 @@ impl Session {
         match (message, arrival) {
             (ToDestination::Ping, _) => {
                 self.recover_urgent(sender);
-                sender.tell(&ToSource::Pong { has_arrivals: self.link.has_arrivals() })
+                let demand = *self.demand.lock();
+                sender.tell(&match demand {
+                    Some(it) => {
+                        ToSource::PongWith(self.link.advise(&self.this.attempt().source, it))
+                    }
+                    None => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
+                })
             }
+            (ToDestination::Demand(demand), _) => *self.demand.lock() = Some(demand),
             (ToDestination::MoveControl, _) => self.move_control(sender),
             (ToDestination::Retire(stream), _) => {
                 let lanes = self.lanes.lock();

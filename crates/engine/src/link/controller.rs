@@ -122,12 +122,14 @@ impl Controller {
         (*count, *queue) = (*count + 1, delay.min(*queue));
         let is_standing = *count >= QUEUE_PINGS && now - *since >= QUEUE_TIME.max(rtt - delay);
         let (.., queue) = self.slow_pings.take_if(|_| is_standing)?;
+        // A probe's queue has grown since the first of those pings.
+        let queue = if matches!(self.state, State::Probing { .. }) { delay } else { queue };
         self.drained_at = now + queue;
         Some(queue)
     }
 
     pub fn on_sample(&mut self, sample: Sample, estimator: &mut Estimator, now: Instant) {
-        let share = sample.rate / estimator.rate();
+        let share = sample.rate / estimator.capacity().unwrap_or(sample.rate);
         match &mut self.state {
             State::Measuring { .. } | State::Cruising { .. } if sample.is_app_limited => {}
             State::Measuring { samples_left } => {
@@ -168,10 +170,9 @@ impl Controller {
 
     fn judge(&mut self, estimator: &mut Estimator) {
         let count = self.samples.len();
-        let share =
-            self.samples.iter().map(|it| it.rate).sum::<f64>() / count as f64 / estimator.rate();
+        let rate = self.samples.iter().map(|it| it.rate).sum::<f64>() / count as f64;
         let rtt = self.samples.drain(..).map(|it| it.rtt).sum::<Duration>() / count as u32;
-        let is_low = share < LOW_SHARE;
+        let is_low = estimator.capacity().is_some_and(|it| rate < LOW_SHARE * it);
         let is_in_vain = rtt > estimator.plain_rtt().mul_f64(RTT_SHARE);
         let is_failing = is_in_vain || is_low;
         self.backoff = MAX_BACKOFF.min(self.backoff + u32::from(is_low));

@@ -19,6 +19,9 @@ const HISTORY: Duration = Duration::from_millis(700);
 /// On a slow or distant path so many samples are kept however old they are.
 const MIN_HISTORY: usize = 4;
 
+/// A path's first sample may be a burst that a shaper let through. The mean of this many is close.
+const MIN_SAMPLES: usize = 3;
+
 /// A sample within this share of the capacity bears it out.
 const STEADY: f64 = 0.12;
 
@@ -37,6 +40,8 @@ pub struct Sample {
 pub struct Estimator {
     smoothed_rtt: Duration,
     min_rtt: Option<Duration>,
+    /// The latest ping's, and when its pong came.
+    latest_rtt: (Duration, Instant),
     /// The sample in hand was dropped, and the next starts then.
     starts_at: Option<Instant>,
     since: Instant,
@@ -54,6 +59,7 @@ impl Estimator {
         Self {
             smoothed_rtt: Duration::ZERO,
             min_rtt: None,
+            latest_rtt: (Duration::ZERO, now),
             starts_at: Some(now),
             since: now,
             bytes: 0,
@@ -66,7 +72,8 @@ impl Estimator {
     }
 
     /// Smoothed as in RFC 6298.
-    pub fn on_rtt(&mut self, rtt: Duration) {
+    pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
+        self.latest_rtt = (rtt, now);
         self.smoothed_rtt = self.min_rtt.map_or(rtt, |_| (7 * self.smoothed_rtt + rtt) / 8);
         self.min_rtt = Some(self.min_rtt.map_or(rtt, |min| min.min(rtt)));
     }
@@ -74,6 +81,14 @@ impl Estimator {
     /// The RTT while plain TCP fills the path.
     pub fn plain_rtt(&self) -> Duration {
         self.history.iter().map(|(_, it)| it.rtt).sum::<Duration>() / self.samples().max(1) as u32
+    }
+
+    pub fn smoothed_rtt(&self) -> Duration {
+        self.smoothed_rtt
+    }
+
+    pub fn latest_rtt(&self) -> (Duration, Instant) {
+        self.latest_rtt
     }
 
     pub fn min_rtt(&self) -> Duration {
@@ -145,7 +160,7 @@ impl Estimator {
 
     /// Whether the latest sample bears the capacity out.
     pub fn is_steady(&self) -> bool {
-        (self.latest_rate / self.rate() - 1.0).abs() <= STEADY
+        self.capacity.is_some_and(|it| (self.latest_rate / it - 1.0).abs() <= STEADY)
     }
 
     pub fn samples(&self) -> usize {
@@ -157,8 +172,17 @@ impl Estimator {
         self.capacity
     }
 
-    /// The capacity, or failing that the latest rate.
+    /// The capacity, once it rests on enough samples.
+    pub fn measured(&self) -> Option<f64> {
+        self.capacity.filter(|_| self.samples() >= MIN_SAMPLES)
+    }
+
+    pub fn latest_rate(&self) -> f64 {
+        self.latest_rate
+    }
+
+    /// The capacity, or the latest rate if that is higher.
     pub fn rate(&self) -> f64 {
-        self.capacity.unwrap_or(self.latest_rate)
+        self.capacity.unwrap_or(0.0).max(self.latest_rate)
     }
 }

@@ -1,243 +1,293 @@
-//! The host's link, which all its outgoing migrations share.
+//! The host's link, which all its migrations share.
 //!
 //! ```text
-//!   writer threads ──> scheduler ──> pacer ──> TCP (CUBIC) ──> qdisc ──> path ──> destination
-//!         ^             whose turn     ^            │                                  │
-//!         │                            │ rate       │ socket full                      │ acks,
-//!         │                        controller       │                                  │ pongs
-//!         │                            ^ capacity   │                                  │
-//!         │                        estimator <──────┼──────────────────────────────────┘
-//!         └─────────────────────────────────────────┘
+//!   workers ──> scheduler ──> pacer ──> TCP (CUBIC) ──> qdisc ──> path ──> destination: inflow
+//!      ^        whose turn      ^            │                                  │
+//!      │            ^           │ rate       │ socket full                      │ acks,
+//!      │          trial    controller, share │                                  │ pongs
+//!      │            ^           ^            │                                  │ with advice
+//!      │            └────── estimator <──────┼──────────────────────────────────┘
+//!      └─────────────────────────────────────┘
 //! ```
 //!
-//! TCP fills the link, and its backpressure is all that limits a writer. The [`scheduler`] puts
-//! migrations in order. Only while a guest waits for pages does a path get a [`controller`], which
-//! paces it to just under what TCP was getting. Those have no I/O; this file makes threads wait.
+//! TCP fills the link, and its backpressure is all that limits a worker. The [`scheduler`] puts
+//! migrations in order, by what a [`trial`] found of each path. A path is paced only while a guest
+//! waits long for pages: by a [`controller`], or by its [`share`] of a destination that has other
+//! sources. Those have no I/O; this file makes threads wait.
 
 mod controller;
 mod estimator;
+mod inflow;
 mod pacer;
 mod path;
 mod scheduler;
-#[cfg(test)]
-mod simulation;
+mod share;
 #[cfg(test)]
 mod tests;
-mod turns;
+mod trial;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use decant_protocol::message::{Advice, Demand};
+use parking_lot::Mutex;
 
+use self::inflow::Inflow;
 pub use self::path::SocketQueues;
-use self::scheduler::{FlowId, Scheduler, Turn, Writer};
-use self::turns::Turns;
+use self::scheduler::{FlowId, Scheduler};
+
+/// A postcopy that is forecast to meet its goal is not paced for this long. Pacing would lengthen it.
+const BRIEF: Duration = Duration::from_millis(100);
+
+/// A thread that waits for the link asks again this often, so no event has to wake it.
+const POLL: Duration = Duration::from_millis(1);
+
+/// A demand is repeated this often, since it may have been lost with its connection.
+const RETELL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Link(Arc<Shared>);
 
 struct Shared {
-    turns: Mutex<Turns<Arc<Condvar>>>,
-    /// Guests in postcopy on this host.
-    arrivals: AtomicUsize,
+    scheduler: Mutex<Scheduler>,
+    inflow: Mutex<Inflow>,
+    /// Bytes that `inflow` has yet to hear of.
+    received_bytes: AtomicUsize,
 }
 
 /// One outgoing migration's bulk traffic.
 pub struct Flow {
     link: Link,
     id: FlowId,
+    /// Held by the one worker that is next, so that the others need no timer.
+    next_in_line: Mutex<()>,
+    is_session_closed: AtomicBool,
+    /// The demand that the destination was last told, and when.
+    told: Mutex<Option<(Demand, Instant)>>,
     /// Answers to faults that the scheduler has yet to hear of. A fault must not wait for its lock.
     urgent_bytes: AtomicUsize,
-    are_sockets_full: AtomicBool,
+    /// The scheduler's latest answers, which workers read for each frame.
+    frame_bytes: AtomicUsize,
+    is_link_bound: AtomicBool,
 }
 
 /// Marks a guest as in postcopy on this host, until it is dropped. Its sources then pace.
-pub struct ArrivalGuard(Link);
+pub struct ArrivalGuard(Link, Instant);
 
 impl Link {
     /// `cap` is the operator's limit, in bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
-        Self(Arc::new(Shared { turns: Turns::new(cap, Instant::now()).into(), arrivals: 0.into() }))
+        let now = Instant::now();
+        Self(Arc::new(Shared {
+            scheduler: Scheduler::new(cap, now).into(),
+            inflow: Inflow::new(now).into(),
+            received_bytes: 0.into(),
+        }))
     }
 
     /// `cap` is a limit for this flow alone, which holds until it is urgent.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
-        let id = self.0.turns.lock().open(to, cap, Instant::now());
-        Flow { link: self.clone(), id, urgent_bytes: 0.into(), are_sockets_full: false.into() }
+        Flow {
+            link: self.clone(),
+            id: self.0.scheduler.lock().open(to, cap, Instant::now()),
+            next_in_line: Mutex::default(),
+            is_session_closed: false.into(),
+            told: Mutex::default(),
+            urgent_bytes: 0.into(),
+            frame_bytes: 0.into(),
+            is_link_bound: false.into(),
+        }
     }
 
     pub fn arrival(&self) -> ArrivalGuard {
-        self.0.arrivals.fetch_add(1, Ordering::Relaxed);
-        ArrivalGuard(self.clone())
+        let now = Instant::now();
+        self.0.inflow.lock().begin_arrival(now);
+        ArrivalGuard(self.clone(), now)
     }
 
     /// Whether a guest that is arriving here depends on short queues.
     pub fn has_arrivals(&self) -> bool {
-        self.0.arrivals.load(Ordering::Relaxed) > 0
+        self.0.inflow.lock().has_arrivals(Instant::now())
+    }
+
+    /// A frame has come from some source.
+    pub fn on_received(&self, bytes: usize) {
+        self.0.received_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Answers a ping from the host `source`.
+    pub fn advise(&self, source: &str, demand: Demand) -> Advice {
+        let (mut inflow, now) = (self.0.inflow.lock(), Instant::now());
+        inflow.on_received(self.0.received_bytes.swap(0, Relaxed), now);
+        inflow.on_ping(source, demand, now)
     }
 }
 
 impl Flow {
     /// Waits until a frame of `bytes` may be written. Any number of threads may call it.
     pub fn await_turn(&self, bytes: usize) {
-        let (id, mut turns) = (self.id, self.link.0.turns.lock());
-        let own = WAKE.with(Arc::clone);
-        if !turns.request(id, Writer::Idle, || own.clone(), bytes, Instant::now()) {
-            loop {
-                turns.grant(Instant::now(), wake);
-                match turns.poll(id, |it| Arc::ptr_eq(it, &own)) {
-                    Turn::Now => break,
-                    Turn::At(time) => _ = own.wait_until(&mut turns, time),
-                    Turn::Blocked => own.wait(&mut turns),
-                }
-            }
+        if self.with(|scheduler, now| scheduler.on_ready(self.id, bytes, now)) {
+            return;
         }
-        turns.scheduler.on_writer(id, Writer::Writing, Writer::Idle, Instant::now());
+        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
+        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
+        let _next_in_line = self.next_in_line.lock();
+        let take_turn = |scheduler: &mut Scheduler, now| {
+            let wait = scheduler.next_turn(self.id, now) - now;
+            if wait.is_zero() || self.is_session_closed.load(Relaxed) {
+                scheduler.on_turn(self.id, bytes, now);
+                return None;
+            }
+            Some(wait)
+        };
+        while let Some(wait) = self.with(take_turn) {
+            sleep(wait.min(POLL));
+        }
     }
 
     /// Whether it has pages to send, and at least half its usable streams have no room.
     pub fn set_sockets_full(&self, are_full: bool) {
-        let state = |are_full| if are_full { Writer::SocketFull } else { Writer::Idle };
-        self.change(|scheduler, now| {
-            let were_full = self.are_sockets_full.swap(are_full, Ordering::Relaxed);
-            scheduler.on_writer(self.id, state(were_full), state(are_full), now);
-        });
-    }
-
-    /// Whether only a hot guest's hot pages are left. Converging flows go before the others.
-    pub fn set_converging(&self, is_converging: bool) {
-        self.change(|scheduler, _| scheduler.set_converging(self.id, is_converging));
-    }
-
-    /// Precopy is over, and the flow is urgent. A brief postcopy is not paced at first.
-    pub fn begin_handover(&self, is_brief: bool) {
-        self.change(|scheduler, now| scheduler.begin_handover(self.id, is_brief, now));
+        self.with(|scheduler, now| scheduler.set_sockets_full(self.id, are_full, now));
     }
 
     /// Says whether it should start to send. If not, it is queued, and should ask again soon.
     pub fn try_start(&self) -> bool {
-        self.change(|scheduler, now| scheduler.try_start(self.id, now))
+        self.with(|scheduler, now| scheduler.try_start(self.id, now))
     }
 
     /// Leaves the queue, whatever is ahead.
     pub fn dequeue(&self) {
-        self.change(|scheduler, _| scheduler.dequeue(self.id));
+        self.with(|scheduler, _| scheduler.dequeue(self.id));
     }
 
     /// Lets the next in the queue start shortly before this one ends.
     pub fn set_remaining(&self, bytes: u64) {
-        self.change(|scheduler, _| scheduler.set_remaining(self.id, bytes));
+        self.with(|scheduler, _| scheduler.set_remaining(self.id, bytes));
     }
 
-    /// Whether its guest is about to wait for the link, or does. Urgent flows go first, paced.
-    pub fn set_urgent(&self, urgent: bool) {
-        self.change(|scheduler, now| scheduler.set_urgent(self.id, urgent, now));
+    /// Whether only a hot guest's hot pages are left. It then gets the link, if it needs that.
+    pub fn set_converging(&self, is_converging: bool) {
+        self.with(|scheduler, _| scheduler.set_converging(self.id, is_converging));
     }
 
-    /// Once it is urgent, waits for what other migrations had written to leave the link.
+    /// Whether its guest waits for pages. Urgent flows go first, paced.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.with(|scheduler, now| scheduler.set_urgent(self.id, is_urgent, now));
+    }
+
+    /// Precopy is over, and the flow is urgent. A brief postcopy is not paced at first.
+    pub fn begin_handover(&self, is_brief: bool) {
+        self.with(|scheduler, now| scheduler.begin_handover(self.id, is_brief, now));
+    }
+
+    /// Just before the pause: stops other migrations, also other hosts' to the same destination,
+    /// and waits for the queues that they made to drain.
     pub fn await_drained_link(&self) {
-        std::thread::sleep(self.change(|scheduler, now| scheduler.clear_link(self.id, now)));
+        let since = Instant::now();
+        while !self.with(|scheduler, now| scheduler.clear_link(self.id, since, now)) {
+            sleep(POLL / 4);
+        }
+    }
+
+    /// The commit has been sent, so other migrations may go on.
+    pub fn end_handover(&self) {
+        self.with(|scheduler, now| scheduler.end_handover(self.id, now));
     }
 
     /// An answer to a fault has gone ahead of everything.
     pub fn on_sent_urgently(&self, bytes: usize) {
-        self.urgent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.urgent_bytes.fetch_add(bytes, Relaxed);
     }
 
     pub fn on_ack(&self, bytes: usize) {
-        self.change(|scheduler, now| {
-            scheduler.on_sent_urgently(self.id, self.urgent_bytes.swap(0, Ordering::Relaxed), now);
+        self.with(|scheduler, now| {
+            scheduler.on_sent_urgently(self.id, self.urgent_bytes.swap(0, Relaxed), now);
             scheduler.on_ack(self.id, bytes, now);
         });
     }
 
-    pub fn on_pong(&self, rtt: Duration, has_arrivals: bool) {
-        self.change(|scheduler, now| scheduler.on_pong(self.id, rtt, has_arrivals, now));
+    /// What to tell the destination before the next ping, if anything.
+    pub fn poll_demand(&self) -> Option<Demand> {
+        let (demand, now) = self.with(|scheduler, now| (scheduler.demand(self.id, now), now));
+        let mut told = self.told.lock();
+        let is_due = told.is_none_or(|(earlier, at)| earlier != demand || now > at + RETELL);
+        is_due.then(|| told.insert((demand, now)).0)
+    }
+
+    pub fn on_pong(&self, rtt: Duration, advice: Advice) {
+        self.with(|scheduler, now| scheduler.on_pong(self.id, rtt, advice, now));
     }
 
     pub fn on_socket_queues(&self, queues: SocketQueues) {
-        self.change(|scheduler, now| scheduler.on_socket_queues(self.id, queues, now));
+        self.with(|scheduler, now| scheduler.on_socket_queues(self.id, queues, now));
     }
 
     pub fn on_session_opened(&self) {
-        self.link.0.turns.lock().set_session_closed(self.id, false);
+        self.is_session_closed.store(false, Relaxed);
     }
 
-    /// Lets the session's writers go, so that they find their sockets closed.
+    /// Lets the session's workers go, so that they find their sockets closed.
     pub fn on_session_closed(&self) {
-        self.link.0.turns.lock().set_session_closed(self.id, true);
-        self.change(|scheduler, now| scheduler.on_disconnected(self.id, now));
+        self.is_session_closed.store(true, Relaxed);
+        self.with(|scheduler, now| scheduler.on_disconnected(self.id, now));
     }
 
     /// How long to wait before the next ping.
     pub fn ping_interval(&self) -> Duration {
-        self.link.0.turns.lock().scheduler.ping_interval(self.id)
+        self.with(|scheduler, _| scheduler.ping_interval(self.id))
     }
 
     /// Its path's round-trip time with no queue, or zero until that is known.
     pub fn min_rtt(&self) -> Duration {
-        self.link.0.turns.lock().scheduler.min_rtt(self.id)
-    }
-
-    /// The most bytes that a frame should have.
-    pub fn frame_bytes(&self) -> usize {
-        self.link.0.turns.lock().scheduler.frame_bytes(self.id)
+        self.with(|scheduler, _| scheduler.path_of(self.id).estimator.min_rtt())
     }
 
     /// Bytes a second that its path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
-        self.link.0.turns.lock().scheduler.capacity(self.id, Instant::now())
-    }
-
-    /// Whether the network is what limits it, so that fewer bytes are worth some CPU.
-    pub fn is_link_bound(&self) -> bool {
-        self.link.0.turns.lock().scheduler.is_link_bound(self.id)
+        self.with(|scheduler, _| scheduler.path_of(self.id).rate())
     }
 
     /// Whether another migration is keeping it off the link.
     pub fn is_held(&self) -> bool {
-        self.link.0.turns.lock().scheduler.is_held(self.id, Instant::now())
+        self.with(|scheduler, now| scheduler.is_held(self.id, now))
     }
 
     /// Whether it has been held since this was last asked.
     pub fn has_yielded(&self) -> bool {
-        self.link.0.turns.lock().scheduler.take_yielded(self.id)
+        self.with(|scheduler, _| scheduler.take_yielded(self.id))
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
-        let (mut turns, now) = (self.link.0.turns.lock(), Instant::now());
-        let outcome = change(&mut turns.scheduler, now);
-        turns.grant(now, wake);
+    /// The most bytes that a frame should have.
+    pub fn frame_bytes(&self) -> usize {
+        self.frame_bytes.load(Relaxed)
+    }
+
+    /// Whether the network is what limits it, so that fewer bytes are worth some CPU.
+    pub fn is_link_bound(&self) -> bool {
+        self.is_link_bound.load(Relaxed)
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
+        let (mut scheduler, now) = (self.link.0.scheduler.lock(), Instant::now());
+        let outcome = act(&mut scheduler, now);
+        self.frame_bytes.store(scheduler.path_of(self.id).frame_bytes(), Relaxed);
+        self.is_link_bound.store(scheduler.is_link_bound(self.id, now), Relaxed);
         outcome
     }
 }
 
 impl Drop for Flow {
     fn drop(&mut self) {
-        let (mut turns, now) = (self.link.0.turns.lock(), Instant::now());
-        turns.close(self.id, now);
-        turns.grant(now, wake);
+        self.link.0.scheduler.lock().close(self.id, Instant::now());
     }
-}
-
-thread_local! {
-    /// Wakes this thread when its turn has come.
-    static WAKE: Arc<Condvar> = {
-        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
-        _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
-        Arc::default()
-    };
-}
-
-fn wake(writer: &Arc<Condvar>) {
-    writer.notify_one();
 }
 
 impl Drop for ArrivalGuard {
     fn drop(&mut self) {
-        self.0.0.arrivals.fetch_sub(1, Ordering::Relaxed);
+        self.0.0.inflow.lock().end_arrival(self.1);
     }
 }

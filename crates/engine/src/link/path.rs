@@ -1,20 +1,41 @@
-//! The way to one destination: its estimator, and its controller and pacer while a guest waits.
+//! The way to one destination: its verdict, and its pacing while a guest waits. Time is an argument.
 
 use std::time::{Duration, Instant};
+
+use decant_protocol::message::Advice;
 
 use super::controller::Controller;
 use super::estimator::Estimator;
 use super::pacer::Pacer;
+use super::share::{self, Share};
+use super::trial::{Bottleneck, Trial, Verdict};
+
+/// How long a frame takes the path. Long frames cost less CPU, but a fault may wait behind one.
+const FRAME_TIME: Duration = Duration::from_micros(400);
+const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
 /// Queues lets a millisecond or more wait there.
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
 const MIN_QDISC_BYTES: f64 = 65_536.0;
 
-/// How long the qdisc is watched before a path is judged, in time and in RTTs. It must outlast a
-/// hiccup of the destination's, which fills the sockets just as a slow path does.
-const JUDGING_TIME: Duration = Duration::from_millis(60);
-const JUDGING_RTTS: u32 = 10;
+/// A path is tried again when its rate leaves this range, as shares of what its trial measured.
+const STEADY_RANGE: std::ops::Range<f64> = 0.6..4.0 / 3.0;
+
+/// The least time between two trials of a path. It doubles each time that they agree.
+const MIN_RETRIAL: Duration = Duration::from_millis(250);
+
+/// A path that gets less than this share of its rate is being crowded out.
+const CROWDED: f64 = 0.8;
+
+/// A path that has acknowledged nothing for this long, and two RTTs, may be cut.
+const SILENCE: Duration = Duration::from_millis(50);
+
+/// A source that gets under half its share of a destination asks for short queues for this long.
+const STARVED: Duration = Duration::from_secs(3);
+
+/// A source yields to other hosts' handovers for this long at once, and for half its time in all.
+const MAX_YIELD: Duration = Duration::from_millis(300);
 
 /// The longest that pacing keeps a frame back. A cut or a stalled host makes rates and RTTs absurd,
 /// and nothing corrects them until frames flow again.
@@ -30,63 +51,67 @@ pub struct SocketQueues {
 }
 
 #[derive(Debug)]
-pub struct Path {
-    pub estimator: Estimator,
-    controller: Option<Controller>,
-    pacer: Pacer,
-    /// Whether the bottleneck is this host's own link, which is assumed until it is seen not to be.
-    pub fills_link: bool,
-    /// Since when the qdisc has been watched, and how many more readings found a queue than none.
-    qdisc_votes: Option<(Instant, i32)>,
-    /// Bytes in its sockets, which drain before pacing starts.
-    pub unacknowledged: usize,
-    /// Where its last frame started, in the bytes that start-time fair queueing counts.
-    pub start_tag: u64,
-    pub last_used: Instant,
+enum Pacing {
+    /// Plain TCP.
+    Off,
+    /// This host is the destination's only source.
+    Alone(Controller),
+    Shared(Share),
 }
 
+#[derive(Debug)]
+pub struct Path {
+    pub estimator: Estimator,
+    /// The sum of its migrations' sockets.
+    pub queues: SocketQueues,
+    pub last_used: Instant,
+    acked_at: Option<Instant>,
+    verdict: Option<Verdict>,
+    /// The verdict no longer fits the rate, or there is none yet.
+    needs_trial: bool,
+    /// Its latest sample was far under what the verdict expects.
+    is_lagging: bool,
+    trial: Option<Trial>,
+    /// When it was judged, and how long that stands at least.
+    judged: (Instant, Duration),
+    pacing: Pacing,
+    pacer: Pacer,
+    /// The destination's latest, and when that came.
+    advice: (Advice, Instant),
+    /// Each moment of yielding pushes this on by two.
+    yield_debt: Instant,
+    starved_until: Instant,
+}
+
+/// Events.
 impl Path {
     pub fn new(now: Instant) -> Self {
         Self {
             estimator: Estimator::new(now),
-            controller: None,
-            pacer: Pacer::new(Duration::ZERO, now),
-            fills_link: true,
-            qdisc_votes: None,
-            unacknowledged: 0,
-            start_tag: 0,
+            queues: SocketQueues::default(),
             last_used: now,
-        }
-    }
-
-    /// Bytes a second. `None` is plain TCP.
-    pub fn pacing_rate(&self) -> Option<f64> {
-        Some(self.controller.as_ref()?.gain()? * self.estimator.capacity()?)
-    }
-
-    /// When the next frame may go, if frames are paced.
-    pub fn next_frame(&self) -> Option<Instant> {
-        self.pacing_rate().map(|_| self.pacer.next())
-    }
-
-    pub fn has_waiting_guest(&self) -> bool {
-        self.controller.is_some()
-    }
-
-    pub fn set_waiting_guest(&mut self, is_waiting: bool, now: Instant) {
-        if is_waiting != self.has_waiting_guest() {
-            let was_paced = self.pacing_rate().is_some();
-            self.controller = is_waiting.then(|| Controller::new(&self.estimator, now));
-            self.drain(was_paced, now);
+            acked_at: None,
+            verdict: None,
+            needs_trial: true,
+            is_lagging: false,
+            trial: None,
+            judged: (now, MIN_RETRIAL),
+            pacing: Pacing::Off,
+            pacer: Pacer::new(Duration::ZERO, now),
+            advice: (Advice::default(), now),
+            yield_debt: now,
+            starved_until: now,
         }
     }
 
     pub fn on_sent(&mut self, bytes: usize, now: Instant) {
-        if let (Some(rate), Some(controller)) = (self.pacing_rate(), &self.controller) {
-            self.pacer.burst = 2 * controller.tolerance();
-            self.pacer.on_sent(bytes, rate, now);
-            self.pacer.open_by(now + MAX_WAIT);
-        }
+        let Some(rate) = self.pacing_rate() else { return };
+        self.pacer.burst = match &self.pacing {
+            Pacing::Alone(controller) => 2 * controller.tolerance(),
+            _ => share::TOLERANCE / 2,
+        };
+        self.pacer.on_sent(bytes, rate, now);
+        self.pacer.open_by(now + MAX_WAIT);
     }
 
     pub fn on_sent_urgently(&mut self, bytes: usize, now: Instant) {
@@ -96,36 +121,108 @@ impl Path {
         }
     }
 
-    pub fn on_ack(&mut self, bytes: usize, now: Instant) {
-        let Some(sample) = self.estimator.on_ack(bytes, now) else { return };
+    /// Says whether that completed a sample which the network limited.
+    pub fn on_ack(&mut self, bytes: usize, now: Instant) -> bool {
+        self.acked_at = Some(now);
+        let Some(sample) = self.estimator.on_ack(bytes, now) else { return false };
+        self.is_lagging &= !sample.is_app_limited;
+        if let Some(trial) = &mut self.trial {
+            trial.on_sample(sample, now);
+        }
         let was_paced = self.pacing_rate().is_some();
-        match &mut self.controller {
-            Some(controller) => controller.on_sample(sample, &mut self.estimator, now),
-            None if sample.is_app_limited => {}
-            None => self.estimator.record(sample),
+        match &mut self.pacing {
+            Pacing::Alone(controller) => controller.on_sample(sample, &mut self.estimator, now),
+            _ if sample.is_app_limited => {}
+            _ => self.estimator.record(sample),
         }
         self.drain(was_paced, now);
+        !sample.is_app_limited
+    }
+
+    /// Asks for a new trial if the rate has changed much. With `paths` sending, this one among
+    /// them, it may get only its share of the link.
+    pub fn review_verdict(&mut self, paths: usize, now: Instant) {
+        let Some(verdict) = self.verdict else { return };
+        let (least, latest) = (STEADY_RANGE.start / paths as f64, self.estimator.latest_rate());
+        let is_changed = |new: f64| {
+            verdict.rate.is_none_or(|rate| !(least..STEADY_RANGE.end).contains(&(new / rate)))
+        };
+        self.is_lagging = verdict.rate.map_or(!self.fills_qdisc(), |rate| latest < least * rate);
+        self.needs_trial |= is_changed(latest)
+            && self.estimator.measured().is_some_and(is_changed)
+            && now - self.judged.0 > self.judged.1;
+    }
+
+    /// Takes a reading of the sockets, or `None` if the path is idle or does not have the link.
+    pub fn on_reading(&mut self, bottleneck: Option<Bottleneck>, now: Instant) {
+        let Some(bottleneck) = bottleneck.filter(|_| self.is_on_trial()) else {
+            return self.trial = None;
+        };
+        let trial = self.trial.get_or_insert_with(|| {
+            self.estimator.restart_sample(now);
+            Trial::new(self.estimator.min_rtt(), now)
+        });
+        let Some(verdict) = trial.on_reading(bottleneck, now) else { return };
+        let agrees =
+            self.verdict.replace(verdict).is_some_and(|old| match (old.rate, verdict.rate) {
+                (Some(old), Some(new)) => STEADY_RANGE.contains(&(new / old)),
+                (old, new) => old == new,
+            });
+        self.judged = (now, if agrees { 2 * self.judged.1 } else { MIN_RETRIAL });
+        (self.needs_trial, self.is_lagging, self.trial) = (false, false, None);
+        tracing::debug!(?verdict, "judged a path");
+    }
+
+    pub fn on_advice(&mut self, advice: Advice, now: Instant) {
+        let (earlier, told_at) = std::mem::replace(&mut self.advice, (advice, now));
+        if earlier.must_yield && self.yield_debt < told_at + MAX_YIELD {
+            self.yield_debt = self.yield_debt.max(told_at) + 2 * MAX_YIELD.min(now - told_at);
+        }
     }
 
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
-        self.estimator.on_rtt(rtt);
-        if let Some(queue) = self.controller.as_mut().and_then(|it| it.on_rtt(rtt, now)) {
-            self.pacer.pause(queue.min(MAX_WAIT), now);
+        self.estimator.on_rtt(rtt, now);
+        let (min_rtt, fair) = (self.estimator.min_rtt(), self.fair_rate().unwrap_or(0.0));
+        let has_queue = rtt - min_rtt > share::TOLERANCE.max(min_rtt / 2);
+        let is_low = self.estimator.measured().is_some_and(|rate| rate < fair / 2.0);
+        // TCP shares a link by streams, and is hard on a latecomer.
+        let is_starved = has_queue && is_low && self.is_delivering(now) && !self.is_fast();
+        match &mut self.pacing {
+            Pacing::Off if is_starved => self.starved_until = now + STARVED,
+            Pacing::Off => {}
+            Pacing::Alone(controller) => {
+                if let Some(queue) = controller.on_rtt(rtt, now) {
+                    self.pacer.pause(queue.min(MAX_WAIT), now);
+                }
+            }
+            Pacing::Shared(share) => share.on_rtt(rtt, min_rtt, fair, self.pacer.next() > now, now),
         }
     }
 
-    /// Whether this much data in the qdisc means that the host's link is saturated.
-    pub fn is_queue(&self, bytes: usize) -> bool {
-        bytes as f64 >= MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64())
-    }
-
-    /// Takes a reading of the qdisc while the sockets are full. Gives whether it has mostly had a
-    /// queue, once it has been watched for long enough.
-    pub fn on_qdisc(&mut self, is_queue: bool, now: Instant) -> Option<bool> {
-        let (since, votes) = self.qdisc_votes.get_or_insert((now, 0));
-        *votes += if is_queue { 1 } else { -1 };
-        let is_due = now - *since >= JUDGING_TIME.max(JUDGING_RTTS * self.estimator.min_rtt());
-        self.qdisc_votes.take_if(|_| is_due).map(|(_, votes)| votes >= 0)
+    /// Starts or stops pacing. The arguments say whether a guest of this host's waits for pages on
+    /// the path, and whether one does so only briefly.
+    pub fn update_pacing(&mut self, is_waiting: bool, is_brief: bool, now: Instant) {
+        let was_paced = self.pacing_rate().is_some();
+        // An older destination reports a brief postcopy too.
+        let is_asked = self.advice.0.needs_short_queues && !(is_brief && self.is_only_source());
+        let is_wanted = is_waiting || is_asked;
+        match (self.fair_rate(), &self.pacing) {
+            (Some(fair), pacing) if is_wanted || self.is_starved(now) => {
+                if !matches!(pacing, Pacing::Shared(_)) {
+                    let is_measured = self.estimator.measured().is_some();
+                    self.pacing = Pacing::Shared(Share::new(fair, is_measured, now));
+                }
+            }
+            (None, Pacing::Alone(_)) if is_wanted => {}
+            (None, pacing) if is_wanted => {
+                if matches!(pacing, Pacing::Shared(_)) {
+                    self.estimator.forget_samples();
+                }
+                self.pacing = Pacing::Alone(Controller::new(&self.estimator, now));
+            }
+            _ => self.pacing = Pacing::Off,
+        }
+        self.drain(was_paced, now);
     }
 
     /// Pacing may have started or stopped. If it has started, it first lets TCP's queue drain.
@@ -135,9 +232,94 @@ impl Path {
         }
         self.pacer = Pacer::new(Duration::ZERO, now);
         if let Some(rate) = self.pacing_rate() {
-            let backlog = Duration::from_secs_f64(self.unacknowledged as f64 / rate);
+            let backlog = Duration::from_secs_f64(self.queues.unacknowledged as f64 / rate);
             self.pacer.pause(backlog.saturating_sub(self.estimator.min_rtt()).min(MAX_WAIT), now);
         }
         self.estimator.restart_sample(now);
+    }
+}
+
+/// Questions.
+impl Path {
+    /// Whether it wants the link to itself, to be judged. Pacing would spoil the readings.
+    pub fn is_on_trial(&self) -> bool {
+        self.needs_trial && !self.needs_short_queues()
+    }
+
+    /// Whether it carries all that this host can send.
+    pub fn is_fast(&self) -> bool {
+        !(self.needs_trial || self.is_lagging)
+            && self.verdict.is_some_and(|it| it.bottleneck != Bottleneck::Remote)
+    }
+
+    /// Whether it gets clearly less than it did alone. `None` until it has been judged.
+    pub fn is_crowded(&self) -> Option<bool> {
+        let rates = self.verdict.filter(|_| !self.needs_trial)?.rate.zip(self.estimator.measured());
+        Some(rates.is_some_and(|(alone, now)| now < CROWDED * alone))
+    }
+
+    /// Bytes a second that it carries, unless that is unknown, or the sender could not fill it.
+    pub fn rate(&self) -> Option<f64> {
+        match self.verdict {
+            // No trial can run, so this is the best that is known.
+            _ if self.needs_trial && self.needs_short_queues() => self.estimator.measured(),
+            None | Some(Verdict { bottleneck: Bottleneck::Sender, .. }) => None,
+            Some(verdict) => verdict.rate.or(self.estimator.measured()),
+        }
+    }
+
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        self.acked_at.is_some_and(|at| now - at < SILENCE + 2 * self.estimator.min_rtt())
+    }
+
+    /// Whether so much waits in the qdisc that this host's link is saturated.
+    pub fn fills_qdisc(&self) -> bool {
+        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64());
+        self.queues.qdisc as f64 >= least
+    }
+
+    pub fn is_only_source(&self) -> bool {
+        self.advice.0.fair_rate.is_none()
+    }
+
+    pub fn is_starved(&self, now: Instant) -> bool {
+        now < self.starved_until
+    }
+
+    /// Whether another host's handover needs the destination's link.
+    pub fn must_yield(&self, now: Instant) -> bool {
+        let (advice, told_at) = self.advice;
+        advice.must_yield && self.yield_debt < told_at + MAX_YIELD && now < told_at + MAX_YIELD
+    }
+
+    pub fn needs_short_queues(&self) -> bool {
+        !matches!(self.pacing, Pacing::Off)
+    }
+
+    /// Bytes a second. `None` is plain TCP.
+    pub fn pacing_rate(&self) -> Option<f64> {
+        match &self.pacing {
+            Pacing::Off => None,
+            Pacing::Alone(controller) => Some(controller.gain()? * self.estimator.capacity()?),
+            Pacing::Shared(share) => Some(share.rate()),
+        }
+    }
+
+    /// When the next frame may go, if frames are paced.
+    pub fn next_frame(&self) -> Option<Instant> {
+        self.pacing_rate().map(|_| self.pacer.next())
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        let (rate, time) = match self.pacing_rate() {
+            Some(rate) => (rate, PACED_FRAME_TIME),
+            // A new migration starts at the rate of the last, and needs no samples of its own.
+            None => (self.estimator.rate().max(self.rate().unwrap_or(0.0)), FRAME_TIME),
+        };
+        (rate * time.as_secs_f64()) as usize
+    }
+
+    fn fair_rate(&self) -> Option<f64> {
+        self.advice.0.fair_rate.map(|rate| rate.max(1) as f64)
     }
 }

@@ -1,22 +1,28 @@
 //! Decides whose frame goes into the kernel next, and when. Time is an argument.
 //!
-//! Congestion control is TCP's. This only puts migrations in order: those whose guest waits, then
-//! the oldest. Sharing the link evenly would give every guest longer to dirty what was sent, and two
-//! busy ones might both never converge.
+//! Congestion control is TCP's. This only puts migrations in order, since sharing the link evenly
+//! would give every guest longer to dirty what was sent. A migration holds back those below it:
 //!
-//! A migration holds a younger one back only while it has a backlog at a bottleneck that they share:
-//! their common path, or this host's link if both their paths can fill that.
+//! | a migration that | holds back |
+//! | --- | --- |
+//! | is about to pause its guest | all |
+//! | is in postcopy | all if its path is fast, or else those on its path |
+//! | is converging | all if its path is fast or crowded, or else those on its path |
+//! | has its path on [trial](super::trial) | all |
+//! | is older | those on its path; and if that is fast, those on other fast paths |
+//!
+//! None holds back a guest in postcopy, and none holds another back while it has nothing to send.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use decant_protocol::message::{Advice, Demand};
+
+use super::BRIEF;
 use super::pacer::Pacer;
 use super::path::{Path, SocketQueues};
-
-/// How long a frame takes the path. Long frames cost less CPU, but a fault may wait behind one.
-const FRAME_TIME: Duration = Duration::from_micros(400);
-const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
+use super::trial::Bottleneck;
 
 /// How much of an operator's limit may be saved up.
 const CAP_BURST: Duration = Duration::from_millis(5);
@@ -24,79 +30,64 @@ const CAP_BURST: Duration = Duration::from_millis(5);
 /// A backlog counts for this long after it has gone, while the sockets still hold its last frames.
 const BACKLOG_LINGER: Duration = Duration::from_millis(2);
 
-/// The same for a migration whose guest waits, which sends nothing during the handover itself.
-const URGENT_LINGER: Duration = Duration::from_millis(8);
+/// The same in a long postcopy. A migration that converges or is on trial keeps the link this long
+/// after each frame, even with no backlog: on a busy host, others would take its cores.
+const LONG_LINGER: Duration = Duration::from_millis(8);
 
-/// The longest that a handover waits for other migrations' sockets to drain.
-const MAX_DRAIN: Duration = Duration::from_millis(20);
+/// A path that is slower than this share of the best would waste the link if it had that to itself.
+const MIN_LINK_SHARE: f64 = 0.25;
 
-/// A postcopy that is forecast to meet its goal is not paced for this long.
-const BRIEF: Duration = Duration::from_millis(100);
+/// The longest that each step of a handover keeps others waiting, besides two RTTs of up to 100 ms.
+const HANDOVER_STEP: Duration = Duration::from_millis(50);
+
+/// A postcopy does not count as brief if its handover takes longer than this.
+const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
+
+/// A handover may start when a ping meets no more queue than this, or a quarter of the RTT.
+const HANDOVER_QUEUE: Duration = Duration::from_millis(1);
 
 /// A queued migration starts when those ahead of it have had no backlog for this long.
 const IDLE_LINK: Duration = Duration::from_millis(50);
 
-/// It also starts when they have this little left, since it needs a moment to arm its dirty log.
+/// It also starts when they have this little left, since it needs a moment to get going.
 const NEARLY_DONE: Duration = Duration::from_millis(150);
-
-/// A path's measured rate still shows this long afterwards that it had to share the link.
-const SHARE_MEMORY: Duration = Duration::from_millis(150);
-
-/// A path's first sample may be a burst that a shaper let through. The mean of this many is close.
-const MIN_SAMPLES: usize = 3;
 
 /// What was learnt of a path is forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
 
+/// The time between pings while queues matter, unless half the RTT is more; and otherwise.
+const MIN_PING_INTERVAL: Duration = Duration::from_micros(300);
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(4);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(u64);
-
-/// When a migration's next frame may be written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Turn {
-    Now,
-    /// Ask again then, or after any event.
-    At(Instant),
-    /// Ask again after any event.
-    Blocked,
-}
-
-/// What one of a migration's writer threads is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Writer {
-    /// Waiting for a batch.
-    Idle,
-    /// Reading, compressing and encrypting it.
-    Building,
-    /// Waiting for its [`Turn`].
-    Ready,
-    /// Copying the frame into its socket.
-    Writing,
-    /// Waiting for TCP to make room in its socket.
-    SocketFull,
-}
 
 /// One outgoing migration's bulk traffic.
 #[derive(Debug)]
 struct Flow {
+    id: FlowId,
     to: IpAddr,
     is_queued: bool,
+    is_converging: bool,
+    /// Other paths have taken much of its rate while it was converging.
+    was_crowded: bool,
     /// Its own guest waits for pages, or is about to.
     is_urgent: bool,
-    unpaced_until: Instant,
-    is_converging: bool,
-    /// Some guest on its destination does.
-    destination_has_arrivals: bool,
+    /// Until then its postcopy counts as brief.
+    brief_until: Instant,
+    /// For its handover it has its path to itself until the first, and the link until the second.
+    path_reserved_until: Instant,
+    link_reserved_until: Instant,
     /// Its own limit, in bytes a second.
     cap: Option<f64>,
-    cap_pacer: Pacer,
-    /// How many of its writers are in each state.
-    writers: [usize; 5],
+    pacer: Pacer,
+    are_sockets_full: bool,
+    /// How many of its frames wait for their turn.
+    waiting: usize,
     last_backlog: Instant,
+    last_frame: Instant,
     /// Its sockets, as last read.
     queues: SocketQueues,
-    /// Where its last frame ended, in the bytes that start-time fair queueing counts.
-    finish_tag: u64,
     remaining_bytes: u64,
     /// It has been held back since that was last asked.
     has_yielded: bool,
@@ -108,18 +99,17 @@ impl Flow {
         self.cap.filter(|_| !self.is_urgent)
     }
 
-    fn count(&self, state: Writer) -> usize {
-        self.writers[state as usize]
+    /// Whether it had a backlog within `time`.
+    fn is_backlogged(&self, time: Duration, now: Instant) -> bool {
+        self.are_sockets_full || self.waiting > 0 || now < self.last_backlog + time
     }
 
-    /// Whether more of its writers wait for the network than work on frames.
-    fn is_backlogged(&self) -> bool {
-        self.count(Writer::Ready) + self.count(Writer::SocketFull) > self.count(Writer::Building)
+    fn is_sending(&self, time: Duration, now: Instant) -> bool {
+        self.is_backlogged(time, now) || now < self.last_frame + time
     }
 
-    /// Until when it counts as backlogged, as far as is known now.
-    fn backlogged_until(&self, linger: Duration, now: Instant) -> Instant {
-        (if self.is_backlogged() { now } else { self.last_backlog }) + linger
+    fn is_in_long_postcopy(&self, now: Instant) -> bool {
+        self.is_urgent && now >= self.brief_until
     }
 }
 
@@ -148,21 +138,25 @@ impl Scheduler {
     pub fn open(&mut self, to: IpAddr, cap: Option<u64>, now: Instant) -> FlowId {
         let is_in_use = |to: IpAddr| self.flows.values().any(|flow| flow.to == to);
         self.paths.retain(|&to, path| is_in_use(to) || now - path.last_used < PATH_MEMORY);
-        self.paths.entry(to).or_insert_with(|| Path::new(now)).estimator.mark_app_limited();
+        self.paths.entry(to).or_insert_with(|| Path::new(now));
         self.last_flow.0 += 1;
         let flow = Flow {
+            id: self.last_flow,
             to,
             is_queued: false,
-            is_urgent: false,
-            unpaced_until: now,
             is_converging: false,
-            destination_has_arrivals: false,
+            was_crowded: false,
+            is_urgent: false,
+            brief_until: now,
+            path_reserved_until: now,
+            link_reserved_until: now,
             cap: cap.map(|cap| cap.max(1) as f64),
-            cap_pacer: Pacer::new(CAP_BURST, now),
-            writers: [0; _],
+            pacer: Pacer::new(CAP_BURST, now),
+            are_sockets_full: false,
+            waiting: 0,
             last_backlog: now,
+            last_frame: now,
             queues: SocketQueues::default(),
-            finish_tag: 0,
             remaining_bytes: u64::MAX,
             has_yielded: false,
         };
@@ -179,14 +173,17 @@ impl Scheduler {
 
     /// Says whether a migration that has sent nothing should start. If not, it is queued.
     pub fn try_start(&mut self, id: FlowId, now: Instant) -> bool {
-        let needs_link = |ahead: &Flow| {
-            let nearly_done = self.paths[&ahead.to].estimator.rate() * NEARLY_DONE.as_secs_f64();
-            let is_busy = now < ahead.backlogged_until(IDLE_LINK, now);
+        let is_queued = self.rivals_ahead(&self.flows[&id]).any(|ahead| {
+            let path = &self.paths[&ahead.to];
+            let nearly_done = path.estimator.rate() * NEARLY_DONE.as_secs_f64();
+            let is_cut = ahead.to != self.flows[&id].to
+                && !path.is_delivering(now)
+                && now > ahead.last_frame + IDLE_LINK;
+            let is_busy = self.is_busy(ahead, IDLE_LINK, now) && !is_cut;
             ahead.is_queued || (is_busy && ahead.remaining_bytes as f64 > nearly_done)
-        };
-        let is_queued = self.rivals_ahead(id).any(needs_link);
+        });
         let flow = self.flow(id);
-        (flow.is_queued, flow.last_backlog) = (is_queued, now);
+        (flow.is_queued, flow.last_backlog, flow.last_frame) = (is_queued, now, now);
         !is_queued
     }
 
@@ -203,49 +200,84 @@ impl Scheduler {
         self.flow(id).is_converging = is_converging;
     }
 
-    pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
-        self.flow(id).unpaced_until = if is_brief { now + BRIEF } else { now };
-        self.set_urgent(id, true, now);
-    }
-
     pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
         self.flow(id).is_urgent = is_urgent;
+        if !is_urgent {
+            self.set_converging(id, false);
+            self.end_handover(id, now);
+            self.flow(id).brief_until = now;
+        }
         self.update_pacing(id, now);
     }
 
-    /// Holds back the migrations behind an urgent one until their sockets have drained, and for its
-    /// handover. Gives the time until then.
-    pub fn clear_link(&mut self, id: FlowId, now: Instant) -> Duration {
-        let own = &self.flows[&id];
-        let behind = self.flows.values().filter(|it| !it.is_urgent && self.are_rivals(own, it));
-        let bytes: usize = behind.map(|flow| flow.queues.unacknowledged).sum();
-        let seconds = bytes as f64 / self.path_of(id).estimator.rate().max(1.0);
-        let drain = Duration::from_secs_f64(seconds.min(MAX_DRAIN.as_secs_f64()));
-        self.flow(id).last_backlog = now + drain;
-        drain
-    }
-
-    pub fn on_writer(&mut self, id: FlowId, from: Writer, to: Writer, now: Instant) {
+    /// Reserves its path, on which its last frames of precopy are still to arrive.
+    pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
+        let until = self.handover_step(id, now);
         let flow = self.flow(id);
-        if flow.is_backlogged() {
-            flow.last_backlog = flow.last_backlog.max(now);
-        }
-        flow.writers[from as usize] -= usize::from(from != Writer::Idle);
-        flow.writers[to as usize] += usize::from(to != Writer::Idle);
+        flow.path_reserved_until = until;
+        flow.brief_until = if is_brief { now + BRIEF_HANDOVER } else { now };
+        self.set_urgent(id, true, now);
     }
 
-    /// A frame has had its turn.
-    pub fn on_sent(&mut self, id: FlowId, bytes: usize, now: Instant) {
+    /// Reserves the link. Says whether others' frames, which were last let go at `since`, are
+    /// out of the way, or have been waited for long enough.
+    pub fn clear_link(&mut self, id: FlowId, since: Instant, now: Instant) -> bool {
+        let until = self.handover_step(id, now);
+        let flow = self.flow(id);
+        (flow.path_reserved_until, flow.link_reserved_until) = (until, until);
+        let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
+        let path = self.path_of(id);
+        let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
+        path.is_only_source() && !self.flows.values().any(is_other)
+            || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
+            || now >= self.handover_step(id, since)
+    }
+
+    /// The handover's last message is on its way.
+    pub fn end_handover(&mut self, id: FlowId, now: Instant) {
+        let flow = self.flow(id);
+        (flow.path_reserved_until, flow.link_reserved_until, flow.last_frame) = (now, now, now);
+        flow.brief_until = flow.brief_until.min(now + BRIEF);
+    }
+
+    pub fn set_sockets_full(&mut self, id: FlowId, are_full: bool, now: Instant) {
+        let flow = self.flow(id);
+        if std::mem::replace(&mut flow.are_sockets_full, are_full) {
+            flow.last_backlog = now;
+        }
+    }
+
+    /// A frame of `bytes` is ready. Says whether it may go at once. If not, it waits.
+    pub fn on_ready(&mut self, id: FlowId, bytes: usize, now: Instant) -> bool {
+        let may_go = self.flows[&id].waiting == 0 && self.next_turn(id, now) <= now;
+        match may_go {
+            true => self.on_sent(id, bytes, now),
+            false => self.flow(id).waiting += 1,
+        }
+        may_go
+    }
+
+    /// A frame that waited goes now.
+    pub fn on_turn(&mut self, id: FlowId, bytes: usize, now: Instant) {
+        let flow = self.flow(id);
+        (flow.waiting, flow.last_backlog) = (flow.waiting - 1, now);
+        self.on_sent(id, bytes, now);
+    }
+
+    fn on_sent(&mut self, id: FlowId, bytes: usize, now: Instant) {
         if let Some(cap) = self.cap {
             self.cap_pacer.on_sent(bytes, cap, now);
         }
         self.path(id).on_sent(bytes, now);
-        let start_tag = self.flows[&id].finish_tag.max(self.path(id).start_tag);
-        self.path(id).start_tag = start_tag;
+        let limit = self.own_limit(&self.flows[&id], now);
         let flow = self.flow(id);
-        flow.finish_tag = start_tag + bytes as u64;
-        if let Some(cap) = flow.cap() {
-            flow.cap_pacer.on_sent(bytes, cap, now);
+        flow.last_frame = now;
+        if let Some(limit) = limit {
+            flow.pacer.on_sent(bytes, limit, now);
+        }
+        // A guest that got no page for long would be given up for lost.
+        if flow.is_urgent {
+            flow.pacer.open_by(now + BRIEF);
         }
     }
 
@@ -258,63 +290,56 @@ impl Scheduler {
     }
 
     pub fn on_ack(&mut self, id: FlowId, bytes: usize, now: Instant) {
-        let to = self.flows[&id].to;
-        let is_saturating = |(&id, flow): (&FlowId, &Flow)| {
-            flow.to == to
-                && flow.cap().is_none()
-                && now < flow.backlogged_until(BACKLOG_LINGER, now)
-                && self.held_until(id, now).is_none()
-        };
-        if !self.flows.iter().any(is_saturating) {
+        if !self.is_saturated(self.flows[&id].to, now) {
             self.path(id).estimator.mark_app_limited();
         }
-        self.path(id).on_ack(bytes, now);
+        if self.path(id).on_ack(bytes, now) {
+            let paths = self.paths.values().filter(|path| path.is_delivering(now)).count();
+            self.path(id).review_verdict(paths, now);
+        }
     }
 
-    pub fn on_pong(&mut self, id: FlowId, rtt: Duration, has_arrivals: bool, now: Instant) {
-        self.flow(id).destination_has_arrivals = has_arrivals;
+    pub fn on_pong(&mut self, id: FlowId, rtt: Duration, advice: Advice, now: Instant) {
+        self.path(id).on_advice(advice, now);
         self.update_pacing(id, now);
         self.path(id).on_rtt(rtt, now);
     }
 
     pub fn on_disconnected(&mut self, id: FlowId, now: Instant) {
-        self.flow(id).destination_has_arrivals = false;
+        let to = self.flows[&id].to;
+        self.set_sockets_full(id, false, now);
+        self.flow(id).queues = SocketQueues::default();
+        if self.on_path(to).all(|flow| flow.id == id || !flow.is_sending(IDLE_LINK, now)) {
+            self.path(id).on_reading(None, now);
+            self.path(id).on_advice(Advice::default(), now);
+        }
         self.update_pacing(id, now);
     }
 
-    /// Takes a reading of a migration's sockets, which tells where its path's bottleneck is.
+    /// Takes a reading of a migration's sockets.
     pub fn on_socket_queues(&mut self, id: FlowId, queues: SocketQueues, now: Instant) {
-        self.flow(id).queues = queues;
-        // All of it counts: a path's own part of a shared queue says nothing of that path.
-        let qdisc = self.flows.values().map(|flow| flow.queues.qdisc).sum();
-        let is_link_full = self.path_of(id).is_queue(qdisc);
+        let best = self.paths.values().filter_map(Path::rate).fold(0.0, f64::max);
+        let is_worth_link = self.path_of(id).rate().is_some_and(|it| it >= MIN_LINK_SHARE * best);
+        let is_crowded = self.path_of(id).is_crowded().map(|it| it && is_worth_link);
         let flow = self.flow(id);
-        // If the link is full, a younger migration can only send at this one's expense.
-        if is_link_full && flow.count(Writer::Building) > 0 {
-            flow.last_backlog = flow.last_backlog.max(now + BACKLOG_LINGER);
-        }
-        let flow = &self.flows[&id];
-        let are_sockets_full = flow.count(Writer::SocketFull) > flow.count(Writer::Building);
-        let is_alone = self.flows.values().all(|it| it.to == flow.to || !it.is_backlogged());
-        if self.held_until(id, now).is_some() {
-            return;
-        }
-        let path = self.path(id);
-        path.unacknowledged = queues.unacknowledged;
-        if are_sockets_full && let Some(has_queue) = path.on_qdisc(is_link_full, now) {
-            // A queue that several paths have made together does not show that this one could.
-            path.fills_link = has_queue && (path.fills_link || is_alone);
-        }
+        flow.queues = queues;
+        flow.is_converging &= !flow.is_in_long_postcopy(now);
+        flow.was_crowded =
+            flow.is_converging && is_crowded.is_some_and(|it| it || flow.was_crowded);
+        let to = flow.to;
+        self.path(id).queues = SocketQueues {
+            qdisc: self.on_path(to).map(|flow| flow.queues.qdisc).sum(),
+            unacknowledged: self.on_path(to).map(|flow| flow.queues.unacknowledged).sum(),
+        };
+        let bottleneck = self.bottleneck(to, now);
+        self.path(id).on_reading(bottleneck, now);
     }
 
     fn update_pacing(&mut self, id: FlowId, now: Instant) {
-        let to = self.flows[&id].to;
-        let mut on_path = self.flows.values().filter(|flow| flow.to == to);
-        let is_waiting = on_path.any(|flow| match flow.is_urgent {
-            true => now >= flow.unpaced_until,
-            false => flow.destination_has_arrivals,
-        });
-        self.path(id).set_waiting_guest(is_waiting, now);
+        let on_path = || self.on_path(self.flows[&id].to);
+        let is_waiting = on_path().any(|flow| flow.is_in_long_postcopy(now));
+        let is_brief = on_path().any(|flow| now < flow.brief_until);
+        self.path(id).update_pacing(is_waiting, is_brief, now);
     }
 
     fn flow(&mut self, id: FlowId) -> &mut Flow {
@@ -328,28 +353,24 @@ impl Scheduler {
 
 /// Questions.
 impl Scheduler {
-    /// When a [ready](Writer::Ready) frame of `id` may be written.
-    pub fn turn(&mut self, id: FlowId, now: Instant) -> Turn {
-        if let Some(until) = self.held_until(id, now) {
+    /// When a frame of `id` may go, or at least when to ask again.
+    pub fn next_turn(&mut self, id: FlowId, now: Instant) -> Instant {
+        let flow = &self.flows[&id];
+        if self.is_held_back(flow, now) {
             self.flow(id).has_yielded = true;
-            return Turn::At(until);
+            return now + BACKLOG_LINGER;
         }
-        let next = self.next_frame(id, now);
-        if next > now {
-            return Turn::At(next);
-        }
-        let goes_first = |(&other, flow): (&FlowId, &Flow)| {
-            self.rank(other) < self.rank(id)
-                && flow.count(Writer::Ready) > 0
-                && self.next_frame(other, now) <= now
-                && self.held_until(other, now).is_none()
-        };
-        if self.flows.iter().any(goes_first) { Turn::Blocked } else { Turn::Now }
+        let host_cap = self.cap.map(|_| self.cap_pacer.next());
+        let own_limit = self.own_limit(flow, now).map(|_| flow.pacer.next());
+        [self.path_of(id).next_frame(), host_cap, own_limit]
+            .into_iter()
+            .flatten()
+            .fold(now, Ord::max)
     }
 
-    /// Whether another migration is keeping `id` off the link.
+    /// Whether another migration is keeping a frame of `id` off the link.
     pub fn is_held(&self, id: FlowId, now: Instant) -> bool {
-        self.held_until(id, now).is_some() && self.flows[&id].count(Writer::Ready) > 0
+        self.flows[&id].waiting > 0 && self.is_held_back(&self.flows[&id], now)
     }
 
     /// Whether `id` has been held since this was last asked.
@@ -358,74 +379,129 @@ impl Scheduler {
     }
 
     /// Whether the network is what limits `id`, so that fewer bytes are worth some CPU.
-    pub fn is_link_bound(&self, id: FlowId) -> bool {
-        self.flows[&id].is_backlogged()
-    }
-
-    /// Bytes a second that its path carries, once that has been measured. `None` also while the
-    /// measure may be only that path's share of this host's link.
-    pub fn capacity(&self, id: FlowId, now: Instant) -> Option<f64> {
-        let (to, path) = (self.flows[&id].to, self.path_of(id));
-        let runs_beside = |flow: &Flow| {
-            flow.to != to
-                && !self.paths[&flow.to].fills_link
-                && now < flow.backlogged_until(SHARE_MEMORY, now)
-        };
-        let is_share = path.fills_link && self.flows.values().any(runs_beside);
-        path.estimator.capacity().filter(|_| path.estimator.samples() >= MIN_SAMPLES && !is_share)
-    }
-
-    pub fn min_rtt(&self, id: FlowId) -> Duration {
-        self.path_of(id).estimator.min_rtt()
-    }
-
-    pub fn frame_bytes(&self, id: FlowId) -> usize {
-        let path = self.path_of(id);
-        let time = if path.pacing_rate().is_some() { PACED_FRAME_TIME } else { FRAME_TIME };
-        (path.estimator.rate() * time.as_secs_f64()) as usize
+    pub fn is_link_bound(&self, id: FlowId, now: Instant) -> bool {
+        self.flows[&id].is_backlogged(BACKLOG_LINGER, now)
     }
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
-        let is_watched = self.path_of(id).has_waiting_guest() && !self.flows[&id].is_queued;
-        Duration::from_micros(if is_watched { 300 } else { 4000 })
+        let (flow, path) = (&self.flows[&id], self.path_of(id));
+        match flow.is_urgent || path.needs_short_queues() && !flow.is_queued {
+            true => (path.estimator.smoothed_rtt() / 2).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL),
+            false => MAX_PING_INTERVAL,
+        }
     }
 
-    /// Guests in postcopy get equal bytes, since one that got no page would be given up for lost.
-    fn rank(&self, id: FlowId) -> impl Ord {
-        let flow = &self.flows[&id];
-        (!flow.is_urgent, flow.is_urgent.then_some(flow.finish_tag), !flow.is_converging, id)
+    /// What this host wants of the link of `id`'s destination.
+    pub fn demand(&self, id: FlowId, now: Instant) -> Demand {
+        let of_flow = |flow: &Flow| match () {
+            () if now < flow.path_reserved_until => Demand::Handover,
+            () if flow.is_in_long_postcopy(now) => Demand::ShortQueues,
+            () if flow.is_urgent && flow.is_sending(LONG_LINGER, now) => Demand::Handover,
+            () if flow.is_queued || !flow.is_sending(IDLE_LINK, now) => Demand::Idle,
+            () if self.path_of(id).is_starved(now) => Demand::ShortQueues,
+            () => Demand::Bulk,
+        };
+        self.on_path(self.flows[&id].to).map(of_flow).max().unwrap_or(Demand::Idle)
     }
 
-    /// The migrations that go before `id` at a bottleneck that they share.
-    fn rivals_ahead(&self, id: FlowId) -> impl Iterator<Item = &Flow> {
-        let own = &self.flows[&id];
-        let ahead = self.flows.iter().filter(move |(other, flow)| {
-            // A capped migration cannot fill the link, so nobody waits for it.
-            !own.is_urgent && self.rank(**other) < self.rank(id) && flow.cap().is_none()
-        });
-        let ahead = ahead.map(|(_, flow)| flow);
-        ahead.filter(move |flow| self.are_rivals(flow, own))
-    }
-
-    fn are_rivals(&self, one: &Flow, other: &Flow) -> bool {
-        one.to == other.to || (self.paths[&one.to].fills_link && self.paths[&other.to].fills_link)
-    }
-
-    fn held_until(&self, id: FlowId, now: Instant) -> Option<Instant> {
-        let ahead = self.rivals_ahead(id).filter(|flow| !flow.is_queued);
-        let linger = |flow: &Flow| if flow.is_urgent { URGENT_LINGER } else { BACKLOG_LINGER };
-        ahead.map(|flow| flow.backlogged_until(linger(flow), now)).filter(|&it| it > now).max()
-    }
-
-    /// When the pacers let `id` send.
-    fn next_frame(&self, id: FlowId, now: Instant) -> Instant {
-        let flow = &self.flows[&id];
-        let host_cap = self.cap.map(|_| self.cap_pacer.next());
-        let own_cap = flow.cap().map(|_| flow.cap_pacer.next());
-        [self.path_of(id).next_frame(), host_cap, own_cap].into_iter().flatten().fold(now, Ord::max)
-    }
-
-    fn path_of(&self, id: FlowId) -> &Path {
+    pub fn path_of(&self, id: FlowId) -> &Path {
         &self.paths[&self.flows[&id].to]
+    }
+
+    fn on_path(&self, to: IpAddr) -> impl Iterator<Item = &Flow> {
+        self.flows.values().filter(move |flow| flow.to == to)
+    }
+
+    fn handover_step(&self, id: FlowId, now: Instant) -> Instant {
+        now + HANDOVER_STEP + 2 * self.path_of(id).estimator.smoothed_rtt().min(2 * HANDOVER_STEP)
+    }
+
+    /// Bytes a second: its cap, or else its part of a paced path that has other guests in postcopy.
+    fn own_limit(&self, flow: &Flow, now: Instant) -> Option<f64> {
+        if !flow.is_urgent {
+            return flow.cap;
+        }
+        let is_rival = |it: &&Flow| it.is_urgent && it.is_backlogged(LONG_LINGER, now);
+        let rivals = self.on_path(flow.to).filter(|it| it.id != flow.id).filter(is_rival).count();
+        Some(self.paths[&flow.to].pacing_rate().filter(|_| rivals > 0)? / (rivals + 1) as f64)
+    }
+
+    /// The migrations on a path that may send as fast as it lets them.
+    fn unhindered(&self, to: IpAddr, now: Instant) -> impl Iterator<Item = &Flow> {
+        let flows = self.on_path(to).filter(|flow| flow.cap().is_none() && !flow.is_queued);
+        flows.filter(move |flow| !self.is_held_back(flow, now))
+    }
+
+    fn is_saturated(&self, to: IpAddr, now: Instant) -> bool {
+        self.unhindered(to, now).any(|flow| flow.is_backlogged(BACKLOG_LINGER, now))
+    }
+
+    /// What limits a path just now, unless that is another migration, or it is idle.
+    fn bottleneck(&self, to: IpAddr, now: Instant) -> Option<Bottleneck> {
+        let path = &self.paths[&to];
+        let flow = self.unhindered(to, now).find(|it| it.is_sending(IDLE_LINK, now))?;
+        let is_capped = self.cap.is_some() && self.cap_pacer.next() > now;
+        // A guest in postcopy is never held back, and a queue that its path helps to make proves nothing.
+        let is_alone =
+            self.paths.keys().all(|&other| other == to || !self.is_saturated(other, now));
+        (path.is_delivering(now) || flow.are_sockets_full).then(|| match () {
+            () if is_alone && (path.fills_qdisc() || is_capped) => Bottleneck::Link,
+            () if self.is_saturated(to, now) => Bottleneck::Remote,
+            () => Bottleneck::Sender,
+        })
+    }
+
+    /// Whether a guest would suffer if others took the link.
+    fn needs_link(&self, flow: &Flow) -> bool {
+        flow.was_crowded || (flow.is_urgent || flow.is_converging) && self.paths[&flow.to].is_fast()
+    }
+
+    fn is_on_trial(&self, flow: &Flow) -> bool {
+        self.paths[&flow.to].is_on_trial() && flow.cap().is_none()
+    }
+
+    /// The lowest goes first.
+    fn rank(&self, flow: &Flow) -> impl Ord + use<> {
+        let claims = [flow.is_urgent, self.needs_link(flow), self.is_on_trial(flow)];
+        (claims.map(|it| !it), !flow.is_converging, flow.id)
+    }
+
+    /// The migrations that `own` must wait for whenever they are busy.
+    fn rivals_ahead(&self, own: &Flow) -> impl Iterator<Item = &Flow> {
+        let is_fast = |flow: &Flow| self.paths[&flow.to].is_fast();
+        self.flows.values().filter(move |it| {
+            // A capped migration cannot fill the link, so nobody waits for it.
+            (!own.is_urgent && it.id != own.id && it.cap().is_none())
+                && self.rank(it) < self.rank(own)
+                && (it.to == own.to
+                    || self.needs_link(it)
+                    || self.is_on_trial(it)
+                    || is_fast(it) && is_fast(own))
+        })
+    }
+
+    /// Whether it has used the link within `time` more than it may linger.
+    fn is_busy(&self, flow: &Flow, time: Duration, now: Instant) -> bool {
+        match () {
+            () if flow.is_converging || self.is_on_trial(flow) => {
+                flow.is_sending(time + LONG_LINGER, now)
+            }
+            () if flow.is_in_long_postcopy(now) => flow.is_backlogged(time + LONG_LINGER, now),
+            () => flow.is_backlogged(time + BACKLOG_LINGER, now),
+        }
+    }
+
+    fn is_held_back(&self, own: &Flow, now: Instant) -> bool {
+        let has_reserved = |it: &Flow| {
+            now < if it.to == own.to { it.path_reserved_until } else { it.link_reserved_until }
+        };
+        let is_in_the_way = |it: &Flow| {
+            (!it.is_queued && self.is_busy(it, Duration::ZERO, now))
+                && (it.to == own.to || self.paths[&it.to].is_delivering(now))
+        };
+        !own.is_urgent
+            && (self.paths[&own.to].must_yield(now)
+                || self.flows.values().any(has_reserved)
+                || self.rivals_ahead(own).any(is_in_the_way))
     }
 }

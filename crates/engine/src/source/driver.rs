@@ -285,6 +285,7 @@ impl Driver {
             Step::Precopy => self.mark_copying(),
             Step::Pausing if self.is_ready() && self.this.try_commit() => {
                 self.apply(Event::Ready);
+                self.dialer.flow.end_handover();
                 self.this.mark(Milestone::Committed);
                 self.this.set_phase(Phase::PostcopyActive);
                 self.this.save();

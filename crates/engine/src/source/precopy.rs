@@ -148,7 +148,8 @@ impl Precopy<'_> {
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
     fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
-        let postcopy = self.this.attempt().goals.postcopy;
+        let goals = self.this.attempt().goals;
+        let postcopy = goals.postcopy;
         let is_promised = postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_acks();
         let (elapsed, round) = (self.began.elapsed(), self.round);
@@ -179,6 +180,7 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             rtt: self.flow.min_rtt(),
+            path_rate: self.flow.rate().filter(|_| goals.bandwidth.is_none()).unwrap_or(0.0),
             round_over,
             cold_left,
             link_bound: self.flow.is_link_bound(),

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
+use decant_protocol::message::{Advice, FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
 use decant_protocol::pages::Builder;
 use decant_protocol::{BatchId, Page, PageSet, Round, StreamId};
 
@@ -76,7 +76,8 @@ impl<'a> Replies<'a> {
             ToSource::Fetch(_) => return invalid("it asks for a page outside the guest"),
             ToSource::Placed(batch) => self.on_ack(batch, &[]),
             ToSource::Refused(batch, pages) => self.on_ack(batch, &pages),
-            ToSource::Pong { has_arrivals } => self.on_pong(has_arrivals),
+            ToSource::Pong { has_arrivals } => self.on_pong(Advice::of_pong(has_arrivals)),
+            ToSource::PongWith(advice) => self.on_pong(advice),
             ToSource::Step(..) if dialer.is_inbox_full() => {
                 return invalid("it repeats its step without end");
             }
@@ -102,7 +103,7 @@ impl<'a> Replies<'a> {
         }
     }
 
-    fn on_pong(&self, has_arrivals: bool) {
+    fn on_pong(&self, advice: Advice) {
         let (Workers { dialer, outbox, connections, .. }, now) = (self.workers, Instant::now());
         let mut connections = connections.lock();
         let rtt = connections.pool.on_pong(self.id, now);
@@ -110,7 +111,7 @@ impl<'a> Replies<'a> {
         let has_carrier = !connections.pool.carriers(false, now).is_empty();
         drop(connections);
         if let Some(rtt) = rtt {
-            dialer.flow.on_pong(rtt, has_arrivals);
+            dialer.flow.on_pong(rtt, advice);
         }
         dialer.on_heard();
         if has_carrier && (!outbox.has_unacknowledged() || dialer.flow.is_held()) {

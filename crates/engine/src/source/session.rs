@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Lane, Refusal};
-use decant_protocol::message::{FAILOVER, ToDestination};
+use decant_protocol::message::{FAILOVER, SHARING, ToDestination};
 use decant_protocol::{PageSet, Round, StreamId, delta};
 
 use super::connections::{self, Connections};
@@ -219,7 +219,14 @@ impl Session<'_, '_> {
                     _ = dialed.send((id, lane, dialer.dial(session, lane).map(|it| it.0)));
                 });
             }
-            Action::Ping(id) => tell(id, ToDestination::Ping),
+            Action::Ping(id) => {
+                if self.workers.features.contains(SHARING)
+                    && let Some(demand) = dialer.flow.poll_demand()
+                {
+                    tell(id, ToDestination::Demand(demand));
+                }
+                tell(id, ToDestination::Ping);
+            }
             Action::MoveControl(id) => tell(id, ToDestination::MoveControl),
             Action::Retransmit(id) => outbox.retransmit(|stream| stream == id),
             Action::Close(id) => {

@@ -10,8 +10,7 @@ const DEFAULT_RATE: f64 = 1.25e9;
 /// steers nothing.
 const FULL_SPEED: f64 = 0.75;
 /// A source's best rate may be only that of a slow destination, until a second path has reached it.
-/// Meanwhile untried paths are assumed to be this many times as fast. So is a path that the source
-/// has used and could not keep full.
+/// Meanwhile untried paths are assumed to be this many times as fast.
 const OPTIMISM: f64 = 2.0;
 /// A hiccup lowers a reading, so a path's rate is its highest of one or two windows this long.
 const WINDOW_MS: u64 = 400;
@@ -37,8 +36,6 @@ struct Path {
     rate: f64,
     /// When this window began, and its highest reading.
     window: (u64, f64),
-    /// Without a reading: the most that it has carried, though the source could never keep it full.
-    at_least: f64,
     /// The highest reading since `dropped_ms`.
     peak: f64,
     /// When its rate last fell by half.
@@ -49,16 +46,10 @@ struct Path {
 /// What one move shows of its path, in bytes a second.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
-    /// What the path carries when it is kept full, or 0 if that has not been measured.
+    /// What the path carries when it has the source's link to itself, or 0 if that is unknown.
     pub path_rate: u64,
-    /// What the move gets.
-    pub transfer_rate: u64,
     /// The sum of the rates of all paths in use into its destination.
     pub inflow: u64,
-    /// The same of those out of its source,
-    pub outflow: u64,
-    /// and how many they are.
-    pub paths_out: usize,
 }
 
 /// What the planner assumes of one path.
@@ -70,8 +61,6 @@ pub(super) struct Estimate {
     /// Whether a move has used the path, with or without a reading.
     pub is_tried: bool,
     pub is_measured: bool,
-    /// What it has carried, if it is not measured.
-    at_least: f64,
     /// When its rate last fell by half, or else when it was first measured.
     pub dropped_ms: u64,
 }
@@ -79,15 +68,6 @@ pub(super) struct Estimate {
 impl Estimate {
     pub fn is_slow(&self) -> bool {
         self.rate < self.best
-    }
-
-    /// Ranks paths by how much speaks for their being fast.
-    pub fn evidence(&self) -> f64 {
-        match self.is_measured {
-            true => self.rate,
-            false if self.rate > self.best => self.best + self.at_least,
-            false => 0.0,
-        }
     }
 }
 
@@ -97,17 +77,10 @@ impl PathRates {
         let source = self.0.entry(source.into()).or_default();
         let path = source.paths.entry(destination.into()).or_default();
         path.used_ms = now_ms;
-        let Reading { path_rate, transfer_rate, inflow, outflow, paths_out } = reading;
+        let Reading { path_rate, inflow } = reading;
         if path_rate > 0 {
             // A destination that is busy with other sources is not slow.
-            let rate = (inflow as f64).min(source.best).max(path_rate as f64);
-            // Nor is a path that gets a fair share of a source's full link.
-            let is_share = paths_out > 1
-                && outflow as f64 >= source.best * FULL_SPEED
-                && path_rate as f64 >= outflow as f64 / paths_out as f64 * FULL_SPEED;
-            path.record(if is_share { rate.max(path.rate) } else { rate }, now_ms);
-        } else if path.rate == 0.0 {
-            path.at_least = path.at_least.max(transfer_rate as f64);
+            path.record((inflow as f64).min(source.best).max(path_rate as f64), now_ms);
         }
         source.summarise();
     }
@@ -137,14 +110,13 @@ impl PathRates {
         let best = source.map(|it| it.best).filter(|&best| best > 0.0).unwrap_or(DEFAULT_RATE);
         let may_be_faster = source.is_some_and(|it| it.best > 0.0 && !it.is_confirmed);
         let rate = match path.rate {
-            0.0 if may_be_faster || path.at_least > 0.0 => best * OPTIMISM,
+            0.0 if may_be_faster => best * OPTIMISM,
             0.0 => best,
             rate if rate >= best * FULL_SPEED => best,
             rate => rate,
         };
         let (is_tried, is_measured) = (known.is_some(), path.rate > 0.0);
-        let Path { at_least, dropped_ms, .. } = path;
-        Estimate { rate, best, is_tried, is_measured, at_least, dropped_ms }
+        Estimate { rate, best, is_tried, is_measured, dropped_ms: path.dropped_ms }
     }
 }
 
@@ -158,14 +130,14 @@ impl Path {
         if self.peak == 0.0 || self.rate < self.peak / 2.0 {
             (self.peak, self.dropped_ms) = (self.rate, now_ms);
         }
-        (self.peak, self.at_least) = (self.peak.max(self.rate), 0.0);
+        self.peak = self.peak.max(self.rate);
     }
 }
 
 impl Source {
     fn summarise(&mut self) {
         let rates = self.paths.values().map(|path| path.rate).filter(|&rate| rate > 0.0);
-        self.best = self.paths.values().map(|it| it.rate.max(it.at_least)).fold(0.0, f64::max);
+        self.best = rates.clone().fold(0.0, f64::max);
         self.is_confirmed = rates.filter(|&rate| rate >= self.best * FULL_SPEED).count() > 1;
     }
 }

@@ -64,8 +64,7 @@ impl<'a> Rooms<'a> {
                 && !is_on_hold(booked)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < limit.unwrap_or(MOVES_OUT).saturating_mul(2)
-                && free_mib[destination] >= vm.mib()
-                && !(leaving[source] > 0 && self.awaits_slower_paths(booked));
+                && free_mib[destination] >= vm.mib();
             if can_start {
                 leaving[source] += 1;
                 arriving[destination] += 1;

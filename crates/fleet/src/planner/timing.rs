@@ -101,8 +101,8 @@ impl<'a> Rooms<'a> {
         hosts.sort_by_cached_key(|&host| {
             let path = self.path(source, host);
             let done_s = timetable.busy_s(host) + duration(vm, vm.stats.nonzero_bytes, path.rate);
-            // Of paths that seem as good, a hot VM takes the one that has shown the most.
-            let shown = if is_hot { path.evidence() } else { 0.0 };
+            // Of paths that seem as good, a hot VM takes the fastest that has been measured.
+            let shown = if is_hot && path.is_measured { path.rate } else { 0.0 };
             // The bits of floats that are not negative sort as their values do.
             let Host { name, patch, .. } = self.snapshot.hosts[host];
             let was_left = vm.motion == Motion::Still && vm.redirected_from == Some(name);
@@ -173,28 +173,6 @@ impl<'a> Rooms<'a> {
             overloads += overload(route.vm, path.rate);
         }
         f64::max(sending_s, receiving_s) + OVERLOAD_WEIGHT * overloads
-    }
-
-    /// Whether a hot VM should wait, since moves on slower paths would leave it too little of the
-    /// link to converge. It starts once they will end during its first round.
-    pub(super) fn awaits_slower_paths(&self, booked: &Booked) -> bool {
-        let &Booked { vm, source, destination, .. } = booked;
-        let own = self.path(source, destination);
-        if !(self.is_hot(vm, source) && own.is_tried) {
-            return false;
-        }
-        let mut slower: HashMap<usize, (f64, f64)> = HashMap::new();
-        for (other, bytes) in self.moves(None).filter(|it| it.0.source == source) {
-            let path = self.path(source, other.destination);
-            if path.is_measured && path.rate < own.rate {
-                let (_, busy_s) = slower.entry(other.destination).or_insert((path.rate, 0.0));
-                *busy_s += duration(other.vm, bytes, path.rate);
-            }
-        }
-        let first_round_s = vm.stats.nonzero_bytes as f64 / own.rate;
-        let lasting = slower.values().filter(|&&(_, busy_s)| busy_s > first_round_s);
-        let left = own.best.max(own.rate) - lasting.map(|&(rate, _)| rate).sum::<f64>();
-        left < own.rate && overload(vm, left.max(1.0)) > 0.0
     }
 
     /// Whether a move from `source` is being cancelled, or has yet to give its room back. The

@@ -2,7 +2,7 @@
 
 use decant_api::VmState;
 use decant_api::agent::MemoryStats;
-use decant_api::controller::{Drain, StartDrain};
+use decant_api::controller::Drain;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -124,17 +124,6 @@ fn the_hot_vm_takes_the_fast_path_and_the_slow_ones_run_beside_it() {
         assert_eq!((trial.host_of("vm0"), trial.moves), (format!("h{fast}"), 12));
         links.rotate_left(1);
     }
-}
-
-#[test]
-fn a_hot_vm_waits_for_the_slow_paths_unless_its_goal_allows_any_brownout() {
-    let starts_at_once = |max_brownout_ms| {
-        let mut trial = Trial::new(25.0, &twelve(), &[(10, 25.0), (9, 8.0), (9, 12.0), (12, 3.0)]);
-        trial.rehearsal.fleet.drain_with(SOURCE, StartDrain { max_brownout_ms }).unwrap();
-        trial.run_until(1.5);
-        trial.rehearsal.fleet.migrations().iter().any(|it| it.vm == "vm0")
-    };
-    assert_eq!([starts_at_once(None), starts_at_once(Some(0))], [false, true]);
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Agents and their links, as a fluid: a migration is a number of bytes. Those bound for a slower
-//! link than their source's get the link first, and then the oldest.
+//! Agents and their links, as a fluid: a migration is a number of bytes. Those whose path is on
+//! trial get the link first, then those bound for a slower link than their source's, then the oldest.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -43,6 +43,8 @@ pub(super) struct Hosts {
     /// In bytes a second: that of most hosts, and those that differ.
     link_rate: u64,
     link_rates: HashMap<String, u64>,
+    /// The sources and destinations of the paths that have had their trial.
+    judged: HashSet<(String, String)>,
     unreported_ms: u64,
 }
 
@@ -50,8 +52,17 @@ impl Hosts {
     pub fn new(reports: Vec<Report>, link_rate: u64) -> Self {
         let reports: BTreeMap<_, _> = reports.into_iter().map(|it| (it.host.clone(), it)).collect();
         let changed = reports.keys().cloned().collect();
-        let (unreachable, transfers, link_rates) = Default::default();
-        Self { reports, unreachable, changed, transfers, link_rate, link_rates, unreported_ms: 0 }
+        let (unreachable, transfers, link_rates, judged) = Default::default();
+        Self {
+            reports,
+            unreachable,
+            changed,
+            transfers,
+            link_rate,
+            link_rates,
+            judged,
+            unreported_ms: 0,
+        }
     }
 
     pub fn set_link_rate(&mut self, host: &str, rate: u64) {
@@ -98,7 +109,8 @@ impl Hosts {
         let mut transfers = std::mem::take(&mut self.transfers);
         let mut queue: Vec<_> = transfers.iter_mut().collect();
         queue.sort_by_cached_key(|Transfer { migration: it, .. }| {
-            self.link_rate(&it.destination) >= self.link_rate(&it.source)
+            let is_judged = self.judged.contains(&(it.source.clone(), it.destination.clone()));
+            (is_judged, is_judged && self.link_rate(&it.destination) >= self.link_rate(&it.source))
         });
         self.unreported_ms += ms;
         let is_report_due = self.unreported_ms >= REPORT_INTERVAL_MS;
@@ -127,11 +139,12 @@ impl Hosts {
             figures.remaining_bytes = left.precopy_bytes + left.postcopy_bytes;
             *sending_ms += if figures.sent_bytes > 0 { ms } else { 0 };
             figures.transfer_rate = figures.sent_bytes / ms.max(*sending_ms) * 1000;
-            let is_first_on_path = bytes > 0 && busy.insert((source, destination));
+            let is_first_on_path = bytes > 0 && busy.insert((source.clone(), destination.clone()));
             if is_first_on_path && ready_ms == ms && bytes == path_allows {
                 *measured_ms += ms;
                 if *measured_ms >= MEASURING_MS {
                     figures.path_rate = bytes.saturating_mul(1000) / ms;
+                    self.judged.insert((source, destination));
                 }
             }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use decant_api::{Figures, Phase};
+use decant_api::Phase;
 
 use super::Fleet;
 use super::moves::MoveRecord;
@@ -15,22 +15,14 @@ const PROBE_TIMEOUT_MS: u64 = 1000;
 /// however the rates swing.
 const MAX_REDIRECTS: usize = 4;
 
-/// The sums of the rates of the paths in use into one host and out of it.
-#[derive(Clone, Copy, Debug, Default)]
-struct Flow {
-    inflow: u64,
-    outflow: u64,
-    paths_out: usize,
-}
-
 impl Fleet {
     /// Takes in the rates that sources have measured.
     pub(super) fn learn_rates(&mut self, now_ms: u64) {
         self.rates.expire(now_ms);
-        let flows = self.flows();
+        let inflows = self.inflows();
         self.moves.for_each_open(|record| {
             let view = record.source.as_ref().unwrap_or(&record.attempt);
-            let Figures { path_rate, transfer_rate, .. } = view.figures;
+            let path_rate = view.figures.path_rate;
             if view.phase == Phase::Queued {
                 record.unmeasured_since_ms = None;
             }
@@ -38,29 +30,26 @@ impl Fleet {
             let is_over = view.phase.is_over() || record.refusal.is_some();
             record.is_probing = path_rate == 0 && !is_over && now_ms < since_ms + PROBE_TIMEOUT_MS;
             if record.is_confirmed() && !record.is_probing {
-                let flow = |host| flows.get(host).copied().unwrap_or_default();
-                let Flow { outflow, paths_out, .. } = flow(&view.source);
-                let inflow = flow(&view.destination).inflow;
-                let reading = Reading { path_rate, transfer_rate, inflow, outflow, paths_out };
+                let inflow = inflows.get(&view.destination).copied().unwrap_or(0);
+                let reading = Reading { path_rate, inflow };
                 self.rates.observe(&view.source, &view.destination, reading, now_ms);
             }
         });
     }
 
-    fn flows(&self) -> HashMap<String, Flow> {
+    /// The sum of the rates of the paths in use into each host.
+    fn inflows(&self) -> HashMap<String, u64> {
         let mut paths: HashMap<_, u64> = HashMap::new();
         for it in self.transfers().into_iter().filter(|it| it.transfer_rate > 0) {
             let rate = paths.entry((it.source, it.destination)).or_default();
             *rate = it.path_rate.max(it.transfer_rate).max(*rate);
         }
-        let mut flows: HashMap<String, Flow> = HashMap::new();
-        for ((source, destination), rate) in paths {
-            let out = flows.entry(source.into()).or_default();
-            (out.outflow, out.paths_out) = (out.outflow.saturating_add(rate), out.paths_out + 1);
-            let into = flows.entry(destination.into()).or_default();
-            into.inflow = into.inflow.saturating_add(rate);
+        let mut inflows: HashMap<String, u64> = HashMap::new();
+        for ((_, destination), rate) in paths {
+            let inflow = inflows.entry(destination.into()).or_default();
+            *inflow = inflow.saturating_add(rate);
         }
-        flows
+        inflows
     }
 
     pub(super) fn transfers(&self) -> Vec<Transfer<'_>> {

@@ -79,6 +79,8 @@ pub struct Forecast {
     waste: f64,
     /// The share of the link that the guest's writes would need if no page were missing.
     pub load: f64,
+    /// The same with the link to itself. Other moves may have shared it so far.
+    load_alone: f64,
     /// How long all of memory takes to send.
     pass: Duration,
 }
@@ -107,11 +109,13 @@ impl Forecast {
         let rest = Duration::from_secs_f64(rest);
         let is_telling = fair && !outlook.cold_left;
         let pages = (outlook.first.pages + outlook.unsent) as f64;
+        let written = outlook.writes.pages_per_second * sampled_cost;
         Self {
             rest,
             brownout: rest + outlook.scan,
             waste: if is_telling { waste } else { 0.0 },
-            load: outlook.writes.pages_per_second * sampled_cost / link,
+            load: written / link,
+            load_alone: written / link.max(outlook.path_rate),
             pass: Duration::from_secs_f64(pages * meter.first_cost / link),
         }
     }
@@ -149,7 +153,9 @@ impl Brownout {
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
             Some(goal) if now.rest <= allowance(goal, outlook.scan) => Some(Reason::GoalMet),
-            Some(_) if now.load > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => Some(Reason::Outrun),
+            Some(_) if now.load_alone > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => {
+                Some(Reason::Outrun)
+            }
             // Between bursts it may be gaining again. If that is not enough, the next burst ends it.
             Some(_) => (is_stuck && now.waste > MAX_LOAD).then_some(Reason::NoProgress),
         }

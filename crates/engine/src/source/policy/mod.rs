@@ -43,6 +43,8 @@ pub struct Outlook {
     pub scan: Duration,
     /// The path's round-trip time, with no queue.
     pub rtt: Duration,
+    /// Bytes a second that it gets once it has the link to converge, or 0 if that is unknown.
+    pub path_rate: f64,
     /// The number of the round, from 1.
     pub round: u8,
     /// The round has sent all that it will, and no other has been planned.

@@ -1,0 +1,77 @@
+//! A destination's view of its sources, and its advice to each. Time is an argument.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use decant_protocol::message::{Advice, Demand};
+
+use super::BRIEF;
+
+/// A source's demand counts for this long after its last ping.
+const LEASE: Duration = Duration::from_millis(500);
+const HANDOVER_LEASE: Duration = Duration::from_millis(100);
+
+/// The time constant of the mean rate. A shaper's burst is small beside it.
+const SMOOTHING: Duration = Duration::from_millis(250);
+
+/// The peak rate is forgotten after this long with no ping.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub struct Inflow {
+    /// By host name: its latest demand, and when that ends.
+    sources: BTreeMap<String, (Demand, Instant)>,
+    /// When each guest that is in postcopy here began to wait.
+    arrivals: Vec<Instant>,
+    /// Bytes a second from all sources: the moving mean, and its highest value.
+    rate: f64,
+    peak_rate: f64,
+    measured_at: Instant,
+}
+
+impl Inflow {
+    pub fn new(now: Instant) -> Self {
+        let (sources, arrivals) = Default::default();
+        Self { sources, arrivals, rate: 0.0, peak_rate: 0.0, measured_at: now }
+    }
+
+    pub fn begin_arrival(&mut self, now: Instant) {
+        self.arrivals.push(now);
+    }
+
+    pub fn end_arrival(&mut self, began: Instant) {
+        let index = self.arrivals.iter().position(|&it| it == began);
+        self.arrivals.swap_remove(index.expect("it had begun"));
+    }
+
+    /// Whether a guest here is in a postcopy that has not turned out brief.
+    pub fn has_arrivals(&self, now: Instant) -> bool {
+        self.arrivals.iter().any(|&began| now >= began + BRIEF)
+    }
+
+    /// All sources together have delivered `bytes` since the last call.
+    pub fn on_received(&mut self, bytes: usize, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        // The bytes count as spread over that time, however long it was.
+        self.rate = (self.rate * SMOOTHING.as_secs_f64() + bytes as f64)
+            / (SMOOTHING + elapsed).as_secs_f64();
+        self.peak_rate = if elapsed < MEMORY { self.peak_rate.max(self.rate) } else { 0.0 };
+    }
+
+    pub fn on_ping(&mut self, source: &str, demand: Demand, now: Instant) -> Advice {
+        self.sources.retain(|name, (_, until)| name != source && now < *until);
+        let others = || self.sources.values().map(|&(demand, _)| demand);
+        let advice = Advice {
+            needs_short_queues: self.has_arrivals(now)
+                || others().any(|it| it == Demand::ShortQueues),
+            must_yield: others().any(|it| it == Demand::Handover),
+            fair_rate: (!self.sources.is_empty())
+                .then(|| self.peak_rate as u64 / (self.sources.len() as u64 + 1)),
+        };
+        if demand != Demand::Idle {
+            let lease = if demand == Demand::Handover { HANDOVER_LEASE } else { LEASE };
+            self.sources.insert(source.into(), (demand, now + lease));
+        }
+        advice
+    }
+}

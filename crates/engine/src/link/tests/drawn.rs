@@ -1,0 +1,155 @@
+//! No move starves, in fleets that nobody chose. One seed alone is shown in full:
+//!
+//! ```text
+//! DECANT_SEEDS=17..18 cargo test -p decant-engine --lib moves_rarely_starve -- --nocapture
+//! ```
+
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::model::NEVER;
+use super::*;
+
+const SEEDS: Range<u64> = 0..200;
+const DURATION: f64 = 5.0;
+
+/// A move starves if it gets under half of its fair share in this many steps of 50 ms: a second.
+/// A spell ends only with so many good steps in a row.
+const STEP: f64 = 0.05;
+const STARVED_STEPS: usize = 20;
+const RECOVERY_STEPS: usize = 3;
+
+struct Draw(Xoshiro256PlusPlus);
+
+impl Draw {
+    fn scenario(&mut self) -> Scenario {
+        let (sources, gbit) = (if self.chance(0.25) { 3 } else { 1 }, self.log(0.1..100.0));
+        let mut hosts = Vec::from_iter((0..sources).map(|_| self.host(gbit, 0.15)));
+        let destinations = self.0.random_range(1..4);
+        for _ in 0..destinations {
+            let gbit = (gbit * self.log(0.03..4.0)).max(0.1);
+            hosts.push(self.host(gbit, 0.35));
+        }
+        let count = sources.max(destinations) + self.0.random_range(0..3);
+        let moves = (0..count).map(|it| self.one_move(it % sources, sources + it % destinations));
+        let mut moves = Vec::from_iter(moves);
+        moves.sort_by(|a, b| a.life.start.total_cmp(&b.life.start));
+        Scenario { hosts, moves, duration: DURATION, is_plain_tcp: false }
+    }
+
+    /// Each kind of trouble comes with this chance.
+    fn host(&mut self, gbit: f64, chance: f64) -> Host {
+        let is_cut = chance > 0.2 && self.chance(0.05);
+        Host {
+            gbit: match is_cut {
+                true => self.steps(1.0, gbit, |it| if it.chance(0.3) { 0.0 } else { gbit }),
+                false => self.steps(chance, gbit, |it| (gbit * it.log(0.1..4.0)).clamp(0.1, 100.0)),
+            },
+            burst: gbit * GBIT * self.sometimes(chance, 100e-6..0.1),
+            has_fair_queueing: self.chance(0.5),
+            rtt: self.log(50e-6..0.02),
+            jitter: self.sometimes(0.6, 100e-6..0.008),
+            other_queue: self.steps(0.2, 0.0, |it| it.sometimes(0.6, 200e-6..0.02)),
+            buffer: self.log(0.001..0.05),
+            ramp: self.log(0.001..0.3),
+            has_arrivals: self.steps(0.3, false, |it| it.chance(0.6)),
+            cap: None,
+        }
+    }
+
+    fn one_move(&mut self, from: usize, to: usize) -> Move {
+        let start = DURATION * self.sometimes(0.5, 0.001..0.5);
+        let end = if self.chance(0.3) { self.0.random_range(start..DURATION) } else { NEVER };
+        Move {
+            from,
+            life: start..end,
+            sender_gbit: self.steps(0.2, 200.0, |it| it.sometimes(0.85, 1.0..200.0)),
+            wire_share: self.steps(0.3, 1.0, |it| it.log(0.02..4.0).min(1.0)),
+            handover_at: if self.chance(0.6) { start + self.log(0.001..3.0) } else { NEVER },
+            is_brief: self.chance(0.5),
+            ..Move::to(to)
+        }
+    }
+
+    /// With this chance the value changes, anything from tens of milliseconds to seconds apart.
+    fn steps<T: Copy>(&mut self, chance: f64, first: T, next: impl Fn(&mut Self) -> T) -> Steps<T> {
+        let (mut steps, gap) = (Steps::new(first), self.log(0.03..3.0));
+        let mut time = if self.chance(chance) { 0.0 } else { NEVER };
+        while time < DURATION {
+            time += gap * self.0.random_range(0.2..1.8);
+            steps = steps.then(time, next(self));
+        }
+        steps
+    }
+
+    /// Every order of magnitude is as likely as any other.
+    fn log(&mut self, range: Range<f64>) -> f64 {
+        self.0.random_range(range.start.ln()..range.end.ln()).exp()
+    }
+
+    fn sometimes(&mut self, chance: f64, range: Range<f64>) -> f64 {
+        if self.chance(chance) { self.log(range) } else { 0.0 }
+    }
+
+    fn chance(&mut self, chance: f64) -> bool {
+        self.0.random_bool(chance)
+    }
+}
+
+/// Whether the move `behind` should wait for `ahead`. The scheduler is not asked.
+fn is_ahead(scenario: &Scenario, ahead: usize, behind: usize, time: f64) -> bool {
+    let [first, second] = [ahead, behind].map(|it| &scenario.moves[it]);
+    let gbit = |host: usize| scenario.hosts[host].gbit.at(time);
+    let is_fast = |it: &Move| gbit(it.to) >= 0.9 * gbit(it.from);
+    let is_urgent = |it: &Move| time >= it.handover_at;
+    (first.from == second.from && first.life.contains(&time) && !is_urgent(second))
+        && (is_urgent(first) || ahead < behind)
+        && (first.to == second.to || is_fast(first) && (is_urgent(first) || is_fast(second)))
+}
+
+/// A move's fair share is what it gets with no scheduler. One that should wait its turn is judged
+/// together with those ahead of it.
+fn starves(scenario: &Scenario, [ours, plain]: [&[Outcome]; 2], index: usize) -> bool {
+    let (mut spell, mut good) = (0, 0);
+    (0..(DURATION / STEP) as u32).any(|step| {
+        let during = f64::from(step) * STEP..f64::from(step + 1) * STEP;
+        let time = during.start + STEP / 2.0;
+        let group =
+            (0..ours.len()).filter(|&it| it == index || is_ahead(scenario, it, index, time));
+        let sum =
+            |run: &[Outcome]| group.clone().map(|it| run[it].gbit(during.clone())).sum::<f64>();
+        let is_low = scenario.moves[index].life.contains(&time) && sum(ours) < sum(plain) / 2.0;
+        good = if is_low { 0 } else { good + 1 };
+        spell = if good >= RECOVERY_STEPS { 0 } else { spell + usize::from(is_low) };
+        spell >= STARVED_STEPS
+    })
+}
+
+#[test]
+fn moves_rarely_starve() {
+    let seeds = std::env::var("DECANT_SEEDS").map_or(SEEDS, |seeds| {
+        let (from, to) = seeds.split_once("..").expect("DECANT_SEEDS is a range, such as 17..18");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let count = seeds.end - seeds.start;
+    let starved = Vec::from_iter(seeds.filter(|&seed| {
+        let scenario = Draw(SeedableRng::seed_from_u64(seed)).scenario();
+        let (ours, plain) = (scenario.run(), scenario.plain_tcp());
+        if count == 1 {
+            show(&scenario, &ours, &plain);
+        }
+        (0..ours.len()).any(|it| starves(&scenario, [&ours, &plain], it))
+    }));
+    println!("A move starved in {} of {count} fleets: {starved:?}", starved.len());
+    assert!(starved.len() as u64 * 100 <= count);
+}
+
+fn show(scenario: &Scenario, ours: &[Outcome], plain: &[Outcome]) {
+    println!("{scenario:.4?}\nEach move's Gbit/s, and plain TCP's.");
+    for time in (0..(DURATION * 10.0) as u32).map(|step| f64::from(step) / 10.0) {
+        let gbit = |it: &Outcome| it.gbit(time..time + 0.1);
+        let cells =
+            ours.iter().zip(plain).map(|(a, b)| format!(" |{:7.2}{:7.2}", gbit(a), gbit(b)));
+        println!("{time:3.1}{}", String::from_iter(cells));
+    }
+}

@@ -1,0 +1,147 @@
+//! Which of one source's moves has the link.
+
+use super::*;
+
+/// The source of `workloads/large/host-uneven.toml`, with a move to each of its destinations.
+fn uneven(duration: f64) -> Scenario {
+    fleet(&[25.0, 3.0, 8.0, 12.0, 25.0], duration, (1..5).map(Move::to).collect())
+}
+
+fn total(moves: &[Outcome], during: Range<f64>) -> f64 {
+    moves.iter().map(|it| it.gbit(during.clone())).sum()
+}
+
+#[test]
+fn the_link_goes_to_a_guest_that_waits_then_to_one_that_converges_then_to_the_oldest_move() {
+    let moves = vec![
+        Move { life: 0.0..2.0, ..Move::to(1) },
+        Move::to(2),
+        Move { life: 0.0..1.0, ..Move::to(1).postcopy_from(0.5) },
+        Move { life: 0.0..1.5, converges_at: 1.0, ..Move::to(3) },
+    ];
+    let mut scenario = fleet(&[25.0, 40.0, 100.0, 25.0], 2.5, moves);
+    scenario.hosts[3].gbit = Steps::new(40.0);
+    let moves = scenario.run();
+    let turns = [(0.3..0.5, 0), (0.55..0.8, 2), (1.05..1.3, 3), (1.55..1.8, 0), (2.05..2.5, 1)];
+    for (during, holder) in turns {
+        assert_above(moves[holder].gbit(during), PACED * 25.0);
+    }
+}
+
+#[test]
+fn each_path_reports_what_it_carries_alone_and_then_runs_beside_the_others() {
+    let mut scenario = uneven(4.0);
+    for _ in 0..4 {
+        let moves = scenario.run();
+        for (outcome, plan) in moves.iter().zip(&scenario.moves) {
+            let gbit = scenario.hosts[plan.to].gbit.at(0.0);
+            let (least, most) = outcome.path_rates(0.45..4.0);
+            assert!(least > 0.95 * gbit && most < 1.05 * gbit, "{least} to {most} of {gbit}");
+            assert_above(outcome.gbit(0.5..4.0), 0.6 * gbit.min(25.0 / 4.0));
+        }
+        assert_above(total(&moves, 0.5..4.0), 0.98 * 25.0);
+        scenario.moves.rotate_left(1);
+    }
+}
+
+#[test]
+fn a_sender_that_cannot_fill_a_path_reports_no_rate_until_it_can() {
+    let slow = Move { sender_gbit: Steps::new(5.0).then(1.0, 200.0), ..Move::to(1) };
+    let [ours] = run(&fleet(&[25.0, 8.0], 2.0, vec![slow]));
+    assert!(ours.readings.iter().all(|&(time, _, rate)| time > 1.0 || rate.is_none()));
+    assert_above(ours.path_rates(1.5..2.0).0, 0.95 * 8.0);
+}
+
+#[test]
+fn a_path_is_judged_again_when_its_rate_changes_much() {
+    let mut scenario = fleet(&[25.0, 40.0, 40.0], 4.0, vec![Move::to(1), Move::to(2)]);
+    scenario.hosts[1].gbit = Steps::new(40.0).then(1.0, 2.0).then(3.0, 40.0);
+    let [first, second] = run(&scenario);
+    assert_below(second.gbit(0.3..1.0), 0.1);
+    assert_below(first.path_rates(2.0..3.0).1, 2.1);
+    assert_above(second.gbit(2.0..3.0), 22.0);
+    assert_above(first.path_rates(3.5..4.0).0, 24.0);
+    assert_below(second.gbit(3.5..4.0), 0.1);
+}
+
+#[test]
+fn a_converging_move_has_the_link_to_itself_only_if_others_crowd_it() {
+    for (index, gbit, is_alone) in [(0, 3.0, false), (2, 12.0, true), (3, 25.0, true)] {
+        let mut scenario = uneven(2.5);
+        scenario.moves[index].converges_at = 1.5;
+        let moves = scenario.run();
+        assert_above(moves[index].gbit(1.55..2.5), gbit * if is_alone { 0.95 } else { 0.6 });
+        assert_eq!(total(&moves, 1.55..2.5) < 1.02 * gbit, is_alone, "{gbit} Gbit/s");
+    }
+}
+
+#[test]
+fn a_converging_move_that_lacks_cores_keeps_them() {
+    let hot = Move { sender_gbit: Steps::new(10.0), converges_at: 1.0, ..Move::to(1) };
+    let [_, other] = run(&fleet(&[25.0, 40.0, 40.0], 1.5, vec![hot, Move::to(2)]));
+    assert_above(other.gbit(0.6..1.0), 5.0);
+    assert_below(other.gbit(1.05..1.5), 0.1);
+}
+
+#[test]
+fn a_handover_meets_no_queue_on_any_path_and_costs_the_link_little() {
+    for to in 1..5 {
+        let mut scenario = uneven(1.5);
+        let leaving = Move { life: 0.0..1.06, is_brief: true, ..Move::to(to).postcopy_from(1.0) };
+        scenario.moves.insert(0, leaving);
+        let moves = scenario.run();
+        let (paused_at, queue) = moves[0].pause.unwrap();
+        assert_below(paused_at, 1.05);
+        assert_below(queue, 0.001);
+        assert_above(total(&moves, 0.9..1.2), 0.93 * 25.0);
+    }
+}
+
+#[test]
+fn a_queued_move_starts_just_before_the_link_is_free() {
+    let moves = vec![Move { life: 0.0..1.0, ..Move::to(1) }, Move::to(1), Move::to(1)];
+    let moves = fleet(&[25.0, 40.0], 1.5, moves).run();
+    assert!((0.8..0.95).contains(&moves[1].started_at.unwrap()));
+    assert_eq!(moves[2].started_at, None);
+    assert_above(total(&moves, 0.5..1.5), 0.99 * 25.0);
+}
+
+#[test]
+fn a_queued_move_starts_if_the_one_ahead_cannot_use_the_link() {
+    let stalled = Move { sender_gbit: Steps::new(200.0).then(0.5, 0.0), ..Move::to(1) };
+    let [_, second] = run(&fleet(&[25.0, 40.0], 1.0, vec![stalled, Move::to(1)]));
+    assert!((0.5..0.6).contains(&second.started_at.unwrap()));
+}
+
+#[test]
+fn a_move_passes_one_that_a_slow_destination_holds_back() {
+    let [slow, fast] = run(&fleet(&[25.0, 1.0, 40.0], 1.0, vec![Move::to(1), Move::to(2)]));
+    assert_above(slow.gbit(0.2..1.0), 0.9);
+    assert_above(fast.gbit(0.2..1.0), 23.0);
+}
+
+#[test]
+fn a_guest_on_a_slow_destination_gets_its_path_beside_a_fast_move() {
+    let moves = vec![Move::to(1).postcopy_from(0.5), Move::to(2)];
+    let mut scenario = fleet(&[25.0, 1.0, 40.0], 2.0, moves);
+    scenario.hosts[0].has_fair_queueing = true;
+    let [slow, fast] = run(&scenario);
+    assert_above(slow.gbit(0.6..2.0), 0.9);
+    assert_above(fast.gbit(0.6..2.0), 23.0);
+    assert_below(slow.fault_queue(0.6..2.0, 75), 4.0 * SHORT);
+}
+
+#[test]
+fn a_path_that_is_cut_holds_up_no_other() {
+    let converging = Move { converges_at: 0.2, ..Move::to(1) };
+    for ahead in [Move::to(1), Move::to(1).postcopy_from(0.2), converging] {
+        let later = Move { life: 0.3..1.5, ..Move::to(2) };
+        for moves in [vec![ahead.clone(), Move::to(2)], vec![ahead.clone(), later]] {
+            let mut scenario = fleet(&[25.0, 40.0, 40.0], 1.5, moves);
+            scenario.hosts[1].gbit = Steps::new(40.0).then(0.5, 0.0);
+            let [_, other] = run(&scenario);
+            assert_below(other.gbit(0.42..0.5), 1.0);
+            assert_above(other.gbit(0.7..1.5), 24.0);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Judges a path while it has this host's link to itself. Time is an argument.
+
+use std::time::{Duration, Instant};
+
+use super::estimator::Sample;
+
+/// Nothing counts at first, in time and in RTTs: TCP is in slow start, a shaper spends its burst,
+/// and other migrations' sockets drain.
+const WARM_UP: (Duration, u32) = (Duration::from_millis(20), 8);
+
+/// A trial then lasts until it has this many samples that the sender did not limit, and this long.
+const SAMPLES: usize = 3;
+const MIN_TIME: Duration = Duration::from_millis(60);
+
+/// Without them it ends after this long, in time and in RTTs.
+const TIMEOUT: (Duration, u32) = (Duration::from_millis(250), 24);
+
+/// What limits a path's rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bottleneck {
+    /// This host has too few frames ready.
+    Sender,
+    /// Frames wait in this host's qdisc, or for the operator's limit.
+    Link,
+    /// The sockets are full though the qdisc is empty.
+    Remote,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Verdict {
+    pub bottleneck: Bottleneck,
+    /// Bytes a second, unless the trial had too few samples.
+    pub rate: Option<f64>,
+}
+
+#[derive(Debug)]
+pub struct Trial {
+    warm_at: Instant,
+    ends_by: Instant,
+    rates: Vec<f64>,
+    /// How many readings have shown each [`Bottleneck`].
+    readings: [u32; 3],
+}
+
+impl Trial {
+    pub fn new(min_rtt: Duration, now: Instant) -> Self {
+        let after = |(time, rtts): (Duration, u32)| now + time.max(rtts * min_rtt);
+        Self {
+            warm_at: after(WARM_UP),
+            ends_by: after(TIMEOUT),
+            rates: Vec::new(),
+            readings: [0; _],
+        }
+    }
+
+    pub fn on_sample(&mut self, sample: Sample, now: Instant) {
+        if now > self.warm_at && !sample.is_app_limited {
+            self.rates.push(sample.rate);
+        }
+    }
+
+    /// Takes a reading of the sockets. Gives the verdict, once there is one.
+    pub fn on_reading(&mut self, bottleneck: Bottleneck, now: Instant) -> Option<Verdict> {
+        self.readings[bottleneck as usize] += u32::from(now >= self.warm_at);
+        let is_measured = self.rates.len() >= SAMPLES;
+        if !(is_measured && now >= self.warm_at + MIN_TIME || now >= self.ends_by) {
+            return None;
+        }
+        let [sender, link, remote] = self.readings;
+        // A hiccup of the destination's looks like a slow path, so a third of the readings will do.
+        let bottleneck = match () {
+            () if !is_measured && sender > link + remote => Bottleneck::Sender,
+            () if 2 * link >= remote => Bottleneck::Link,
+            () => Bottleneck::Remote,
+        };
+        // The median leaves out both a hiccup and the burst of acknowledgements that follows it.
+        self.rates.sort_by(f64::total_cmp);
+        Some(Verdict { bottleneck, rate: is_measured.then(|| self.rates[self.rates.len() / 2]) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Bottleneck::*;
+    use super::*;
+
+    /// Each letter is 10 ms: the `s`ender, the `l`ink or the `r`emote end limits a sample of rate 8.
+    /// In a `h`iccup of the destination's the rate is 1, and in a `b`urst 20. The last letter repeats.
+    fn judge(story: &str, min_rtt_ms: u64) -> (Bottleneck, Option<f64>, u64) {
+        let start = Instant::now();
+        let mut trial = Trial::new(Duration::from_millis(min_rtt_ms), start);
+        let letters = story.chars().chain(std::iter::repeat(story.chars().last().unwrap()));
+        let verdicts = (10..).step_by(10).zip(letters).map(|(ms, letter)| {
+            let (bottleneck, rate) = match letter {
+                's' => (Sender, 3.0),
+                'l' => (Link, 8.0),
+                'r' => (Remote, 8.0),
+                'h' => (Remote, 1.0),
+                _ => (Link, 20.0),
+            };
+            let now = start + Duration::from_millis(ms);
+            let sample = Sample { rate, rtt: Duration::ZERO, is_app_limited: letter == 's' };
+            trial.on_sample(sample, now);
+            trial.on_reading(bottleneck, now).map(|it| (it.bottleneck, it.rate, ms))
+        });
+        verdicts.flatten().next().unwrap()
+    }
+
+    #[test]
+    fn a_verdict_outlasts_hiccups_bursts_and_slow_start() {
+        let cases = [
+            ("l", 0, (Link, Some(8.0), 80)),
+            ("r", 0, (Remote, Some(8.0), 80)),
+            ("s", 0, (Sender, None, 250)),
+            ("bbr", 0, (Remote, Some(8.0), 80)),
+            ("hhhhhl", 0, (Link, Some(8.0), 80)),
+            ("rrrhbr", 0, (Remote, Some(8.0), 80)),
+            ("ssssssssssssr", 0, (Remote, Some(8.0), 150)),
+            ("hhhhhhhhhhhhhhhhl", 20, (Link, Some(8.0), 220)),
+        ];
+        for (story, min_rtt_ms, verdict) in cases {
+            assert_eq!(judge(story, min_rtt_ms), verdict, "{story}");
+        }
+    }
+}
