@@ -10,8 +10,9 @@ use super::pacer::Pacer;
 use super::share::{self, Share};
 use super::trial::{Bottleneck, Trial, Verdict};
 
-/// How long a frame takes the path. Long frames cost less CPU, but a fault may wait behind one.
-const FRAME_TIME: Duration = Duration::from_micros(400);
+/// How long a frame takes the path. Long frames cost less CPU. But a fault may wait behind one, and a
+/// handover waits for the two or three in each socket.
+const FRAME_TIME: Duration = Duration::from_micros(200);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small

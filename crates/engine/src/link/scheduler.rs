@@ -210,11 +210,14 @@ impl Scheduler {
         self.update_pacing(id, now);
     }
 
-    /// Reserves its path, on which its last frames of precopy are still to arrive.
+    /// Reserves its path, on which its last frames of precopy are still to arrive. A hot guest keeps
+    /// the link too, since it would dirty many pages while others' frames drained.
     pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
         let until = self.handover_step(id, now);
+        let keeps_link = self.flows[&id].is_converging && self.needs_link(&self.flows[&id]);
         let flow = self.flow(id);
         flow.path_reserved_until = until;
+        flow.link_reserved_until = if keeps_link { until } else { now };
         flow.brief_until = if is_brief { now + BRIEF_HANDOVER } else { now };
         self.set_urgent(id, true, now);
     }

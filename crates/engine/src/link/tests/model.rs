@@ -309,7 +309,7 @@ impl World<'_> {
     /// Does as the workers.
     fn send(&mut self, id: FlowId, plan: &Move, run: &mut Run, is_paused: bool) {
         let (time, now, is_plain) = (self.time, self.now, self.scenario.is_plain_tcp);
-        let plain_bytes = (self.rate(plan) * 400e-6) as usize;
+        let plain_bytes = (self.rate(plan) * 200e-6) as usize;
         let scheduler = &mut self.nodes[plan.from].scheduler;
         let most = if is_plain { plain_bytes } else { scheduler.path_of(id).frame_bytes() };
         let most = most.clamp(32 << 10, 512 << 10);
