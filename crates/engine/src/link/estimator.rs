@@ -40,6 +40,7 @@ pub struct Sample {
 pub struct Estimator {
     smoothed_rtt: Duration,
     min_rtt: Option<Duration>,
+    jitter: Duration,
     /// The latest ping's, and when its pong came.
     latest_rtt: (Duration, Instant),
     /// The sample in hand was dropped, and the next starts then.
@@ -59,6 +60,7 @@ impl Estimator {
         Self {
             smoothed_rtt: Duration::ZERO,
             min_rtt: None,
+            jitter: Duration::ZERO,
             latest_rtt: (Duration::ZERO, now),
             starts_at: Some(now),
             since: now,
@@ -71,9 +73,10 @@ impl Estimator {
         }
     }
 
-    /// Smoothed as in RFC 6298.
+    /// The RTT is smoothed as in RFC 6298, and its jitter much as in RFC 3550.
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) {
-        self.latest_rtt = (rtt, now);
+        let (earlier, _) = std::mem::replace(&mut self.latest_rtt, (rtt, now));
+        self.jitter = (7 * self.jitter + rtt.abs_diff(earlier)) / 8;
         self.smoothed_rtt = self.min_rtt.map_or(rtt, |_| (7 * self.smoothed_rtt + rtt) / 8);
         self.min_rtt = Some(self.min_rtt.map_or(rtt, |min| min.min(rtt)));
     }
@@ -85,6 +88,10 @@ impl Estimator {
 
     pub fn smoothed_rtt(&self) -> Duration {
         self.smoothed_rtt
+    }
+
+    pub fn jitter(&self) -> Duration {
+        self.jitter
     }
 
     pub fn latest_rtt(&self) -> (Duration, Instant) {

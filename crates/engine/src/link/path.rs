@@ -196,7 +196,7 @@ impl Path {
                     self.pacer.pause(queue.min(MAX_WAIT), now);
                 }
             }
-            Pacing::Shared(share) => share.on_rtt(rtt, min_rtt, fair, self.pacer.next() > now, now),
+            Pacing::Shared(share) => share.on_rtt(&self.estimator, fair, self.pacer.next() > now),
         }
     }
 
@@ -210,8 +210,7 @@ impl Path {
         match (self.fair_rate(), &self.pacing) {
             (Some(fair), pacing) if is_wanted || self.is_starved(now) => {
                 if !matches!(pacing, Pacing::Shared(_)) {
-                    let is_measured = self.estimator.measured().is_some();
-                    self.pacing = Pacing::Shared(Share::new(fair, is_measured, now));
+                    self.pacing = Pacing::Shared(Share::new(fair, now));
                 }
             }
             (None, Pacing::Alone(_)) if is_wanted => {}
