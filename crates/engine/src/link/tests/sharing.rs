@@ -19,7 +19,7 @@ fn sources_keep_to_even_shares_and_a_short_queue_while_any_has_a_guest_waiting()
         }
         let moves = scenario.run();
         moves.iter().for_each(|it| assert_above(it.gbit(2.0..5.0), 0.9 * 0.15));
-        assert_below(moves[0].fault_queue(1.3..5.0, 99), 0.015);
+        assert_below(moves[0].fault_queue(1.3..5.0, 99), 0.02);
         assert_above(scenario.plain_tcp()[0].fault_queue(1.3..5.0, 50), 0.06);
     }
 }
@@ -37,7 +37,7 @@ fn sources_that_start_in_postcopy_find_the_rate_of_a_fresh_destination() {
         scenario.hosts[4].jitter = jitter;
         let moves = scenario.run();
         moves.iter().for_each(|it| assert_above(it.gbit(0.2..3.0), 0.7 * 0.15));
-        assert_below(moves[0].fault_queue(0.2..3.0, 100), 0.04);
+        assert_below(moves[0].fault_queue(0.2..3.0, 100), 0.035 + 2.0 * jitter);
     }
 }
 

@@ -20,6 +20,8 @@ struct Model {
     share: f64,
     /// The rate of the link at a given time, and whether another move is the cause.
     link: fn(f64) -> (f64, bool),
+    /// What its path carried in its trial, or 0.
+    path: f64,
 }
 
 const HOT: Model = Model {
@@ -29,6 +31,7 @@ const HOT: Model = Model {
     sampled: 0.65,
     share: 1.0,
     link: |_| (1.0, false),
+    path: 0.0,
 };
 const OVERRUN: Model = Model { cold: 5.1, hot: 1.7, writes: |_| 1.6, sampled: 1.6, ..HOT };
 const DATABASE: Model = Model { cold: 0.0, hot: 8.0, share: 0.15, ..OVERRUN };
@@ -87,6 +90,7 @@ fn run(model: Model, goals: Goals) -> Outcome {
             round_over: round_left == 0.0,
             cold_left: unsent > model.hot,
             round,
+            path_rate: pages(model.path) as f64 * WHOLE,
             yielded,
             ..Outlook::default()
         };
@@ -132,6 +136,13 @@ fn precopy_ends_when_the_forecast_stops_falling_whatever_the_sample_says() {
     let outcome = run(Model { hot: 0.3, sampled: 0.1, ..OVERRUN }, Goals::default());
     assert_eq!(outcome.reason, Reason::NoProgress);
     assert!(outcome.ratio < 1.4, "{outcome:?}");
+}
+
+#[test]
+fn a_guest_whose_first_round_shared_the_link_is_judged_by_its_paths_rate() {
+    let shared = Model { link: |now| (if now < 8.0 { 0.3 } else { 1.0 }, false), ..HOT };
+    assert_eq!(run(shared, Goals::default()).reason, Reason::Outrun);
+    assert_eq!(run(Model { path: 1.0, ..shared }, Goals::default()).reason, Reason::GoalMet);
 }
 
 #[test]
