@@ -88,8 +88,17 @@ pub struct Advice {
     pub needs_short_queues: bool,
     /// Another source is handing a guest over.
     pub must_yield: bool,
-    /// If there are other sources: an even part of the most bytes a second that have come in.
-    pub fair_rate: Option<u64>,
+    /// If there are other sources.
+    pub share: Option<FairShare>,
+}
+
+/// One source's part of a destination's link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FairShare {
+    /// The most bytes a second that have come in, over the number of sources.
+    pub rate: u64,
+    /// Nearly that most is coming in now.
+    pub is_full: bool,
 }
 
 impl Advice {

@@ -9,7 +9,9 @@ use decant_protocol::delta::{BLOCK_BYTES, Hasher};
 use decant_protocol::frame::{Header, Kind, Label};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
-use decant_protocol::message::{self, Advice, Demand, Fetch, Reason, ToDestination, ToSource};
+use decant_protocol::message::{
+    self, Advice, Demand, FairShare, Fetch, Reason, ToDestination, ToSource,
+};
 use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Pages, Run};
 use decant_protocol::{BatchId, PAGE_BYTES, PageSet, Round, Span, StreamId};
 use serde::Serialize;
@@ -130,7 +132,10 @@ fn messages() {
         ToSource::Fetch(1000),
         ToSource::UrgentStalled,
         ToSource::Refused(BatchId(300), vec![4, 1000]),
-        ToSource::PongWith(Advice { fair_rate: Some(1000), ..Advice::of_pong(true) }),
+        ToSource::PongWith(Advice {
+            share: Some(FairShare { rate: 1000, is_full: true }),
+            ..Advice::of_pong(true)
+        }),
     ];
     assert_messages("to-source", &to_source);
     assert_messages("fetch", &[Fetch(1000)]);

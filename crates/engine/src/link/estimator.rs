@@ -30,6 +30,8 @@ const STEADY: f64 = 0.12;
 pub struct Sample {
     /// Bytes a second.
     pub rate: f64,
+    /// Bytes a second that were written meanwhile.
+    pub send_rate: f64,
     /// The smoothed RTT at its end.
     pub rtt: Duration,
     /// The sender had too little to send for part of it, so the path may carry more.
@@ -47,6 +49,7 @@ pub struct Estimator {
     starts_at: Option<Instant>,
     since: Instant,
     bytes: usize,
+    sent_bytes: usize,
     acks: u32,
     is_app_limited: bool,
     latest_rate: f64,
@@ -65,6 +68,7 @@ impl Estimator {
             starts_at: Some(now),
             since: now,
             bytes: 0,
+            sent_bytes: 0,
             acks: 0,
             is_app_limited: true,
             latest_rate: 0.0,
@@ -111,6 +115,10 @@ impl Estimator {
         self.is_app_limited = true;
     }
 
+    pub fn on_sent(&mut self, bytes: usize) {
+        self.sent_bytes += bytes;
+    }
+
     /// Counts bytes that are not acknowledged as delivered.
     pub fn on_sent_urgently(&mut self, bytes: usize) {
         self.bytes += bytes;
@@ -120,7 +128,8 @@ impl Estimator {
     pub fn on_ack(&mut self, bytes: usize, now: Instant) -> Option<Sample> {
         if let Some(start) = self.starts_at {
             if now >= start {
-                (self.starts_at, self.since, self.bytes, self.acks) = (None, now, 0, 0);
+                (self.starts_at, self.since) = (None, now);
+                (self.bytes, self.sent_bytes, self.acks) = (0, 0, 0);
             }
             return None;
         }
@@ -136,9 +145,10 @@ impl Estimator {
             return None;
         }
         self.latest_rate = self.bytes as f64 / elapsed.as_secs_f64();
-        (self.since, self.bytes, self.acks) = (now, 0, 0);
+        let send_rate = self.sent_bytes as f64 / elapsed.as_secs_f64();
+        (self.since, self.bytes, self.sent_bytes, self.acks) = (now, 0, 0, 0);
         let is_app_limited = std::mem::take(&mut self.is_app_limited);
-        Some(Sample { rate: self.latest_rate, rtt: self.smoothed_rtt, is_app_limited })
+        Some(Sample { rate: self.latest_rate, send_rate, rtt: self.smoothed_rtt, is_app_limited })
     }
 
     /// Adds a sample that the path itself limited.
@@ -157,7 +167,7 @@ impl Estimator {
     pub fn raise(&mut self, rate: f64) {
         let rtt = self.plain_rtt();
         self.forget_samples();
-        self.record(Sample { rate, rtt, is_app_limited: false });
+        self.record(Sample { rate, send_rate: rate, rtt, is_app_limited: false });
     }
 
     /// The path has changed, so the next sample replaces all those before.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use decant_protocol::message::{Advice, Demand};
+use decant_protocol::message::{Advice, Demand, FairShare};
 
 use super::BRIEF;
 
@@ -13,6 +13,9 @@ const HANDOVER_LEASE: Duration = Duration::from_millis(100);
 
 /// The time constant of the mean rate. A shaper's burst is small beside it.
 const SMOOTHING: Duration = Duration::from_millis(250);
+
+/// The link counts as full from this share of the peak rate. Sources at their floor stay under it.
+const FULL: f64 = 0.9;
 
 /// The peak rate is forgotten after this long with no ping.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -65,8 +68,10 @@ impl Inflow {
             needs_short_queues: self.has_arrivals(now)
                 || others().any(|it| it == Demand::ShortQueues),
             must_yield: others().any(|it| it == Demand::Handover),
-            fair_rate: (!self.sources.is_empty())
-                .then(|| self.peak_rate as u64 / (self.sources.len() as u64 + 1)),
+            share: (!self.sources.is_empty()).then(|| FairShare {
+                rate: self.peak_rate as u64 / (self.sources.len() as u64 + 1),
+                is_full: self.rate >= FULL * self.peak_rate,
+            }),
         };
         if demand != Demand::Idle {
             let lease = if demand == Demand::Handover { HANDOVER_LEASE } else { LEASE };

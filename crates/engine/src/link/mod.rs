@@ -251,6 +251,11 @@ impl Flow {
         self.with(|scheduler, _| scheduler.path_of(self.id).rate())
     }
 
+    /// Bytes a second that it would get with the link to itself, as far as a trial has shown.
+    pub fn rate_alone(&self) -> Option<f64> {
+        self.with(|scheduler, _| scheduler.path_of(self.id).rate_alone())
+    }
+
     /// Whether another migration is keeping it off the link.
     pub fn is_held(&self) -> bool {
         self.with(|scheduler, now| scheduler.is_held(self.id, now))

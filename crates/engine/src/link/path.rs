@@ -106,6 +106,7 @@ impl Path {
     }
 
     pub fn on_sent(&mut self, bytes: usize, now: Instant) {
+        self.estimator.on_sent(bytes);
         let Some(rate) = self.pacing_rate() else { return };
         self.pacer.burst = match &self.pacing {
             Pacing::Alone(controller) => 2 * controller.tolerance(),
@@ -148,7 +149,7 @@ impl Path {
         let is_changed = |new: f64| {
             verdict.rate.is_none_or(|rate| !(least..STEADY_RANGE.end).contains(&(new / rate)))
         };
-        self.is_lagging = verdict.rate.map_or(!self.fills_qdisc(), |rate| latest < least * rate);
+        self.is_lagging = verdict.rate.is_some_and(|rate| latest < least * rate);
         self.needs_trial |= is_changed(latest)
             && self.estimator.measured().is_some_and(is_changed)
             && now - self.judged.0 > self.judged.1;
@@ -196,7 +197,10 @@ impl Path {
                     self.pacer.pause(queue.min(MAX_WAIT), now);
                 }
             }
-            Pacing::Shared(share) => share.on_rtt(&self.estimator, fair, self.pacer.next() > now),
+            Pacing::Shared(share) => {
+                let advised = self.advice.0.share.expect("pacing follows the advice");
+                share.on_rtt(&self.estimator, advised, self.pacer.next() > now);
+            }
         }
     }
 
@@ -268,18 +272,23 @@ impl Path {
         }
     }
 
+    /// Bytes a second that it carried alone, whatever the limit was.
+    pub fn rate_alone(&self) -> Option<f64> {
+        self.verdict?.rate
+    }
+
     pub fn is_delivering(&self, now: Instant) -> bool {
         self.acked_at.is_some_and(|at| now - at < SILENCE + 2 * self.estimator.min_rtt())
     }
 
-    /// Whether so much waits in the qdisc that this host's link is saturated.
-    pub fn fills_qdisc(&self) -> bool {
+    /// Whether so many `bytes` in the qdisc show that this host's link is saturated.
+    pub fn is_queue(&self, bytes: usize) -> bool {
         let least = MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64());
-        self.queues.qdisc as f64 >= least
+        bytes as f64 >= least
     }
 
     pub fn is_only_source(&self) -> bool {
-        self.advice.0.fair_rate.is_none()
+        self.advice.0.share.is_none()
     }
 
     pub fn is_starved(&self, now: Instant) -> bool {
@@ -320,6 +329,6 @@ impl Path {
     }
 
     fn fair_rate(&self) -> Option<f64> {
-        self.advice.0.fair_rate.map(|rate| rate.max(1) as f64)
+        self.advice.0.share.map(|share| share.rate as f64)
     }
 }

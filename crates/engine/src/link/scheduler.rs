@@ -246,7 +246,7 @@ impl Scheduler {
     pub fn set_sockets_full(&mut self, id: FlowId, are_full: bool, now: Instant) {
         let flow = self.flow(id);
         if std::mem::replace(&mut flow.are_sockets_full, are_full) {
-            flow.last_backlog = now;
+            flow.last_backlog = flow.last_backlog.max(now);
         }
     }
 
@@ -324,8 +324,13 @@ impl Scheduler {
         let best = self.paths.values().filter_map(Path::rate).fold(0.0, f64::max);
         let is_worth_link = self.path_of(id).rate().is_some_and(|it| it >= MIN_LINK_SHARE * best);
         let is_crowded = self.path_of(id).is_crowded().map(|it| it && is_worth_link);
+        let is_queue = self.path_of(id).is_queue(queues.qdisc);
         let flow = self.flow(id);
         flow.queues = queues;
+        // Only as many workers run as it takes, so the link can be full though the sockets have room.
+        if is_queue && now < flow.last_frame + BACKLOG_LINGER {
+            flow.last_backlog = now + BACKLOG_LINGER;
+        }
         flow.is_converging &= !flow.is_in_long_postcopy(now);
         flow.was_crowded =
             flow.is_converging && is_crowded.is_some_and(|it| it || flow.was_crowded);
@@ -448,7 +453,7 @@ impl Scheduler {
         let is_alone =
             self.paths.keys().all(|&other| other == to || !self.is_saturated(other, now));
         (path.is_delivering(now) || flow.are_sockets_full).then(|| match () {
-            () if is_alone && (path.fills_qdisc() || is_capped) => Bottleneck::Link,
+            () if is_alone && (path.is_queue(path.queues.qdisc) || is_capped) => Bottleneck::Link,
             () if self.is_saturated(to, now) => Bottleneck::Remote,
             () => Bottleneck::Sender,
         })

@@ -2,10 +2,12 @@
 //!
 //! The rate rises while pings meet no queue, and falls multiplicatively while they do, so the
 //! sources' rates converge. It never falls far under the fair share that the destination names. If
-//! pings stay slow even there, the queue is someone else's, and the tolerance doubles. So neither
-//! that nor jitter can make the rate collapse.
+//! pings stay slow even there, though the destination's link is not full, the delay is not the
+//! sources' doing and the tolerance doubles. So neither that nor jitter can make the rate collapse.
 
 use std::time::{Duration, Instant};
+
+use decant_protocol::message::FairShare;
 
 use super::estimator::Estimator;
 
@@ -29,19 +31,20 @@ const INCREASE: (f64, f64) = (0.25, 1.2);
 pub const TOLERANCE: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: u32 = 4;
 
-/// So many times the jitter is left alone besides.
-const JITTERS: u32 = 2;
+/// Twice the jitter is left alone besides, up to this. A lost ping looks like great jitter.
+const MAX_JITTER: Duration = Duration::from_millis(5);
 
-/// At the floor, a queue of the sources' own making drains within this time.
-const PATIENCE: f64 = 2.0;
+/// The tolerance doubles after this long at the floor, and halves after this long with a full link.
+const PATIENCE: (f64, f64) = (1.0, 5.0);
 
 #[derive(Debug)]
 pub struct Share {
     /// Bytes a second, as are all rates here.
     rate: f64,
     changed_at: Instant,
-    /// For how long the rate has risen, and for how long there has lately been a queue at the floor.
+    /// For how long the rate has risen.
     rising: f64,
+    /// Time stuck at the floor, less time with a full link.
     stuck: f64,
     backoff: u32,
 }
@@ -57,12 +60,13 @@ impl Share {
     }
 
     /// The rate rises only if it `is_binding`, so that frames wait for the pacer.
-    pub fn on_rtt(&mut self, estimator: &Estimator, fair: f64, is_binding: bool) {
+    pub fn on_rtt(&mut self, estimator: &Estimator, share: FairShare, is_binding: bool) {
+        let fair = share.rate.max(1) as f64;
         let (min_rtt, (rtt, now)) = (estimator.min_rtt(), estimator.latest_rtt());
         let elapsed = now - std::mem::replace(&mut self.changed_at, now);
         let step = elapsed.div_duration_f64(RESPONSE.0.max(RESPONSE.1 * min_rtt)).min(MAX_STEP);
         let tolerance = TOLERANCE.max(min_rtt / 2) * (1 << self.backoff);
-        let has_queue = rtt - min_rtt > tolerance + JITTERS * estimator.jitter();
+        let has_queue = rtt - min_rtt > tolerance + 2 * estimator.jitter().min(MAX_JITTER);
         if has_queue {
             (self.rate, self.rising) = ((1.0 - step) * self.rate, 0.0);
         } else if is_binding {
@@ -72,9 +76,14 @@ impl Share {
         }
         let is_stuck = has_queue && self.rate < FLOOR * fair;
         self.rate = self.rate.max(FLOOR * fair);
-        self.stuck = (self.stuck + if is_stuck { step } else { -step / 4.0 }).max(0.0);
-        if self.stuck > PATIENCE && self.backoff < MAX_BACKOFF {
-            (self.backoff, self.stuck) = (self.backoff + 1, 0.0);
+        self.stuck += if share.is_full { -step } else { f64::from(is_stuck) * step };
+        if self.stuck > PATIENCE.0 {
+            (self.backoff, self.stuck) = (MAX_BACKOFF.min(self.backoff + 1), 0.0);
+        } else if self.backoff == 0 {
+            self.stuck = self.stuck.max(0.0);
+        } else if self.stuck < -PATIENCE.1 {
+            (self.backoff, self.stuck) = (self.backoff - 1, 0.0);
         }
+        tracing::trace!(?rtt, ?share, self.rate, self.backoff);
     }
 }

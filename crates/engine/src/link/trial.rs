@@ -37,7 +37,7 @@ pub struct Verdict {
 pub struct Trial {
     warm_at: Instant,
     ends_by: Instant,
-    rates: Vec<f64>,
+    samples: Vec<Sample>,
     /// How many readings have shown each [`Bottleneck`].
     readings: [u32; 3],
 }
@@ -48,21 +48,21 @@ impl Trial {
         Self {
             warm_at: after(WARM_UP),
             ends_by: after(TIMEOUT),
-            rates: Vec::new(),
+            samples: Vec::new(),
             readings: [0; _],
         }
     }
 
     pub fn on_sample(&mut self, sample: Sample, now: Instant) {
-        if now > self.warm_at && !sample.is_app_limited {
-            self.rates.push(sample.rate);
+        if now > self.warm_at {
+            self.samples.push(sample);
         }
     }
 
     /// Takes a reading of the sockets. Gives the verdict, once there is one.
     pub fn on_reading(&mut self, bottleneck: Bottleneck, now: Instant) -> Option<Verdict> {
         self.readings[bottleneck as usize] += u32::from(now >= self.warm_at);
-        let is_measured = self.rates.len() >= SAMPLES;
+        let is_measured = self.samples.iter().filter(|it| !it.is_app_limited).count() >= SAMPLES;
         if !(is_measured && now >= self.warm_at + MIN_TIME || now >= self.ends_by) {
             return None;
         }
@@ -73,9 +73,16 @@ impl Trial {
             () if 2 * link >= remote => Bottleneck::Link,
             () => Bottleneck::Remote,
         };
-        // The median leaves out both a hiccup and the burst of acknowledgements that follows it.
-        self.rates.sort_by(f64::total_cmp);
-        Some(Verdict { bottleneck, rate: is_measured.then(|| self.rates[self.rates.len() / 2]) })
+        self.samples.retain(|it| !(is_measured && it.is_app_limited));
+        // The median leaves out a hiccup. A destination that catches up after a long one acknowledges
+        // more than the path can carry, and only what was sent shows that.
+        let median = |of: fn(&Sample) -> f64| {
+            let mut rates = Vec::from_iter(self.samples.iter().map(of));
+            rates.sort_by(f64::total_cmp);
+            rates[rates.len() / 2]
+        };
+        let rate = || median(|it| it.rate).min(median(|it| it.send_rate));
+        Some(Verdict { bottleneck, rate: (self.samples.len() >= SAMPLES).then(rate) })
     }
 }
 
@@ -85,7 +92,7 @@ mod tests {
     use super::*;
 
     /// Each letter is 10 ms: the `s`ender, the `l`ink or the `r`emote end limits a sample of rate 8.
-    /// In a `h`iccup of the destination's the rate is 1, and in a `b`urst 20. The last letter repeats.
+    /// In a `h`iccup of the destination's the rate is 1, and a `b`urst acknowledges 20. The last letter repeats.
     fn judge(story: &str, min_rtt_ms: u64) -> (Bottleneck, Option<f64>, u64) {
         let start = Instant::now();
         let mut trial = Trial::new(Duration::from_millis(min_rtt_ms), start);
@@ -99,7 +106,12 @@ mod tests {
                 _ => (Link, 20.0),
             };
             let now = start + Duration::from_millis(ms);
-            let sample = Sample { rate, rtt: Duration::ZERO, is_app_limited: letter == 's' };
+            let sample = Sample {
+                rate,
+                send_rate: rate.min(8.0),
+                rtt: Duration::ZERO,
+                is_app_limited: letter == 's',
+            };
             trial.on_sample(sample, now);
             trial.on_reading(bottleneck, now).map(|it| (it.bottleneck, it.rate, ms))
         });
@@ -111,9 +123,10 @@ mod tests {
         let cases = [
             ("l", 0, (Link, Some(8.0), 80)),
             ("r", 0, (Remote, Some(8.0), 80)),
-            ("s", 0, (Sender, None, 250)),
+            ("s", 0, (Sender, Some(3.0), 250)),
             ("bbr", 0, (Remote, Some(8.0), 80)),
             ("hhhhhl", 0, (Link, Some(8.0), 80)),
+            ("hhbbbbbl", 0, (Link, Some(8.0), 80)),
             ("rrrhbr", 0, (Remote, Some(8.0), 80)),
             ("ssssssssssssr", 0, (Remote, Some(8.0), 150)),
             ("hhhhhhhhhhhhhhhhl", 20, (Link, Some(8.0), 220)),

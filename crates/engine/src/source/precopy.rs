@@ -180,7 +180,7 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             rtt: self.flow.min_rtt(),
-            path_rate: self.flow.rate().filter(|_| goals.bandwidth.is_none()).unwrap_or(0.0),
+            path_rate: self.flow.rate_alone().filter(|_| goals.bandwidth.is_none()).unwrap_or(0.0),
             round_over,
             cold_left,
             link_bound: self.flow.is_link_bound(),

@@ -1,5 +1,7 @@
 //! No measurement, and nothing that a peer says, closes a path for long.
 
+use decant_protocol::message::FairShare;
+
 use super::super::path::Path;
 use super::super::*;
 
@@ -93,9 +95,14 @@ fn a_destination_that_always_says_yield_gets_half_of_the_time() {
 
 #[test]
 fn a_fair_rate_of_nothing_does_not_close_a_path() {
-    let (mut path, now) = measured_path(1 << 30);
-    path.on_advice(Advice { fair_rate: Some(0), ..Advice::default() }, now);
+    let (mut path, mut now) = measured_path(1 << 30);
+    let share = Some(FairShare { rate: 0, is_full: true });
+    path.on_advice(Advice { share, ..Advice::default() }, now);
     path.update_pacing(true, false, now);
+    for _ in 0..1000 {
+        now += Duration::from_millis(100);
+        path.on_rtt(Duration::from_millis(100), now);
+    }
     path.on_sent(256 << 10, now);
     assert_opens_soon(&path, now);
 }
@@ -108,7 +115,7 @@ fn a_destination_forgets_a_silent_source_and_reports_only_long_postcopies() {
     inflow.on_ping("b", Demand::ShortQueues, at(0));
     let mut advice = |ms| {
         let it = inflow.on_ping("c", Demand::Bulk, at(ms));
-        (it.must_yield, it.needs_short_queues, it.fair_rate.is_some())
+        (it.must_yield, it.needs_short_queues, it.share.is_some())
     };
     let expected = [(true, true, true), (false, true, true), (false, false, false)];
     assert_eq!([50, 200, 600].map(&mut advice), expected);

@@ -98,6 +98,13 @@ fn a_handover_meets_no_queue_on_any_path_and_costs_the_link_little() {
 }
 
 #[test]
+fn a_move_that_only_just_fills_the_link_keeps_it() {
+    let first = Move { sender_gbit: Steps::new(25.02), ..Move::to(1) };
+    let [first, _] = run(&fleet(&[25.0, 40.0, 40.0], 1.5, vec![first, Move::to(2)]));
+    assert_above(first.gbit(0.5..1.5), 24.0);
+}
+
+#[test]
 fn a_queued_move_starts_just_before_the_link_is_free() {
     let moves = vec![Move { life: 0.0..1.0, ..Move::to(1) }, Move::to(1), Move::to(1)];
     let moves = fleet(&[25.0, 40.0], 1.5, moves).run();
