@@ -248,7 +248,7 @@ impl Flow {
 
     /// Bytes a second that its path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
-        self.with(|scheduler, _| scheduler.path_of(self.id).rate())
+        self.with(|scheduler, _| scheduler.rate(self.id))
     }
 
     /// Bytes a second that it would get with the link to itself, as far as a trial has shown.

@@ -37,6 +37,9 @@ const LONG_LINGER: Duration = Duration::from_millis(8);
 /// A path that is slower than this share of the best would waste the link if it had that to itself.
 const MIN_LINK_SHARE: f64 = 0.25;
 
+/// A busy host can lower a fast path's reading to this share of another's.
+const SAME_LINK: f64 = 0.6;
+
 /// The longest that each step of a handover keeps others waiting, besides two RTTs of up to 100 ms.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
 
@@ -410,6 +413,14 @@ impl Scheduler {
             () => Demand::Bulk,
         };
         self.on_path(self.flows[&id].to).map(of_flow).max().unwrap_or(Demand::Idle)
+    }
+
+    /// Bytes a second that its path carries. Paths that fill the link are equal, unless their
+    /// readings are so far apart that a verdict must be wrong.
+    pub fn rate(&self, id: FlowId) -> Option<f64> {
+        let (path, rate) = (self.path_of(id), self.path_of(id).rate()?);
+        let peers = self.paths.values().filter(|it| path.is_fast() && it.is_fast());
+        Some(peers.filter_map(Path::rate).filter(|&it| rate >= SAME_LINK * it).fold(rate, f64::max))
     }
 
     pub fn path_of(&self, id: FlowId) -> &Path {

@@ -277,7 +277,7 @@ impl World<'_> {
         let unacknowledged = run.unsent.bytes + run.in_qdisc.bytes + run.in_flight.bytes;
         let queues = SocketQueues { qdisc: run.in_qdisc.bytes, unacknowledged };
         scheduler.on_socket_queues(id, queues, now);
-        let reported = scheduler.path_of(id).rate().map(|it| it / GBIT);
+        let reported = scheduler.rate(id).map(|it| it / GBIT);
         run.outcome.readings.push((self.time, queue, reported));
     }
 

@@ -45,6 +45,13 @@ fn each_path_reports_what_it_carries_alone_and_then_runs_beside_the_others() {
 }
 
 #[test]
+fn a_fast_path_whose_trial_met_a_busy_link_is_reported_as_fast_as_the_others() {
+    let mut scenario = fleet(&[25.0, 40.0, 40.0], 0.25, vec![Move::to(1), Move::to(2)]);
+    scenario.hosts[0].gbit = Steps::new(17.0).then(0.09, 25.0);
+    assert_above(scenario.run()[0].path_rates(0.2..0.25).0, 24.0);
+}
+
+#[test]
 fn a_sender_that_cannot_fill_a_path_reports_no_rate_until_it_can() {
     let slow = Move { sender_gbit: Steps::new(5.0).then(1.0, 200.0), ..Move::to(1) };
     let [ours] = run(&fleet(&[25.0, 8.0], 2.0, vec![slow]));
