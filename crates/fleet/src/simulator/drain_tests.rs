@@ -42,7 +42,7 @@ fn work(stats: MemoryStats, rate: u64) -> Work {
 
 /// The drain of a source with VMs `vm0`, `vm1` and so on, to hosts `h0`, `h1` and so on.
 struct Trial {
-    rehearsal: FleetSimulator<'static>,
+    simulator: FleetSimulator<'static>,
     /// The time that the source's link needs for every page once.
     wire_s: f64,
     moves: usize,
@@ -74,19 +74,19 @@ impl Trial {
         let hosts = reports.iter().map(|it| (it.host.clone(), nowhere.clone())).collect();
         let intent = Intent { hosts, ..Intent::default() };
         let model = move |vm: &VmSpec, rate| work(stats[&vm.name], rate);
-        let mut rehearsal = FleetSimulator::new(intent, reports, rate(source_gbit), model);
+        let mut simulator = FleetSimulator::new(intent, reports, rate(source_gbit), model);
         for (index, destination) in destinations.iter().enumerate() {
-            rehearsal.set_link_rate(&format!("h{index}"), rate(destination.1));
+            simulator.set_link_rate(&format!("h{index}"), rate(destination.1));
         }
-        rehearsal.fleet.drain(SOURCE).unwrap();
-        Self { rehearsal, wire_s: bytes as f64 / rate(source_gbit) as f64, moves: 0 }
+        simulator.fleet.drain(SOURCE).unwrap();
+        Self { simulator, wire_s: bytes as f64 / rate(source_gbit) as f64, moves: 0 }
     }
 
     fn run_until(&mut self, seconds: f64) -> Drain {
         loop {
-            let orders = self.rehearsal.tick(TICK_MS);
+            let orders = self.simulator.tick(TICK_MS);
             self.moves += orders.iter().filter(|order| matches!(order, Order::Move(_))).count();
-            let drain = self.rehearsal.fleet.host(SOURCE).unwrap().drain.unwrap();
+            let drain = self.simulator.fleet.host(SOURCE).unwrap().drain.unwrap();
             if drain != Drain::Draining || self.seconds() >= seconds {
                 return drain;
             }
@@ -100,11 +100,11 @@ impl Trial {
     }
 
     fn seconds(&self) -> f64 {
-        self.rehearsal.now_ms() as f64 / 1e3
+        self.simulator.now_ms() as f64 / 1e3
     }
 
     fn host_of(&self, vm: &str) -> String {
-        self.rehearsal.fleet.host_of(vm).unwrap()
+        self.simulator.fleet.host_of(vm).unwrap()
     }
 }
 
@@ -163,12 +163,12 @@ fn a_slow_source_soon_stops_looking_for_a_faster_path() {
 fn vms_leave_a_path_that_turns_slow() {
     let mut trial = Trial::new(25.0, &twelve(), &[(24, 25.0); 3]);
     trial.run_until(1.0);
-    let slowed = trial.rehearsal.copies().find(|it| it.spec.name == "vm0" && it.host != SOURCE);
+    let slowed = trial.simulator.copies().find(|it| it.spec.name == "vm0" && it.host != SOURCE);
     let slowed = slowed.unwrap().host.clone();
-    trial.rehearsal.set_link_rate(&slowed, rate(1.0));
+    trial.simulator.set_link_rate(&slowed, rate(1.0));
     assert_at_most(trial.ratio(), 1.4);
     assert_ne!(trial.host_of("vm0"), slowed);
-    let migrations = trial.rehearsal.fleet.migrations();
+    let migrations = trial.simulator.fleet.migrations();
     let failure = migrations.iter().find_map(|it| it.failure.as_ref()).unwrap();
     assert!(failure.message.contains("faster path"), "{failure:?}");
 }
@@ -179,8 +179,8 @@ fn a_short_dip_does_not_throw_a_long_move_away() {
         Trial::new(25.0, &[(64, 1.0, 0.0), (1, 1.0, 0.0), (1, 1.0, 0.0)], &[(99, 25.0); 2]);
     for gbit in [0.1, 25.0] {
         trial.run_until(if gbit < 1.0 { 15.0 } else { 20.0 });
-        let copy = trial.rehearsal.copies().find(|it| it.state == VmState::Incoming);
-        trial.rehearsal.set_link_rate(&copy.unwrap().host.clone(), rate(gbit));
+        let copy = trial.simulator.copies().find(|it| it.state == VmState::Incoming);
+        trial.simulator.set_link_rate(&copy.unwrap().host.clone(), rate(gbit));
     }
     trial.ratio();
     assert_eq!(trial.moves, 3);
