@@ -1,7 +1,7 @@
 //! What the threads of one incoming migration share, and the two kinds that need no connection.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,10 @@ use crate::{Move, haste};
 
 /// Threads that allocate ahead of the streams, and publish ahead of the guest.
 const CHORE_THREADS: usize = 4;
+
+/// For this long after the pause, only pages that the guest faults on are published. Most postcopies
+/// end sooner, and one `UFFDIO_CONTINUE` for each scattered page would make them up to three times as long.
+const PUBLISH_AHEAD_AFTER: Duration = Duration::from_millis(60);
 
 /// Work that nobody waits for.
 enum Chore {
@@ -50,7 +54,8 @@ pub struct Arrival {
     soon: Queue,
     later: Queue,
     forecast: Mutex<Forecast>,
-    has_state: AtomicBool,
+    /// When the device state came.
+    paused_at: OnceLock<Instant>,
     closed: AtomicBool,
 }
 
@@ -76,7 +81,7 @@ impl Arrival {
             soon,
             later,
             forecast: Mutex::default(),
-            has_state: false.into(),
+            paused_at: OnceLock::new(),
             closed,
         });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
@@ -104,7 +109,7 @@ impl Arrival {
 
     /// Hands the driver the first device state that comes. There is only one pause.
     pub fn load(&self, state: Vec<u8>) {
-        if !self.has_state.swap(true, Ordering::Relaxed) {
+        if self.paused_at.set(Instant::now()).is_ok() {
             self.report(Input::State(state));
             // The source answers no fetch before the pause.
             self.repeat_faults();
@@ -122,7 +127,8 @@ impl Arrival {
     /// Places a frame of pages. Gives those whose deltas were refused.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, stage::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
-        let placed = self.with_room(is_full, || self.stage.place(pages, hasher))?;
+        let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
+        let placed = self.with_room(is_full, || place(&self.stage, pages, hasher))?;
         self.stage.memory().ram.check()?;
         self.pages_ear.hear();
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
@@ -146,6 +152,10 @@ impl Arrival {
             });
         }
         Ok(placed.refused)
+    }
+
+    fn publishes_ahead(&self) -> bool {
+        self.paused_at.get().is_none_or(|at| at.elapsed() > PUBLISH_AHEAD_AFTER)
     }
 
     /// Makes every thread that waits for a page fault again.
@@ -227,6 +237,12 @@ impl Arrival {
             match chore.expect("the arrival holds both ends") {
                 Chore::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
                 Chore::Publish(page) => {
+                    while !self.publishes_ahead() {
+                        std::thread::sleep(PUBLISH_AHEAD_AFTER / 20);
+                        if !self.is_needed() {
+                            return Ok(());
+                        }
+                    }
                     self.stage.publish_rest(page)?;
                     self.end_waits();
                 }

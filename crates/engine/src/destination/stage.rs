@@ -60,10 +60,10 @@ pub enum Error {
 /// What came of a frame.
 #[derive(Debug, Default)]
 pub struct Placed {
-    /// Pages that it made final by a verdict. They wait for [`Stage::publish_rest`].
+    /// Pages that it made final, and that wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
-    /// Pages that it brought final copies of.
-    filled: Vec<Span>,
+    /// The final copies that are to be published at once. `None` if they wait too.
+    filled: Option<Vec<Span>>,
     /// Pages that it had to leave, because a newer or final copy was there.
     pub stale: u32,
     /// Pages whose deltas did not fit the copies that were there.
@@ -129,11 +129,17 @@ impl<M: Memory> Stage<M> {
 
     /// Places a frame, and publishes the final copies in it. Deltas need the session's `hasher`.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
-        let mut placed = Placed::default();
+        let mut placed = Placed { filled: Some(Vec::new()), ..Placed::default() };
         let outcome = self.place_runs(pages, hasher, &mut placed);
         // Even if the frame failed half way, since no later copy of a final page is placed.
-        self.memory.publish_all(&placed.filled)?;
+        self.memory.publish_all(&placed.filled.take().unwrap_or_default())?;
         outcome.map(|()| placed)
+    }
+
+    /// The same, but it publishes nothing.
+    pub fn place_hidden(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
+        let mut placed = Placed::default();
+        self.place_runs(pages, hasher, &mut placed).map(|()| placed)
     }
 
     fn place_runs(
@@ -191,14 +197,17 @@ impl<M: Memory> Stage<M> {
     ) -> Result<(), Error> {
         for span in run.span.split(CHUNK_PAGES) {
             let contents = |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
-            let (claims, allocated) = self.fill(Run { span, ..run }, round, contents)?;
+            let is_hidden = run.fill == Fill::Keep || placed.filled.is_none();
+            let (claims, allocated) = self.fill(Run { span, ..run }, round, is_hidden, contents)?;
             placed.stale += span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
             // A hole cannot be published. The guest's first fault on it gives it memory.
             for claim in claims.iter().filter(|_| allocated && round == Round::FINAL) {
-                match run.fill {
-                    Fill::Keep => placed.kept.push(claim.span),
-                    _ => placed.filled.push(claim.span),
-                }
+                placed
+                    .filled
+                    .as_mut()
+                    .filter(|_| !is_hidden)
+                    .unwrap_or(&mut placed.kept)
+                    .push(claim.span);
             }
         }
         Ok(())
@@ -209,6 +218,7 @@ impl<M: Memory> Stage<M> {
         &self,
         run: Run,
         round: Round,
+        is_hidden: bool,
         contents: impl Fn(Span) -> &'a [u8],
     ) -> Result<(Vec<Claim>, bool), Error> {
         let chunk = &mut *self.chunks[run.span.chunk()].lock();
@@ -231,7 +241,7 @@ impl<M: Memory> Stage<M> {
             if round == Round::FINAL {
                 self.memory.set_final(span);
                 self.missing.fetch_sub(span.len(), Ordering::Release);
-                if run.fill == Fill::Keep || !chunk.allocated {
+                if is_hidden || !chunk.allocated {
                     chunk.unpublished.push(span);
                 }
             }

@@ -134,9 +134,8 @@ impl Precopy<'_> {
                 if let Some(reason) = self.review(progress.is_drained)? {
                     return Ok(reason);
                 }
-                if let Some((deltas, pages)) = self.deltas.zip(self.sampler.partly_changed_pages())
-                    && progress.sent > FIRST_GAP
-                {
+                if let Some(deltas) = self.deltas.filter(|_| progress.sent > FIRST_GAP) {
+                    let pages = self.sampler.partly_changed_pages();
                     deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
                 }
                 // Surveys made only to report progress may take at most 2% of the time.
@@ -162,7 +161,12 @@ impl Precopy<'_> {
         let chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty: u64 = chunks.iter().map(|it| u64::from(it.dirty)).sum();
-        self.leeway = missing.saturating_sub(16 * dirty) / 4;
+        // Later rounds of deltas are bound by the CPU, which surveys take from them.
+        self.leeway = if round == Round::FIRST {
+            missing.saturating_sub(16 * dirty) / 4
+        } else {
+            missing / 3
+        };
         let coldest = self
             .outbox
             .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));

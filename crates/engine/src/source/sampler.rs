@@ -130,10 +130,11 @@ impl Sampler {
         around.filter(|it| it.is_rewritten()).count() > NEIGHBOURS / 2
     }
 
-    /// How many of the guest's pages have been changed only in part, if any have been compared yet.
-    pub fn partly_changed_pages(&self) -> Option<u64> {
+    /// An upper estimate of how many of the guest's pages have been changed only in part. A short
+    /// look proves little, so it counts two samples more than were seen.
+    pub fn partly_changed_pages(&self) -> u64 {
         let samples = self.samples.iter().filter(|it| it.changes > 0 && !it.is_rewritten());
-        (self.compared > self.began).then(|| samples.count() as u64 * self.stride)
+        (samples.count() as u64 + 2) * self.stride
     }
 
     pub fn writes(&self) -> Writes {
@@ -173,7 +174,7 @@ mod tests {
             let writes = sampler.writes();
             assert!((99_000.0..101_000.0).contains(&writes.pages_per_second), "{writes:?}");
             assert_eq!(writes.resent_share, share);
-            let partly_changed = sampler.partly_changed_pages().unwrap();
+            let partly_changed = sampler.partly_changed_pages();
             assert_eq!((partly_changed + 5000) / 10_000, if share < 1.0 { 10 } else { 0 });
             let shares = [0, 595_000, 650_000].map(|page| sampler.dirty_share(Span::page(page)));
             assert!(

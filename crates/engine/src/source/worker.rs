@@ -33,6 +33,9 @@ pub static COUNT: LazyLock<usize> =
 const MIN_FRAME_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
 
+/// Below this many bytes a second, hashing every page takes under a tenth of a core.
+const SLOW_LINK: f64 = 1.5e9;
+
 /// This many frames that wait for the link's scheduler are enough to keep a paced link busy.
 const MAX_WAITING_FRAMES: usize = 2;
 
@@ -177,7 +180,7 @@ impl<'a> Workers<'a> {
     pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
         let Dialer { this, deltas, flow, .. } = self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
-            && deltas.is_wanted(batch, || flow.is_link_bound());
+            && deltas.is_wanted(batch, || flow.rate().is_some_and(|rate| rate < SLOW_LINK));
         self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
         this.count_pages(body);
         !(this.is_released() || self.outbox.is_closed()) && self.outbox.reader.check().is_ok()
