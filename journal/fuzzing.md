@@ -44,4 +44,4 @@ the plaintext, since a fuzzer could never forge a tag. It has run on 5 million r
 
 The 20,000 changes of `make test` find each of five planted bugs: a nonce that is used again, padding that is kept, a header that is not authenticated,
 a handshake message taken for data, and an alert's two bytes swapped. They also find one real difference. The engine bounds a record but not its plaintext,
-so it takes up to 239 bytes more than RFC 8446 allows. That fits the reader's buffers and needs the key, and the target names it as known.
+so it takes up to 239 bytes more than RFC 8446 allows. That fit the reader's buffers and needed the key. It is refused now.

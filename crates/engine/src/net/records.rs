@@ -97,12 +97,12 @@ impl Key {
     pub fn open(&mut self, record: &[u8], into: &mut [u8]) -> Result<usize, Error> {
         let (header, body) = record.split_at(HEADER_BYTES);
         let (hidden, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::Forged)?;
-        if hidden.len() > CONTENT_BYTES + 1 {
-            return Err(Error::NotTls);
-        }
         let (nonce, opened) = (self.next_nonce()?, &mut into[..hidden.len()]);
         let intact = self.key.open_separate_gather(nonce, Aad::from(header), hidden, tag, opened);
         intact.map_err(|_| Error::Forged)?;
+        if opened.len() > CONTENT_BYTES + 1 {
+            return Err(Error::NotTls);
+        }
         let end = opened.iter().rposition(|&byte| byte != 0).ok_or(Error::Unexpected)?;
         match (opened[end], &opened[..end]) {
             (DATA, _) => Ok(end),

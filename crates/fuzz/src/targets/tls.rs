@@ -90,9 +90,7 @@ fn open_with_both(key: &mut Key, sequence: u64, record: &[u8]) -> Option<()> {
             other => Error::Alert(other),
         }),
         Err(rustls::Error::DecryptError) => Err(Error::Forged),
-        // The one known difference: the engine bounds a record, and not its plaintext as well. So it
-        // takes up to 239 bytes more than RFC 8446 allows, from a peer that holds the key.
-        Err(rustls::Error::PeerSentOversizedRecord) => return None,
+        Err(rustls::Error::PeerSentOversizedRecord) => Err(Error::NotTls),
         Ok(_) | Err(_) => Err(Error::Unexpected),
     };
     assert_eq!(ours, expected);
