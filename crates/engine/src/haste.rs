@@ -1,6 +1,7 @@
 //! How the threads that a guest's fault waits for avoid waiting themselves.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 /// With fewer cores, a thread that stays awake takes one from those that it waits for.
@@ -8,13 +9,49 @@ const CORES_TO_SPARE: usize = 8;
 
 /// How long such a thread stays awake after its last work, since waking a core takes longer than a
 /// fault should.
-pub static VIGIL: LazyLock<Duration> = LazyLock::new(|| {
+static VIGIL: LazyLock<Duration> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Duration::from_millis(if cores >= CORES_TO_SPARE { 2 } else { 0 })
 });
+
+/// Busy-polling saves little beside waits that are this long on average, as on a distant path.
+const MAX_MEAN_WAIT_US: u32 = 500;
+
+/// Decides for how long one thread busy-polls, by its recent waits, as KVM's halt polling does.
+#[derive(Default)]
+pub struct BusyPoll {
+    mean_wait_us: AtomicU32,
+}
+
+impl BusyPoll {
+    pub fn limit(&self) -> Duration {
+        if self.mean_wait_us.load(Relaxed) < MAX_MEAN_WAIT_US { *VIGIL } else { Duration::ZERO }
+    }
+
+    pub fn on_waited(&self, wait: Duration) {
+        let wait_us = wait.min(*VIGIL).as_micros() as u32;
+        self.mean_wait_us.store((7 * self.mean_wait_us.load(Relaxed) + wait_us) / 8, Relaxed);
+    }
+}
 
 /// Puts the calling thread ahead of bulk work on a busy core.
 pub fn take_precedence() {
     // An agent that may not do so is merely slower.
     _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_polling_outlasts_one_long_wait_and_stops_while_most_are_long() {
+        let poll = BusyPoll::default();
+        for (count, us, limit) in
+            [(1, 9_000_000, *VIGIL), (8, 1500, Duration::ZERO), (8, 50, *VIGIL)]
+        {
+            (0..count).for_each(|_| poll.on_waited(Duration::from_micros(us)));
+            assert_eq!(poll.limit(), limit);
+        }
+    }
 }

@@ -256,14 +256,17 @@ impl Arrival {
         haste::take_precedence();
         // An earlier agent may have died with faults in hand.
         view.repeat_faults()?;
-        let mut eager_until = Instant::now();
+        let (busy_poll, mut last_fault) = (haste::BusyPoll::default(), Instant::now());
         while self.is_needed() {
-            let faults =
-                view.faults(if Instant::now() < eager_until { Duration::ZERO } else { TICK })?;
+            let faults = view.faults(if last_fault.elapsed() < busy_poll.limit() {
+                Duration::ZERO
+            } else {
+                TICK
+            })?;
             if faults.is_empty() {
                 std::thread::yield_now();
             } else {
-                eager_until = Instant::now() + *haste::VIGIL;
+                busy_poll.on_waited(std::mem::replace(&mut last_fault, Instant::now()).elapsed());
             }
             for page in faults {
                 if self.answer(page)? {

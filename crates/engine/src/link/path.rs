@@ -15,6 +15,9 @@ use super::trial::{Bottleneck, Trial, Verdict};
 const FRAME_TIME: Duration = Duration::from_micros(200);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
+/// A fault hardly notices a frame that takes half the path's jitter, up to this.
+const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
+
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
 /// Queues lets a millisecond or more wait there.
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
@@ -325,6 +328,7 @@ impl Path {
             // A new migration starts at the rate of the last, and needs no samples of its own.
             None => (self.estimator.rate().max(self.rate().unwrap_or(0.0)), FRAME_TIME),
         };
+        let time = time.max((self.estimator.jitter() / 2).min(NOISY_FRAME_TIME));
         (rate * time.as_secs_f64()) as usize
     }
 

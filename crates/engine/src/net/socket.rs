@@ -50,6 +50,7 @@ pub struct Socket {
     low_water: AtomicUsize,
     /// The frame size that `TCP_NOTSENT_LOWAT` is set for.
     frame_bytes: AtomicUsize,
+    busy_poll: haste::BusyPoll,
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -94,7 +95,12 @@ impl Socket {
         if setsockopt(&stream, MaxRto, &MAX_RTO_MS).is_ok() {
             sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
         }
-        Ok(Self { stream, low_water: 1.into(), frame_bytes: 0.into() })
+        Ok(Self {
+            stream,
+            low_water: 1.into(),
+            frame_bytes: 0.into(),
+            busy_poll: Default::default(),
+        })
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -173,8 +179,12 @@ impl Socket {
                 _ if is_last_try => return Err(ErrorKind::TimedOut.into()),
                 Wait::Until(deadline) => Some(deadline.saturating_duration_since(Instant::now())),
                 Wait::Each(patience) => patience,
-                Wait::Eagerly if self.watch(ready)? => continue,
-                Wait::Eagerly => None,
+                Wait::Eagerly => {
+                    let began = Instant::now();
+                    _ = self.watch(ready)? || self.sleep(ready, None)?;
+                    self.busy_poll.on_waited(began.elapsed());
+                    continue;
+                }
             };
             // Bytes that are too few to wake the reader are progress all the same.
             is_last_try = self.sleep(ready, patience)?;
@@ -185,7 +195,7 @@ impl Socket {
     /// would take the socket's lock, and put to sleep whoever wanted to write.
     fn watch(&self, ready: PollFlags) -> io::Result<bool> {
         let began = Instant::now();
-        while began.elapsed() < *haste::VIGIL {
+        while began.elapsed() < self.busy_poll.limit() {
             if !self.sleep(ready, Some(Duration::ZERO))? {
                 return Ok(true);
             }
