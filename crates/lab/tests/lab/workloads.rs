@@ -104,14 +104,15 @@ fn check(file: &Path, report: &Report) {
         assert!(vm.pause_ms.is_some() && vm.stall_ms.is_some(), "{vm:?}");
     }
     let vm = &report.vms[0];
+    let all_acted = report.faults.iter().all(|fault| fault.acted);
     let reached = match file.file_stem().unwrap().to_str().unwrap() {
         "fault-mismatch" => vm.error.is_some() && report.wire_bytes < 256 << 10,
         "fault-corrupt" => vm.streams_replaced > Some(0),
         "fault-drop-large" => vm.host.as_deref() == Some("c"),
         "fault-straggler" => vm.rounds > Some(1),
         "fault-postcopy-blip" => vm.fault_max_us > Some(7_000_000),
-        "fault-cut-within-grace" => vm.postcopy_s > Some(22.6),
-        "fault-mtu-and-cut" => vm.postcopy_s > Some(8.0),
+        "fault-cut-within-grace" => all_acted && vm.postcopy_s > Some(22.6),
+        "fault-mtu-and-cut" => all_acted && vm.postcopy_s > Some(8.0),
         "fault-mtu-on-channels" | "fault-mtu-on-streams" => vm.streams_replaced > Some(0),
         "fault-urgent-alone" => vm.postcopy_s > Some(3.6) && vm.streams_replaced > Some(0),
         "fault-storm" => vm.remote_faults > Some(0) && vm.fault_p99_us.is_some(),

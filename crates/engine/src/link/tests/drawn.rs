@@ -144,6 +144,17 @@ fn moves_rarely_starve() {
     assert!(starved.len() as u64 * 100 <= count);
 }
 
+/// The cap stands for a scheduler that never measures again. Plain TCP ignores it.
+#[test]
+fn a_move_that_keeps_its_pace_when_its_path_triples_is_seen_to_starve() {
+    let is_starved = [None, Some(1.0)].map(|cap| {
+        let mut scenario = fleet(&[10.0, 1.0], DURATION, vec![Move::to(1).postcopy_from(0.5)]);
+        (scenario.hosts[0].cap, scenario.hosts[1].gbit) = (cap, Steps::new(1.0).then(1.0, 3.0));
+        starves(&scenario, [&scenario.run(), &scenario.plain_tcp()], 0)
+    });
+    assert_eq!(is_starved, [false, true]);
+}
+
 fn show(scenario: &Scenario, ours: &[Outcome], plain: &[Outcome]) {
     println!("{scenario:.4?}\nEach move's Gbit/s, and plain TCP's.");
     for time in (0..(DURATION * 10.0) as u32).map(|step| f64::from(step) / 10.0) {

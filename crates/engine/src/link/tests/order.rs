@@ -150,11 +150,12 @@ fn a_path_that_is_cut_holds_up_no_other() {
     let converging = Move { converges_at: 0.2, ..Move::to(1) };
     for ahead in [Move::to(1), Move::to(1).postcopy_from(0.2), converging] {
         let later = Move { life: 0.3..1.5, ..Move::to(2) };
-        for moves in [vec![ahead.clone(), Move::to(2)], vec![ahead.clone(), later]] {
-            let mut scenario = fleet(&[25.0, 40.0, 40.0], 1.5, moves);
+        // The later move has its path's trial first.
+        for (behind, held_from) in [(Move::to(2), 0.3), (later, 0.42)] {
+            let mut scenario = fleet(&[25.0, 40.0, 40.0], 1.5, vec![ahead.clone(), behind]);
             scenario.hosts[1].gbit = Steps::new(40.0).then(0.5, 0.0);
             let [_, other] = run(&scenario);
-            assert_below(other.gbit(0.42..0.5), 1.0);
+            assert_below(other.gbit(held_from..0.5), 1.0);
             assert_above(other.gbit(0.7..1.5), 24.0);
         }
     }

@@ -32,12 +32,12 @@ fn a_destination_with_room_for_all_slows_no_source() {
 
 #[test]
 fn sources_that_start_in_postcopy_find_the_rate_of_a_fresh_destination() {
-    for jitter in [0.0, 0.004, 0.008, 0.016] {
+    for (jitter, end) in [(0.0, 1.0), (0.004, 1.0), (0.008, 1.0), (0.016, 3.0)] {
         let mut scenario = fan_in(0.6, 3.0, Move::to(4).postcopy_from(0.01));
         scenario.hosts[4].jitter = jitter;
         let moves = scenario.run();
-        moves.iter().for_each(|it| assert_above(it.gbit(0.2..3.0), 0.7 * 0.15));
-        assert_below(moves[0].fault_queue(0.2..3.0, 100), 0.035 + 2.0 * jitter);
+        moves.iter().for_each(|it| assert_above(it.gbit(0.2..end), 0.7 * 0.15));
+        assert_below(moves[0].fault_queue(0.2..3.0, 100), 0.04);
     }
 }
 

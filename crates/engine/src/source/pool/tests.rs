@@ -4,7 +4,7 @@ const CONTROL: StreamId = StreamId(0);
 const URGENT: StreamId = StreamId(1);
 const STREAM: StreamId = StreamId(2);
 
-/// A session of one stream, on a fake clock. Every dial succeeds, and only `answering` answer pings.
+/// A session on a fake clock. Every dial succeeds, and only `answering` answer pings.
 struct Rig {
     pool: Pool,
     now: Instant,
@@ -15,8 +15,12 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        Self::with_streams(1)
+    }
+
+    fn with_streams(streams: u8) -> Self {
         let now = Instant::now();
-        let pool = Pool::new(CONTROL, 1, true, Duration::ZERO, now);
+        let pool = Pool::new(CONTROL, streams, true, Duration::ZERO, now);
         let answering = vec![CONTROL, URGENT];
         let mut rig = Self { pool, now, answering, actions: Vec::new(), last_batch: BatchId(0) };
         rig.run(10);
@@ -43,6 +47,13 @@ impl Rig {
         self.last_batch.0 += 1;
         assert!(self.pool.on_sent(stream, self.last_batch, 1, self.now));
         self.last_batch
+    }
+
+    /// Sends a batch that is acknowledged after `ms`.
+    fn deliver(&mut self, stream: StreamId, ms: u64) {
+        let batch = self.send(stream);
+        self.run(ms);
+        self.pool.on_ack(batch, self.now);
     }
 
     fn carriers(&self, is_retransmission: bool) -> Vec<StreamId> {
@@ -83,6 +94,30 @@ fn a_stream_recovers_by_a_ping_that_went_after_its_stuck_batch_and_by_no_earlier
     assert_eq!(rig.carriers(true), [URGENT]);
     rig.pool.on_pong(STREAM, rig.now);
     assert_eq!(rig.carriers(true), [STREAM]);
+}
+
+#[test]
+fn a_stream_that_is_slower_than_the_rest_is_rested_but_none_is_on_a_slow_path() {
+    let (mut rig, streams) = (Rig::with_streams(3), [STREAM, StreamId(3), StreamId(4)]);
+    rig.deliver(STREAM, 10);
+    assert_eq!(rig.carriers(false), streams);
+    rig.deliver(STREAM, 100);
+    rig.run(110);
+    assert_eq!(rig.carriers(false), streams[1..]);
+    (0..60).for_each(|_| rig.deliver(STREAM, 100));
+    assert_eq!(rig.carriers(false), streams);
+}
+
+#[test]
+fn the_batch_timeout_follows_the_latest_acknowledgement() {
+    let mut rig = Rig::new();
+    rig.deliver(STREAM, 200);
+    rig.send(STREAM);
+    let stalls = [700, 200].map(|ms| {
+        rig.run(ms);
+        rig.actions.contains(&Action::Retransmit(STREAM))
+    });
+    assert_eq!(stalls, [false, true]);
 }
 
 #[test]
