@@ -247,6 +247,47 @@ Reading found no way to a wrong page:
 | `strangers_…`, `nonsense.rs`, `golden.rs`, the model, the interleavings, chaos's forty runs | Stricter. Cases were added, and none removed. |
 | Paging | Yes. The moderate form has the same guest, link, steps and 60 s. The relentless form is not in `make test`. |
 
+## The changes since a9b7608, by a second reader
+
+A reader who wrote none of them compared every test of a9b7608 with its form at 45464ca. They were read, not run, unless a figure is given. No fleet file was changed,
+and no assertion on a page or on a second copy was loosened.
+
+| changed test | as strict? |
+| --- | --- |
+| [The engine's replaced tests](engine-tests.md#tests-that-were-replaced): deltas, round 5, holes, the stalled urgent connection | Yes. The refused delta must now be resent whole in its own version, and whole pages are compared, not one byte of each. |
+| Graces of 0 to 1.5 s, now 10 s | A limit raised after a failure, and rightly: the failure was in the set-up, and each cut still outlasts the grace. None of them timed it. But they were the engine's tests of so short a grace after the commit. |
+| `Pair`'s pause goal of 5 s | Likewise. Only `postcopy = never` reads that goal, and the tests about it set their own. The others may now have fewer rounds. |
+| `strangers_…`, `an_old_source_…` | A little looser: a set-up that is late is repeated even if the engine made it late. No refusal is tried again. |
+| The checker and its unit tests | Stricter throughout. Each changed case had passed on an excuse that is gone. |
+| Chaos's fifty runs, and the draw's test | Yes. The seed is the same, the draw is wider, and about forty runs still start from a mixed fleet. When run 31 failed, the engine was fixed. |
+| Two fault files judged by `postcopy_s` (1506415) | **Looser:** `fault-mtu-and-cut` took 14.6 s with its cut of 4 s, so it would pass 8 s without. Both must now also show that every fault acted. |
+| The watchdog's two unit tests | **Looser:** they went with it, and nothing held the pool's resting of stragglers or its adaptive timeout. Two tests in `pool/tests.rs` now do. |
+| `FetchTimer`, the scanner's stretch, the hashing of round 1, the model's kernel, `is_stopped`, `is_throttled`, the FUSE and attach rigs | Yes, or stricter. Each follows a change of design. |
+| Four fleet tests given the source's report; jitter without RPS; the agent's teardown; the doctor's one warning; the console's trim, now awaited | Yes. Only the set-up changed, or the expected answer. RPS was off before too. |
+| `a_hot_vm_waits_for_the_slow_paths_…` | Removed with the planner's rule. The link now holds slower moves back: `a_converging_move_has_the_link_to_itself_only_if_others_crowd_it`. |
+| The link's older tables | The same limits, on a simpler model. Jitter in slots is gone. The oldest move has the link from 0.3 s, not 0.2, since the trials come first: from 0.2 it gets 80%. A window that was narrowed without need is restored. |
+| The link's new `sharing.rs` | **Limits were raised as the code changed.** A fault's p99 queue went from 15 to 20 ms, and is 16.6. The longest at a fresh destination went from 20 to as much as 67 ms, and is 31. That limit is 40 again, and the rate is again judged in the first second, except at 16 ms of jitter. |
+
+### The link's simulation
+
+It was replaced by a smaller model, in `link/tests`. **The reader does not agree that this covers the scheduler as strictly, and the bar of 1 path in 100 is not met.**
+
+- `moves_rarely_starve` passes on its 200 fixed seeds, and 2 of seeds 0 to 400 starve. But of 1,000 fresh ones, from 377843313, **26 starve.** So the fixed seeds flatter the scheduler.
+- That 2.6% cannot be compared with the old 6.4%. The model has no packet loss, no congestion control, no competing TCP or unresponsive traffic, no late wake-ups and no bytes of faults. Its buffers start at 1 ms, not 0.1, and its RTTs end at 20 ms, not 50.
+  No table and no fleet file has a foreign flow, or loss above 0.01%.
+- It adds several sources to one destination, and the tables cover trials and handovers, which nothing did before. Every old table was kept.
+- The test that the measure can fail had been dropped. It is back, in a simpler form.
+
+### Waiting for disk reads in `/proc`, and the tracer
+
+Reading found no practical way for a read to land after the wait. A running thread counts as reading, a refusal to read `/proc` fails the move, and a thread's count of calls rises only when one returns.
+Linux AIO on an earlier release's VM shows on its command line and gets the drain, and io_uring cannot be configured. Each part of a qcow2 read is a `pread` of its own, and decompression writes through the page tables.
+The tracer adds no signal, and passes on one that it intercepts. Three corners remain, none of them seen or fixed:
+
+- A thread that exits as the kernel reaches it can be left out of a listing, along with the next one. If exits hid that next thread from two listings in a row, the first in this way, its read would be missed.
+- A signal that reaches a vCPU between `PTRACE_SEIZE` and `PTRACE_INTERRUPT` is lost if the tracer is then killed between `waitpid` and `PTRACE_DETACH`.
+- The freezer of cgroup v1 holds back `SIGKILL`. If it freezes the tracer in a slice, and not the VMM, the vCPUs stay stopped until the thaw.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
