@@ -17,6 +17,7 @@ mod listener;
 mod memory;
 mod session;
 pub mod stage;
+mod streams;
 
 use std::sync::Arc;
 
