@@ -58,9 +58,10 @@ const NEARLY_DONE: Duration = Duration::from_millis(150);
 /// What was learnt of a path is forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
 
-/// The time between pings while queues matter, unless half the RTT is more; and otherwise.
+/// The time between pings while queues matter, unless half the RTT is more; otherwise; and while queued.
 const MIN_PING_INTERVAL: Duration = Duration::from_micros(300);
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(4);
+const QUEUED_PING_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(u64);
@@ -398,6 +399,7 @@ impl Scheduler {
         let (flow, path) = (&self.flows[&id], self.path_of(id));
         match flow.is_urgent || path.needs_short_queues() && !flow.is_queued {
             true => (path.estimator.smoothed_rtt() / 2).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL),
+            false if flow.is_queued => QUEUED_PING_INTERVAL,
             false => MAX_PING_INTERVAL,
         }
     }

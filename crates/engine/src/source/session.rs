@@ -157,7 +157,9 @@ impl Session<'_, '_> {
                 }
                 thread::sleep(REDIAL);
             }
-            self.poll(ping_interval.min(POLL_INTERVAL));
+            // A move that is queued pings seldom, and has nothing else to wake for once it has dialled.
+            let is_idle = ping_interval > 2 * POLL_INTERVAL && self.opened.is_none();
+            self.poll(if is_idle { ping_interval } else { ping_interval.min(POLL_INTERVAL) });
             while let Ok((id, lane, outcome)) = self.dials.1.try_recv() {
                 self.on_dialed(id, lane, outcome);
             }
