@@ -17,7 +17,6 @@ mod listener;
 mod memory;
 mod session;
 pub mod stage;
-mod streams;
 
 use std::sync::Arc;
 

@@ -16,22 +16,19 @@ use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{self, Demand, FAILOVER, Fetch, ToDestination, ToSource};
 use decant_protocol::pages::Pages;
-use decant_protocol::{BatchId, Buffer, Page, Round};
+use decant_protocol::{BatchId, Page, Round};
 use parking_lot::{Condvar, Mutex};
 
 use super::arrival::Arrival;
 use super::driver::Input;
 use super::fetch_timer::FetchTimer;
 use super::stage;
-use super::streams::Streams;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{MAX_STREAMS, Move, haste, record, silence};
 
 /// Above TCP's shortest retransmission timeout, so that one lost packet replaces nothing.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
-
-const KINDS: [Kind; 3] = [Kind::Message, Kind::Pages, Kind::PackedPages];
 
 pub struct Session {
     id: u64,
@@ -47,7 +44,6 @@ pub struct Session {
     /// Held while telling a step, so that steps cannot overtake each other or a session's opening.
     telling: Mutex<bool>,
     lanes: Mutex<Lanes>,
-    streams: Streams<Lane>,
     emptied: Condvar,
 }
 
@@ -99,7 +95,6 @@ impl Session {
                 demand: Mutex::default(),
                 telling: false.into(),
                 lanes: Mutex::default(),
-                streams: Streams::new().map_err(|_| Refusal::Session)?,
                 emptied: Condvar::new(),
             };
             if let Some(old) = current.replace(session.into()) {
@@ -122,17 +117,6 @@ impl Session {
     /// Serves a connection that has joined, until it ends.
     pub fn serve(&self, lane: Lane, connection: Connection) {
         let connection = connection.with_patience(Some(silence::CONNECTION));
-        if let Lane::Bulk(_) = lane {
-            let (mut buffer, mut codec) = (Buffer::default(), Codec::default());
-            let turn = |Connection { sender, receiver, .. }: &mut Connection| {
-                receiver.take_frames(&KINDS, &mut buffer, |header, body| {
-                    self.take(header, body, sender, &mut codec)
-                })
-            };
-            let end =
-                |connection: Connection, lane, error| self.end(lane, &connection.sender, &error);
-            return self.streams.serve((connection, lane), turn, end);
-        }
         let Connection { sender, mut receiver, .. } = match lane {
             Lane::Urgent => connection.eager(),
             Lane::Control | Lane::Bulk(_) => connection.without_read_timeout(),
@@ -148,12 +132,8 @@ impl Session {
             Lane::Bulk(_) => {}
         }
         let Err(error) = self.receive(&sender, &mut receiver);
-        self.end(lane, &sender, &error);
-    }
-
-    fn end(&self, lane: Lane, sender: &Sender, error: &Error) {
         sender.close();
-        self.reroute(|lanes| lanes.remove(sender));
+        self.reroute(|lanes| lanes.remove(&sender));
         self.emptied.notify_all();
         if self.arrival().is_some() && !self.lanes.lock().closed {
             tracing::info!(?lane, %error, "a connection ended");
@@ -288,33 +268,21 @@ impl Session {
     fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
         let mut codec = Codec::default();
         loop {
-            let (header, body) = receiver.frame(&KINDS)?;
-            if self.take(header, body, sender, &mut codec)? {
-                receiver.allow_large_messages();
+            let (header, body) =
+                receiver.frame(&[Kind::Message, Kind::Pages, Kind::PackedPages])?;
+            self.link.on_received(body.len());
+            match header.kind {
+                Kind::Pages => self.place(header, body, sender)?,
+                Kind::PackedPages => self.place(header, codec.unpack(body)?, sender)?,
+                _ => {
+                    let message = message::decode(body)?;
+                    if message == ToDestination::MoveControl {
+                        receiver.allow_large_messages();
+                    }
+                    self.handle(message, sender)?;
+                }
             }
         }
-    }
-
-    /// Acts on a frame. Says whether it made its connection the control connection.
-    fn take(
-        &self,
-        header: Header,
-        body: &[u8],
-        sender: &Sender,
-        codec: &mut Codec,
-    ) -> Result<bool, Error> {
-        self.link.on_received(body.len());
-        match header.kind {
-            Kind::Pages => self.place(header, body, sender)?,
-            Kind::PackedPages => self.place(header, codec.unpack(body)?, sender)?,
-            _ => {
-                let message = message::decode(body)?;
-                let is_control = message == ToDestination::MoveControl;
-                self.handle(message, sender)?;
-                return Ok(is_control);
-            }
-        }
-        Ok(false)
     }
 
     fn handle(&self, message: ToDestination, sender: &Sender) -> Result<(), Malformed> {

@@ -246,11 +246,6 @@ impl Sender {
         Ok(poller.add(&self.socket, token, reads)?)
     }
 
-    /// Has `poller` report this connection as `token`, once, when it has bytes to read.
-    pub fn watch_once(&self, poller: &Poller, token: u32) -> Result<(), Error> {
-        Ok(poller.add_once(&self.socket, token)?)
-    }
-
     /// Limits what the socket holds that TCP has not sent, to about two frames of `frame_bytes`.
     pub fn limit_unsent(&self, frame_bytes: usize) {
         self.socket.limit_unsent(frame_bytes);
@@ -326,41 +321,6 @@ impl Receiver {
     /// Whether another frame has begun to arrive, as far as is known without asking the kernel.
     pub fn has_more(&self) -> bool {
         self.reader.has_more()
-    }
-
-    /// Hands `take` each frame that has come, without waiting, and leaves the socket to become
-    /// readable when all of the next has. Bodies are read into `buffer`.
-    pub fn take_frames(
-        &mut self,
-        kinds: &[Kind],
-        buffer: &mut Buffer,
-        mut take: impl FnMut(Header, &[u8]) -> Result<bool, Error>,
-    ) -> Result<(), Error> {
-        self.wait = Wait::Never;
-        let mut is_due = self.expected.is_some();
-        let error = loop {
-            if !std::mem::take(&mut is_due) {
-                match self.read_header(kinds) {
-                    Ok(expected) if self.reader.expect(expected.body_bytes)? => {}
-                    Ok(_) => return Ok(()),
-                    Err(error) => break error,
-                }
-            }
-            // A body that comes in pieces keeps the buffer that it began in.
-            let is_lent = self.filled == 0;
-            if is_lent {
-                std::mem::swap(&mut self.body, buffer);
-            }
-            match self.frame(kinds).and_then(|(header, body)| take(header, body)) {
-                Ok(true) => self.allow_large_messages(),
-                Ok(false) => {}
-                Err(error) => break error,
-            }
-            if is_lent {
-                std::mem::swap(&mut self.body, buffer);
-            }
-        };
-        if error.would_block() { Ok(()) } else { Err(error) }
     }
 
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {

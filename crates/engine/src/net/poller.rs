@@ -30,17 +30,9 @@ impl Poller {
         Ok(epoll::add(&self.0, socket, EventData::new_u64(token.into()), flags)?)
     }
 
-    /// Reports a socket once, when it has bytes to read.
-    pub fn add_once(&self, socket: &Socket, token: u32) -> std::io::Result<()> {
-        let (data, flags) =
-            (EventData::new_u64(token.into()), EventFlags::IN | EventFlags::ONESHOT);
-        Ok(epoll::modify(&self.0, socket, data, flags)
-            .or_else(|_| epoll::add(&self.0, socket, data, flags))?)
-    }
-
-    /// Gives at most `count` events. The kernel rounds `timeout` up to a millisecond.
-    pub fn wait(&self, count: usize, timeout: Duration) -> impl Iterator<Item = Event> + use<> {
-        let mut events = Vec::with_capacity(count);
+    /// The kernel rounds `timeout` up to a millisecond.
+    pub fn wait(&self, timeout: Duration) -> impl Iterator<Item = Event> + use<> {
+        let mut events = Vec::with_capacity(64);
         let timeout = Timespec::try_from(timeout).ok();
         // It fails only if a signal interrupts it, which is as good as a timeout.
         _ = epoll::wait(&self.0, spare_capacity(&mut events), timeout.as_ref());

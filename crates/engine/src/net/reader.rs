@@ -39,16 +39,6 @@ impl Reader {
         !(self.spare.unread.is_empty() && self.intake.pending.unread.is_empty())
     }
 
-    /// Says whether `bytes` are buffered already. If not, the socket is readable once they have come.
-    pub fn expect(&self, bytes: usize) -> io::Result<bool> {
-        let missing =
-            bytes.saturating_sub(self.spare.unread.len() + self.intake.pending.unread.len());
-        if missing > 0 {
-            self.intake.socket.set_low_water(missing.min(1 << 20))?;
-        }
-        Ok(missing == 0)
-    }
-
     /// Whether TLS has proved every byte that this gives.
     pub fn is_authenticated(&self) -> bool {
         self.key.is_some()

@@ -125,7 +125,7 @@ impl Socket {
         }
     }
 
-    pub fn set_low_water(&self, bytes: usize) -> io::Result<()> {
+    fn set_low_water(&self, bytes: usize) -> io::Result<()> {
         if self.low_water.swap(bytes, Ordering::Relaxed) != bytes {
             setsockopt(&self.stream, LowWater, &bytes)?;
         }

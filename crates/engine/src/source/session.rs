@@ -23,7 +23,7 @@ use super::dialer::{Dialer, Input, Opening};
 use super::outbox::Outbox;
 use super::pool::{Action, Pool};
 use super::replies::Replies;
-use super::worker::Workers;
+use super::worker::{self, Workers};
 use crate::net::{self, Connection, Poller};
 use crate::{Error, haste, silence};
 
@@ -112,7 +112,7 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Result<Option<Open
             let heard = is_due.then(|| finals_heard.recv_timeout(FINALS_TIMEOUT).ok()).flatten();
             outbox.resume_from(&heard.unwrap_or_else(|| PageSet::empty(outbox.all().end)));
         }
-        (0..*crate::WORKERS).for_each(|_| crate::spawn_scoped(scope, "worker", || workers.run()));
+        (0..*worker::COUNT).for_each(|_| crate::spawn_scoped(scope, "worker", || workers.run()));
     });
     outbox.retransmit(|_| true);
     Ok(successor)
@@ -184,8 +184,7 @@ impl Session<'_, '_> {
     /// Waits up to `timeout` for the sockets, then writes and reads what can be.
     fn poll(&mut self, timeout: Duration) {
         let connections = &self.workers.connections;
-        for event in
-            self.poller.wait(64, if self.unread.is_empty() { timeout } else { Duration::ZERO })
+        for event in self.poller.wait(if self.unread.is_empty() { timeout } else { Duration::ZERO })
         {
             let id = StreamId(event.token);
             self.unread.extend(event.is_readable.then_some(id));

@@ -9,6 +9,7 @@
 //! stream with room parks, and one that finds most of them empty wakes another.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -23,6 +24,10 @@ use super::connections::{Connections, Lease};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
 use crate::silence::TICK;
+
+/// How many workers a move has. Each can fill about 15 Gbit/s.
+pub static COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 8));
 
 /// Shorter frames would cost more in system calls than they save a fault.
 const MIN_FRAME_BYTES: usize = 32 << 10;
@@ -79,7 +84,7 @@ impl<'a> Workers<'a> {
 
     /// A stream has room again. A worker that is running will find it without being told.
     pub fn wake_if_all_parked(&self) {
-        self.outbox.parking.wake_above(*crate::WORKERS - 1);
+        self.outbox.parking.wake_above(*COUNT - 1);
     }
 
     /// Runs one worker until the session ends.
