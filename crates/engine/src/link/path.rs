@@ -112,7 +112,7 @@ impl Path {
         self.estimator.on_sent(bytes);
         let Some(rate) = self.pacing_rate() else { return };
         self.pacer.burst = match &self.pacing {
-            Pacing::Alone(controller) => 2 * controller.tolerance(),
+            Pacing::Alone(controller) => controller.tolerance(),
             _ => share::TOLERANCE / 2,
         };
         self.pacer.on_sent(bytes, rate, now);
