@@ -67,7 +67,7 @@ paging: test-packages
 	cargo build --workspace --locked
 	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored paging::
 
-# The link's scheduler in 2,000 fresh modelled fleets. See journal/one-trial.md.
+# The link's scheduler in 2,000 fresh modelled fleets. It misses its bar: see journal/one-trial.md.
 simulate-link: rust
 	first=$$(shuf -i 1000-999999999 -n 1); DECANT_SEEDS=$$first..$$((first + 2000)) \
 		cargo test --workspace --locked --lib moves_rarely_starve -- --nocapture

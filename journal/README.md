@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The last scan](last-scan.md), in the pause or after it.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).
 - [Leaving congestion control to TCP](tcp-fills-the-link.md), which replaced [our own scheduler](link-scheduler.md) and [its few writers](one-writer.md).
+- [Judging a path by one trial, and sharing a destination](one-trial.md) among its sources.
 - [The urgent path](urgent-path.md).
 - [Where the processor time goes](cpu.md).
 
@@ -38,7 +39,7 @@ One file for each key decision: the problem, the options with their numbers, the
 ## Proof, and what it broke
 
 - The lab: [its checker](lab-checker.md), [its links](lab-links.md), [fair comparisons](fair-comparisons.md), and [the bugs that it must catch](sabotage.md).
-- [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found, and a bar that is not met.
+- [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found. [A smaller model](one-trial.md#the-model-in-place-of-the-simulation) has replaced it.
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.

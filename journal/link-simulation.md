@@ -1,5 +1,7 @@
 # Simulating the link
 
+**This simulation went at `f286cd5`,** for [a smaller model](one-trial.md#the-model-in-place-of-the-simulation). What follows is as it stood at `a9b7608`.
+
 The first scheduler was tuned on a path with no noise, and on real machines it fell to 1-5% of the link. So its successor runs in a simulation of paths that nobody chose.
 The bar: in 10,000 paths, no move gets under half of its fair share for more than a second or 50 round trips, whichever is longer.
 

@@ -22,6 +22,16 @@ The tests are in `crates/engine/tests/engine`. Each was run on a9b7608's engine,
 | S5 | A source that had been frozen blamed its peer. | No timeout counts time from before a freeze. | `a_source_that_was_frozen_does_not_blame_its_peer`: "the connection to the other host failed: timed out". |
 | D7 | One frame could hold 30,000 deltas, each of which costs a page's hash. | Deltas count towards `MAX_DATA_PAGES`. | `a_frame_has_no_more_deltas_than_it_could_have_pages`: a frame of 129 is acknowledged. |
 
+## The link
+
+The tests are in `crates/engine/src/link/tests`, on a model that cannot run a9b7608's scheduler. [The journal](one-trial.md) has the real runs.
+
+| ID | what went wrong | fix | test, and what a9b7608 did |
+| --- | --- | --- | --- |
+| Q2 | Other moves' queues lengthened a pause on a slow path. | All other moves stop until a ping meets no queue. | `a_handover_meets_no_queue_on_any_path_and_costs_the_link_little`. The finding had 43 to 58 ms; `host-uneven` now has 5 to 12. |
+| S4 | Several sources kept one destination's queue full. | The destination names each a share, and makes them yield for a handover. | `sharing.rs`. On separate machines a guest waited 877 ms, and now 81. |
+| S6 | A move with one stream got a seventeenth of a shared destination. | A starved source asks for even shares. | `a_source_with_one_stream_is_not_starved_by_one_with_sixteen`, in which plain TCP gets under a quarter. Not run on real machines. |
+
 ## The guest's disks and the throttle
 
 | ID | what went wrong | fix | test, and how it fails on a9b7608 |

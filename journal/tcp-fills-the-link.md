@@ -1,6 +1,6 @@
 # Leaving congestion control to TCP
 
-**This is not finished:** on the lab's clean 25 Gbit link the new design is still 3 to 6% slower than the one that it replaced.
+This is as it stood at `a9b7608`, when it was still 3 to 6% slower on a clean 25 Gbit link than the design that it replaced. [One trial](one-trial.md) has since replaced its votes.
 Unless they say otherwise, figures are from a quiet 32-core EPYC, three runs each.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Timing a drain: small VMs as probes, and a move that may be redirected
 
+The rules below for shared readings, paths that were never full, and a hot VM's wait went when the engine began to judge each path by [one trial](one-trial.md).
+
 ## The problem
 
 `host-uneven` drained at 3.41 times the wire limit, and its hot VM lost 5.5 s of work. The planner sent the biggest VM to the roomiest host, whose link was the slowest.
