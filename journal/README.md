@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
+- [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
@@ -17,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 ## Speed
 
 - [The baseline](baseline.md) that later versions are measured against.
+- [A few workers, and arming late](workers.md): what they gained, and six tries at the CPU that did not.
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
 - [Cheaper deltas](wide-hash.md): wide POLYVAL, prefetching, and the page path's micro-benchmarks.
@@ -45,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
+- [The findings against a9b7608](second-findings.md), and the test of each.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.

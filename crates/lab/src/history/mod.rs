@@ -35,6 +35,8 @@ pub struct History {
     pub drained: BTreeMap<String, Seconds>,
     /// What the lab did to hosts.
     pub outages: Vec<Outage>,
+    /// Whether the kernel lacks `TCP_RTO_MAX_MS`, so that TCP backs off without limit during a cut.
+    pub is_rto_uncapped: bool,
     /// The dead VMs that the lab has cleared away.
     pub stopped: BTreeSet<String>,
     /// The steps at which guests must wait, by the index of the fault that has yet to fire.

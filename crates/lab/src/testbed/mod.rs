@@ -79,6 +79,7 @@ impl Testbed {
         link::become_router()?;
         fs::create_dir_all(&options.logs)?;
         let (trust, log) = (Trust::new(options.plaintext)?, Arc::<Log>::default());
+        log.write(|history| history.is_rto_uncapped = !can_cap_rto());
         let switchboard = Switchboard::start(log.clone())?;
         let operator = trust.identity(&Trust::operator())?;
         let mut hosts = Vec::new();
@@ -274,4 +275,9 @@ impl Testbed {
         let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
         clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
     }
+}
+
+/// Whether this kernel has `TCP_RTO_MAX_MS`, as Linux does from 6.15 on.
+pub fn can_cap_rto() -> bool {
+    std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists()
 }

@@ -15,7 +15,8 @@ pub const SILENCE_SLACK: Seconds = 1.0;
 ///
 /// A fault that spares a connection is no silence, and nor is the loss of large packets to the
 /// source. A block on new connections is one only while there are no old ones: after a reset of a
-/// host, the death of an agent, or a silence that outlasted the grace.
+/// host, the death of an agent, or a silence that outlasted the grace. Before Linux 6.15 it also
+/// makes a silence count twice over, for TCP's backoff, as promise 4 says.
 pub fn silences(
     history: &History,
     [source, destination]: [&str; 2],
@@ -27,10 +28,17 @@ pub fn silences(
     };
     let passes_nothing =
         |it: &Outage| matches!(it.harm, Harm::AgentDown | Harm::Frozen | Harm::Cut);
-    let silent = merge(spans(&|it| {
+    let mut silent = merge(spans(&|it| {
         passes_nothing(it) || (it.harm == Harm::DropLarge && it.host == destination)
     }));
     let undialable = merge(spans(&|it| passes_nothing(it) || it.harm == Harm::NoConnect));
+    if history.is_rto_uncapped {
+        for silence in &mut silent {
+            let block = undialable.iter().find(|it| it.contains(&silence.end));
+            let redialled = block.map_or(silence.end, |block| block.end);
+            silence.end = redialled.min(2.0 * silence.end - silence.start);
+        }
+    }
 
     let past_the_grace = silent.iter().filter(|it| it.end - it.start > grace - SILENCE_SLACK);
     let mut closings = spans(&|it| matches!(it.harm, Harm::AgentDown | Harm::Reset));

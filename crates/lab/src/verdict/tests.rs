@@ -213,6 +213,19 @@ fn faults_that_leave_a_working_path_within_the_grace_are_no_excuse_together() {
 }
 
 #[test]
+fn on_an_old_kernel_a_cut_counts_twice_over_but_only_while_new_connections_are_blocked() {
+    let cut = |until| {
+        let mut story = Story::until(25.0).dies(DESTINATION, 56.0);
+        story.history.is_rto_uncapped = true;
+        story.harmed("b", Harm::Cut, 25.0, until)
+    };
+    assert!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken().is_empty());
+    assert_eq!(cut(38.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
+    assert_eq!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 50.0).broken(), [4]);
+    assert_eq!(cut(47.0).broken(), [4]);
+}
+
+#[test]
 fn a_guest_may_be_killed_only_once_its_agent_has_waited_out_the_grace() {
     let killed = |at| Story::until(25.0).dies(DESTINATION, at);
     assert!(killed(55.0).harmed("a", Harm::Cut, 25.0, FOREVER).broken().is_empty());

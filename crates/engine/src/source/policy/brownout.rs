@@ -98,7 +98,7 @@ impl Forecast {
         // The link may have been shared for most of the first round.
         let link = meter.link().max(throughput);
         // Deltas may be too small to fill the link, and then it is the number of pages that counts.
-        // Late rounds also wait for the scanner, which postcopy does not.
+        // Late rounds also wait for scans, which postcopy does not.
         let (rest, waste) = if outlook.link_bound || outlook.resent.pages == 0 {
             (owed / throughput, dirty * resend_cost / throughput)
         } else {

@@ -51,7 +51,7 @@ pub struct Outlook {
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,
-    /// The link is what limits it, and not the scanner or the processors.
+    /// The link is what limits it, and not scans or the processors.
     pub link_bound: bool,
     /// It has had to make way on the link since the last outlook.
     pub yielded: bool,
