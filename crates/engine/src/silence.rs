@@ -29,12 +29,12 @@ pub fn limit(goals: &Goals, committed: bool) -> Option<Duration> {
     }
 }
 
-/// Lets any thread say that the peer was heard from.
+/// A flag that any thread sets when it hears from the peer, and that the driver takes at each tick.
 #[derive(Clone, Default)]
-pub struct Ear(Arc<AtomicBool>);
+pub struct Activity(Arc<AtomicBool>);
 
-impl Ear {
-    pub fn hear(&self) {
+impl Activity {
+    pub fn touch(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
 

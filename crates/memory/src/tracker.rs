@@ -46,12 +46,12 @@ impl Tracker {
     }
 
     /// The pages of `span` written since they were last protected.
-    pub fn written(&self, span: Span) -> Result<Vec<Span>, Error> {
+    pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
         self.scan_checked(span, 0)
     }
 
     /// The same, protecting them again. The kernel then forgets that they were written.
-    pub fn take_written(&self, span: Span) -> Result<Vec<Span>, Error> {
+    pub fn take_dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
         self.scan_checked(span, sys::PM_SCAN_WP_MATCHING)
     }
 

@@ -94,10 +94,10 @@ impl GuestView {
         Ok(())
     }
 
-    /// Pages that the guest has begun to wait for. Waits up to `patience` for the first.
-    pub fn faults(&self, patience: Duration) -> Result<Vec<Page>, Error> {
-        if !patience.is_zero() {
-            self.userfault.await_fault(patience);
+    /// Pages that the guest has begun to wait for. Waits up to `timeout` for the first.
+    pub fn faults(&self, timeout: Duration) -> Result<Vec<Page>, Error> {
+        if !timeout.is_zero() {
+            self.userfault.await_fault(timeout);
         }
         let addresses =
             self.userfault.faults().map_err(Error::trying("read the guest's faults"))?;

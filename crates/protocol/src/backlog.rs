@@ -6,7 +6,7 @@
 //! # The hazard
 //!
 //! Re-protecting a page erases the kernel's knowledge that it was written. So whatever a
-//! re-protecting scan finds must go to [`Backlog::written`] before the next call on the backlog,
+//! re-protecting scan finds must go to [`Backlog::mark_dirty`] before the next call on the backlog,
 //! and a page is read only after its batch was taken. Then the copy with the highest round was read
 //! after the page's last re-protection, and any later write is still there for the last scan to
 //! find. The account dies with its process, so no later attempt may rely on an earlier one's scans.
@@ -79,7 +79,7 @@ pub struct Backlog {
     round: Round,
     owed: PageSet,
     /// Holes in the RAM file when tracking began, and not seen written since.
-    hollow: PageSet,
+    holes: PageSet,
     /// The stretches that the last scan has yet to cover.
     unjudged: usize,
     queued: VecDeque<Batch>,
@@ -95,12 +95,12 @@ pub struct Backlog {
 
 impl Backlog {
     /// Owes every page, in the first round.
-    pub fn new(hollow: PageSet) -> Self {
-        let all = hollow.bounds();
+    pub fn new(holes: PageSet) -> Self {
+        let all = holes.bounds();
         Self {
             round: Round::FIRST,
             owed: PageSet::of(all.end, [all]),
-            hollow,
+            holes,
             unjudged: 0,
             queued: VecDeque::new(),
             retransmissions: VecDeque::new(),
@@ -114,10 +114,10 @@ impl Backlog {
 
     /// Owes every page of a paused guest that is not final on the destination. This is how a
     /// session starts after the pause, since it cannot know what became of earlier verdicts.
-    pub fn missing(finals: &PageSet, hollow: PageSet) -> Self {
+    pub fn missing(finals: &PageSet, holes: PageSet) -> Self {
         let all = finals.bounds();
         let owed = PageSet::of(all.end, finals.gaps(all));
-        Self { round: Round::FINAL, owed, ..Self::new(hollow) }
+        Self { round: Round::FINAL, owed, ..Self::new(holes) }
     }
 
     /// The round of the batches being cut.
@@ -131,8 +131,8 @@ impl Backlog {
     }
 
     /// The pages known to be holes.
-    pub fn hollow(&self) -> &PageSet {
-        &self.hollow
+    pub fn holes(&self) -> &PageSet {
+        &self.holes
     }
 
     /// How many pages are to be read for the batches that are queued.
@@ -175,9 +175,9 @@ impl Backlog {
     }
 
     /// A scan found these pages written.
-    pub fn written(&mut self, span: Span) {
+    pub fn mark_dirty(&mut self, span: Span) {
         self.owed.insert(span);
-        self.hollow.remove(span);
+        self.holes.remove(span);
     }
 
     /// Sets how many pages are to be read for each batch cut from now on.
@@ -197,8 +197,8 @@ impl Backlog {
         assert_eq!(self.unjudged, 0, "a verdict would take a page that was cut for a clean one");
         let mut runs = Vec::new();
         for owed in self.owed.runs(span) {
-            runs.extend(self.hollow.gaps(owed).map(|span| Run { span, fill: Fill::Data }));
-            runs.extend(self.hollow.runs(owed).map(|span| Run { span, fill: Fill::Zero }));
+            runs.extend(self.holes.gaps(owed).map(|span| Run { span, fill: Fill::Data }));
+            runs.extend(self.holes.runs(owed).map(|span| Run { span, fill: Fill::Zero }));
         }
         self.owed.remove(span);
         let data = runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span.len()).sum();
@@ -298,7 +298,7 @@ impl Backlog {
     /// destination which staged copies to keep.
     pub fn judge(&mut self, stretch: Span, written: &[Span]) {
         self.unjudged -= 1;
-        written.iter().for_each(|&span| self.written(span));
+        written.iter().for_each(|&span| self.mark_dirty(span));
         let mut verdict = Batch::empty(Round::FINAL);
         for span in self.owed.gaps(stretch) {
             assert!(
@@ -353,7 +353,7 @@ mod tests {
     fn holes_take_no_room_in_a_batch_until_they_are_written() {
         let mut backlog = Backlog::new(PageSet::of(200, [Span::new(63, 200)]));
         backlog.limit_batches(64);
-        backlog.written(Span::page(100));
+        backlog.mark_dirty(Span::page(100));
         backlog.cut(ALL);
         let batch = backlog.take().unwrap();
         assert_eq!((batch.pages, batch.data_pages, backlog.take()), (200, 64, None));

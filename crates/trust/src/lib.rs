@@ -22,8 +22,6 @@ pub use crl::{Crl, CrlError};
 pub use identity::Identity;
 pub use pending_handshakes::PendingHandshakes;
 pub use principal::Principal;
-// The engine still uses the old names.
-pub use {CertError as Flaw, PendingHandshakes as Lobby};
 
 const CA: &str = "ca.pem";
 const CERT: &str = "cert.pem";

@@ -12,48 +12,48 @@ use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
 use parking_lot::Mutex;
 
 use super::driver::{Inbox, Input};
-use super::forecast::Forecast;
 use super::latency::Waits;
 use super::memory::GuestMemory;
+use super::prealloc::Prealloc;
 use super::session::Session;
 use super::stage::{self, Stage};
 use crate::link::Link;
-use crate::silence::{Ear, TICK};
-use crate::{Move, haste};
+use crate::silence::{Activity, TICK};
+use crate::{Move, priority};
 
 /// Threads that allocate ahead of the streams, and publish ahead of the guest.
-const CHORE_THREADS: usize = 4;
+const JOB_THREADS: usize = 4;
 
 /// For this long after the pause, only pages that the guest faults on are published. Most postcopies
 /// end sooner, and one `UFFDIO_CONTINUE` for each scattered page would make them up to three times as long.
 const PUBLISH_AHEAD_AFTER: Duration = Duration::from_millis(60);
 
 /// Work that nobody waits for.
-enum Chore {
+enum Job {
     /// The chunk of this page.
     Allocate(Page),
     /// The rest of the chunk of this page.
     Publish(Page),
 }
 
-/// A queue of chores, with both its ends.
-type Queue = (Sender<Chore>, Receiver<Chore>);
+/// A queue of jobs, with both its ends.
+type Queue = (Sender<Job>, Receiver<Job>);
 
 pub struct Arrival {
     pub this: Move,
     pub stage: Stage<GuestMemory>,
-    /// Hears anything from the source.
-    pub ear: Ear,
-    /// Hears pages, also those that were final already: a source may not know which are.
-    pub pages_ear: Ear,
+    /// Touched by anything from the source.
+    pub activity: Activity,
+    /// Touched by pages, also those that were final already: a source may not know which are.
+    pub page_activity: Activity,
     pub session: Mutex<Option<Arc<Session>>>,
     pub link: Link,
     pub waits: Mutex<Waits>,
     inbox: Inbox,
-    /// Chores where the guest is likely to need them first.
+    /// Jobs where the guest is likely to need them first.
     soon: Queue,
     later: Queue,
-    forecast: Mutex<Forecast>,
+    prealloc: Mutex<Prealloc>,
     /// When the device state came.
     paused_at: OnceLock<Instant>,
     closed: AtomicBool,
@@ -72,15 +72,15 @@ impl Arrival {
         let arrival = Arc::new(Self {
             this,
             stage,
-            ear: Ear::default(),
-            pages_ear: Ear::default(),
+            activity: Activity::default(),
+            page_activity: Activity::default(),
             session,
             link,
             waits,
             inbox,
             soon,
             later,
-            forecast: Mutex::default(),
+            prealloc: Mutex::default(),
             paused_at: OnceLock::new(),
             closed,
         });
@@ -92,8 +92,7 @@ impl Arrival {
                 }
             })
         };
-        let mut threads: Vec<_> =
-            (0..CHORE_THREADS).map(|_| work("chores", Self::do_chores)).collect();
+        let mut threads: Vec<_> = (0..JOB_THREADS).map(|_| work("jobs", Self::run_jobs)).collect();
         threads.push(work("faults", Self::serve_faults));
         (arrival, threads)
     }
@@ -130,7 +129,7 @@ impl Arrival {
         let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
         let placed = self.with_room(is_full, || place(&self.stage, pages, hasher))?;
         self.stage.memory().ram.check()?;
-        self.pages_ear.hear();
+        self.page_activity.touch();
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
             self.end_waits();
         }
@@ -143,7 +142,7 @@ impl Arrival {
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
             // A chunk that was kept only in part is one that the guest has been writing.
             let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
-            self.enqueue(queue, Chore::Publish(spans[0].start));
+            self.enqueue(queue, Job::Publish(spans[0].start));
         }
         if placed.stale > 0 || !placed.refused.is_empty() {
             self.this.figures(|figures| {
@@ -167,22 +166,22 @@ impl Arrival {
 
     /// The source says that these stretches hold data.
     pub fn allocate_ahead(&self, stretches: &[Span]) {
-        *self.forecast.lock() = Forecast::new(stretches, self.stage.all());
+        *self.prealloc.lock() = Prealloc::new(stretches, self.stage.all());
         self.keep_ahead(0);
     }
 
     fn keep_ahead(&self, arrived: u32) {
-        self.forecast
+        self.prealloc
             .lock()
             .advance(arrived)
-            .for_each(|page| self.enqueue(&self.later, Chore::Allocate(page)));
+            .for_each(|page| self.enqueue(&self.later, Job::Allocate(page)));
     }
 
-    /// Drops the chore if the queue has two for every chunk already. A page that is needed is then
+    /// Drops the job if the queue has two for every chunk already. A page that is needed is then
     /// allocated or published on demand.
-    fn enqueue(&self, (queue, _): &Queue, chore: Chore) {
+    fn enqueue(&self, (queue, _): &Queue, job: Job) {
         if queue.len() < 2 * self.stage.all().len().div_ceil(CHUNK_PAGES) as usize {
-            _ = queue.send(chore);
+            _ = queue.send(job);
         }
     }
 
@@ -192,7 +191,7 @@ impl Arrival {
         if answered {
             self.waits.lock().end(page, Instant::now());
             if self.stage.has_hidden(page) {
-                self.enqueue(&self.soon, Chore::Publish(page));
+                self.enqueue(&self.soon, Job::Publish(page));
             }
         }
         Ok(answered)
@@ -227,16 +226,16 @@ impl Arrival {
         !self.is_closed() && !self.stage.is_whole()
     }
 
-    fn do_chores(&self) -> Result<(), decant_memory::Error> {
+    fn run_jobs(&self) -> Result<(), decant_memory::Error> {
         while self.is_needed() {
-            let chore = crossbeam_channel::select_biased! {
-                recv(self.soon.1) -> chore => chore,
-                recv(self.later.1) -> chore => chore,
+            let job = crossbeam_channel::select_biased! {
+                recv(self.soon.1) -> job => job,
+                recv(self.later.1) -> job => job,
                 default(TICK) => continue,
             };
-            match chore.expect("the arrival holds both ends") {
-                Chore::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
-                Chore::Publish(page) => {
+            match job.expect("the arrival holds both ends") {
+                Job::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
+                Job::Publish(page) => {
                     while !self.publishes_ahead() {
                         std::thread::sleep(PUBLISH_AHEAD_AFTER / 20);
                         if !self.is_needed() {
@@ -253,10 +252,10 @@ impl Arrival {
 
     fn serve_faults(&self) -> Result<(), decant_memory::Error> {
         let view = &self.stage.memory().view;
-        haste::take_precedence();
+        priority::raise();
         // An earlier agent may have died with faults in hand.
         view.repeat_faults()?;
-        let (busy_poll, mut last_fault) = (haste::BusyPoll::default(), Instant::now());
+        let (busy_poll, mut last_fault) = (priority::BusyPoll::default(), Instant::now());
         while self.is_needed() {
             let faults = view.faults(if last_fault.elapsed() < busy_poll.limit() {
                 Duration::ZERO

@@ -50,7 +50,7 @@ pub struct Driver {
     heard_at: Option<Instant>,
     is_stalled: bool,
     /// From the handover on, whoever sends to this host should keep its queue short.
-    hurry: Option<ArrivalGuard>,
+    low_latency: Option<ArrivalGuard>,
     released: bool,
     resumed_at: Option<Instant>,
     /// Why the attempt ended.
@@ -84,7 +84,7 @@ impl Driver {
             silence: Silence::new(),
             heard_at: None,
             is_stalled: false,
-            hurry: (step == Step::Running).then(|| host.link.arrival()),
+            low_latency: (step == Step::Running).then(|| host.link.arrival()),
             released: false,
             resumed_at: None,
             cause: Error::Restarted,
@@ -139,7 +139,7 @@ impl Driver {
             Input::Heard(..) if self.step == Step::Running && self.is_whole() => {}
             Input::Heard(peer, reason) => self.suffer(Event::Heard(peer), Error::from_peer(reason)),
             Input::State(state) if self.step == Step::Receiving => {
-                self.hurry = Some(self.host.link.arrival());
+                self.low_latency = Some(self.host.link.arrival());
                 self.ask_vmm("load", Input::Loaded, move |guest| Ok(guest.vmm.load(&state)?));
             }
             Input::Loaded => self.apply(Event::Loaded),
@@ -184,7 +184,7 @@ impl Driver {
         self.this.set_phase(match (self.step, connected) {
             (Step::Running, true) if !self.is_stalled => Phase::PostcopyActive,
             (Step::Running, _) => Phase::PostcopyPaused,
-            _ if self.hurry.is_some() => Phase::Handover,
+            _ if self.low_latency.is_some() => Phase::Handover,
             (_, true) => Phase::Active,
             (_, false) => Phase::Setup,
         });
@@ -196,8 +196,8 @@ impl Driver {
         if let Some(session) = &session {
             session.check_urgent();
         }
-        let heard = self.arrival.as_ref().is_some_and(|arrival| arrival.ear.take());
-        let has_pages = self.arrival.as_ref().is_some_and(|arrival| arrival.pages_ear.take());
+        let heard = self.arrival.as_ref().is_some_and(|arrival| arrival.activity.take());
+        let has_pages = self.arrival.as_ref().is_some_and(|arrival| arrival.page_activity.take());
         let are_pings_progress = match self.step {
             // A source that is in doubt pings for ever, and will never send its commit again.
             Step::Loaded => false,
@@ -279,7 +279,7 @@ impl Driver {
     }
 
     fn finish(mut self) {
-        self.hurry = None;
+        self.low_latency = None;
         if let Some(arrival) = &self.arrival {
             arrival.close();
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use decant_api::MigrationId;
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::ToDestination;
-use decant_trust::{Lobby, Principal};
+use decant_trust::{PendingHandshakes, Principal};
 use parking_lot::Mutex;
 
 use super::session::{Session, standing};
@@ -19,13 +19,13 @@ const MAX_STRANGERS: usize = 512;
 
 /// A connection's place in the lobby, which it leaves when this is dropped.
 struct Place {
-    lobby: Arc<Mutex<Lobby<Weak<TcpStream>>>>,
+    lobby: Arc<Mutex<PendingHandshakes<Weak<TcpStream>>>>,
     from: IpAddr,
     socket: Arc<TcpStream>,
 }
 
 pub fn listen(host: &Arc<Host>) {
-    let lobby = Arc::new(Mutex::new(Lobby::new(MAX_STRANGERS)));
+    let lobby = Arc::new(Mutex::new(PendingHandshakes::new(MAX_STRANGERS)));
     loop {
         let accepted = host
             .listener
@@ -66,7 +66,7 @@ impl Place {
 }
 
 fn welcome(host: &Host, place: Place, connection: Connection, hello: &Hello) -> Result<(), Error> {
-    let connection = connection.with_patience(Some(silence::CONNECTION));
+    let connection = connection.with_timeout(Some(silence::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
     let this = match identify(host, &connection, hello) {
         Ok(this) => this,

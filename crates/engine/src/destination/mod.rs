@@ -1,7 +1,7 @@
 //! The side that a guest arrives on.
 //!
 //! ```text
-//! listener ── session ── bulk, urgent ──> stage <── faults, chores
+//! listener ── session ── bulk, urgent ──> stage <── faults, jobs
 //!                └────── control ───────> driver
 //! ```
 //!
@@ -11,10 +11,10 @@
 mod arrival;
 mod driver;
 mod fetch_timer;
-mod forecast;
 mod latency;
 mod listener;
 mod memory;
+mod prealloc;
 mod session;
 pub mod stage;
 

@@ -25,7 +25,7 @@ use super::fetch_timer::FetchTimer;
 use super::stage;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
-use crate::{MAX_STREAMS, Move, haste, record, silence};
+use crate::{MAX_STREAMS, Move, priority, record, silence};
 
 /// Above TCP's shortest retransmission timeout, so that one lost packet replaces nothing.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -110,13 +110,13 @@ impl Session {
         }
         lanes.open.push((hello.lane, sender.clone()));
         drop(lanes);
-        arrival.ear.hear();
+        arrival.activity.touch();
         Ok(session)
     }
 
     /// Serves a connection that has joined, until it ends.
     pub fn serve(&self, lane: Lane, connection: Connection) {
-        let connection = connection.with_patience(Some(silence::CONNECTION));
+        let connection = connection.with_timeout(Some(silence::CONNECTION));
         let Connection { sender, mut receiver, .. } = match lane {
             Lane::Urgent => connection.eager(),
             Lane::Control | Lane::Bulk(_) => connection.without_read_timeout(),
@@ -124,7 +124,7 @@ impl Session {
         match lane {
             Lane::Control => self.open(&sender, &mut receiver),
             Lane::Urgent => {
-                haste::take_precedence();
+                priority::raise();
                 self.reroute(|lanes| {
                     lanes.urgent = Urgent::Open(sender.clone(), FetchTimer::default())
                 });
@@ -288,7 +288,7 @@ impl Session {
     fn handle(&self, message: ToDestination, sender: &Sender) -> Result<(), Malformed> {
         let arrival = self.arrival();
         if let Some(arrival) = &arrival {
-            arrival.ear.hear();
+            arrival.activity.touch();
         }
         match (message, arrival) {
             (ToDestination::Ping, _) => {
@@ -333,7 +333,7 @@ impl Session {
     /// one that has to tell the source why.
     fn place(&self, header: Header, body: &[u8], sender: &Sender) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
-        arrival.ear.hear();
+        arrival.activity.touch();
         match self.place_in(&arrival, header, body, sender) {
             Ok(()) => {}
             Err(stage::Error::Frame(malformed)) => return Err(malformed),

@@ -174,9 +174,9 @@ impl Connection {
     }
 
     /// From now on, gives up only after this long without progress. `None` is never.
-    pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
-        self.sender.wait = Wait::Each(patience);
-        self.receiver.wait = Wait::Each(patience);
+    pub fn with_timeout(mut self, timeout: Option<Duration>) -> Self {
+        self.sender.wait = Wait::Each(timeout);
+        self.receiver.wait = Wait::Each(timeout);
         self
     }
 

@@ -8,7 +8,7 @@
 //! lock. It hands over its keys for kernel TLS, which does just what this does.
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
-use decant_trust::Flaw;
+use decant_trust::CertError;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::{AlertDescription, ConnectionTrafficSecrets};
 
@@ -36,7 +36,7 @@ pub enum Error {
     Forged,
     #[error("the peer ended TLS with the alert {0:?}")]
     Alert(AlertDescription),
-    #[error("the peer says that this host's certificate {}", Flaw::Revoked)]
+    #[error("the peer says that this host's certificate {}", CertError::Revoked)]
     Revoked,
     #[error("the peer sent a TLS message that has no place after the handshake")]
     Unexpected,

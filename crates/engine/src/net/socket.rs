@@ -12,8 +12,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 
-use crate::haste;
 use crate::link::SocketQueues;
+use crate::priority;
 
 sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
@@ -50,7 +50,7 @@ pub struct Socket {
     low_water: AtomicUsize,
     /// The frame size that `TCP_NOTSENT_LOWAT` is set for.
     frame_bytes: AtomicUsize,
-    busy_poll: haste::BusyPoll,
+    busy_poll: priority::BusyPoll,
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -78,9 +78,9 @@ impl AsFd for Socket {
 }
 
 impl Socket {
-    pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<Self> {
+    pub fn connect(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
         let this = Self::new(create(address)?.into())?;
-        this.retry(PollFlags::OUT, Wait::Until(Instant::now() + patience), || {
+        this.retry(PollFlags::OUT, Wait::Until(Instant::now() + timeout), || {
             match rustix::net::connect(&this.stream, &address) {
                 Err(Errno::INPROGRESS | Errno::ALREADY) => Err(ErrorKind::WouldBlock.into()),
                 outcome => Ok(outcome?),
@@ -174,11 +174,11 @@ impl Socket {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 outcome => return outcome,
             }
-            let patience = match wait {
+            let timeout = match wait {
                 Wait::Never => return Err(ErrorKind::WouldBlock.into()),
                 _ if is_last_try => return Err(ErrorKind::TimedOut.into()),
                 Wait::Until(deadline) => Some(deadline.saturating_duration_since(Instant::now())),
-                Wait::Each(patience) => patience,
+                Wait::Each(timeout) => timeout,
                 Wait::Eagerly => {
                     let began = Instant::now();
                     _ = self.watch(ready)? || self.sleep(ready, None)?;
@@ -187,7 +187,7 @@ impl Socket {
                 }
             };
             // Bytes that are too few to wake the reader are progress all the same.
-            is_last_try = self.sleep(ready, patience)?;
+            is_last_try = self.sleep(ready, timeout)?;
         }
     }
 
@@ -204,9 +204,9 @@ impl Socket {
         Ok(false)
     }
 
-    /// Sleeps until the socket may be `ready`, and says whether `patience` ran out first.
-    fn sleep(&self, ready: PollFlags, patience: Option<Duration>) -> io::Result<bool> {
-        let timeout = patience.and_then(|patience| Timespec::try_from(patience).ok());
+    /// Sleeps until the socket may be `ready`, and says whether `timeout` ran out first.
+    fn sleep(&self, ready: PollFlags, timeout: Option<Duration>) -> io::Result<bool> {
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         match rustix::event::poll(&mut [PollFd::new(&self.stream, ready)], timeout.as_ref()) {
             Ok(events) => Ok(events == 0),
             Err(Errno::INTR) => Ok(false),

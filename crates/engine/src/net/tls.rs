@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use decant_trust::Flaw;
+use decant_trust::CertError;
 use rustls::pki_types::CertificateDer;
 
 use super::reader::{Intake, Reader};
@@ -31,8 +31,10 @@ pub fn shake_hands(
         // One record at a time, so that rustls swallows nothing that follows the handshake.
         let mut record = intake.record(1, wait)?;
         while !record.is_empty() && tls.read_tls(&mut record)? > 0 {}
-        let outcome = tls.process_new_packets().map_err(|error| match Flaw::of(&error) {
-            Some(flaw @ Flaw::Revoked) => io::Error::other(format!("its certificate {flaw}")),
+        let outcome = tls.process_new_packets().map_err(|error| match CertError::of(&error) {
+            Some(cert_error @ CertError::Revoked) => {
+                io::Error::other(format!("its certificate {cert_error}"))
+            }
             _ => io::Error::other(error),
         });
         // After a failure, this is the alert that tells the peer why.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::deltas::Encoder;
 use crate::link::Flow;
 use crate::net::{self, Connection, WeakSender};
-use crate::silence::{self, Ear};
+use crate::silence::{self, Activity};
 use crate::{Error, Host, Move};
 
 /// What the source's other threads tell the driver.
@@ -41,8 +41,8 @@ pub struct Dialer {
     pub flow: Flow,
     pub host: Arc<Host>,
     pub deltas: Encoder,
-    /// Hears acknowledgements, and other messages only while none is due.
-    pub progress: Ear,
+    /// Touched by acknowledgements, and by other messages only while none is due.
+    pub progress: Activity,
     heard_at: Mutex<Option<Instant>>,
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
@@ -71,7 +71,7 @@ impl Dialer {
             deltas: Encoder::new(this.pages()),
             this,
             host,
-            progress: Ear::default(),
+            progress: Activity::default(),
             heard_at: None.into(),
             acknowledged_bytes: 0.into(),
             address,
@@ -101,7 +101,7 @@ impl Dialer {
     pub fn on_acknowledged(&self, bytes: usize) {
         self.acknowledged_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
         self.flow.on_ack(bytes);
-        self.progress.hear();
+        self.progress.touch();
     }
 
     pub fn acknowledged_bytes(&self) -> u64 {
@@ -113,7 +113,7 @@ impl Dialer {
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let began = Instant::now();
         let (control, features) = self.dial(session, Lane::Control)?;
-        let mut control = control.with_patience(Some(silence::CONNECTION));
+        let mut control = control.with_timeout(Some(silence::CONNECTION));
         control.receiver.allow_large_messages();
         let unexpected =
             || net::Error::from(Malformed::Invalid("a session began with the wrong message"));

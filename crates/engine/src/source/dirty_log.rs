@@ -50,7 +50,7 @@ impl DirtyLog {
         let mut dirty = Vec::new();
         for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
             dirty.extend(match is_armed {
-                true => self.tracker.written(run)?,
+                true => self.tracker.dirty(run)?,
                 false if Sabotage::UnarmedChunkTrusted.is_on() => Vec::new(),
                 false => self.ram.data_in(run)?,
             });
@@ -79,7 +79,7 @@ impl DirtyLog {
         let mut dirty = Vec::new();
         // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
         for (run, is_armed) in self.runs(chunks.iter().copied()) {
-            dirty.extend(if is_armed { self.tracker.take_written(run)? } else { self.arm(run)? });
+            dirty.extend(if is_armed { self.tracker.take_dirty(run)? } else { self.arm(run)? });
         }
         let ticket = if dirty.is_empty() { Ticket::default() } else { self.disks.request() };
         Ok((dirty, ticket))

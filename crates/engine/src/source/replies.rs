@@ -115,7 +115,7 @@ impl<'a> Replies<'a> {
         }
         dialer.on_heard();
         if has_carrier && (!outbox.has_unacknowledged() || dialer.flow.is_held()) {
-            dialer.progress.hear();
+            dialer.progress.touch();
         }
     }
 

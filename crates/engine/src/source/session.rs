@@ -25,7 +25,7 @@ use super::pool::{Action, Pool};
 use super::replies::Replies;
 use super::worker::{self, Workers};
 use crate::net::{self, Connection, Poller};
-use crate::{Error, haste, silence};
+use crate::{Error, priority, silence};
 
 /// The wait between two tries to open a session.
 const REDIAL: Duration = Duration::from_millis(100);
@@ -97,7 +97,7 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Result<Option<Open
         let successor = &mut successor;
         crate::spawn_scoped(scope, "session", move || {
             // The handover's messages pass through this thread.
-            haste::take_precedence();
+            priority::raise();
             *successor = session.run();
             workers.stop();
             workers.connections.lock().remove_all();

@@ -49,7 +49,7 @@ fn assert_takes_no_memory(mut peer: Peer, frame: &[u8]) {
     assert!(growth < MAX_GROWTH_KIB, "the engine grew by {growth} KiB");
 }
 
-/// The source first makes every page final, after which no chore is done.
+/// The source first makes every page final, after which no job is done.
 fn flood_the_destination(kind: Kind, round: Round, body: &[u8]) {
     let pair = with_stuck_drivers();
     let into = pair.receive();

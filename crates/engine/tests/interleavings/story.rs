@@ -192,7 +192,7 @@ impl Agent {
         answered
     }
 
-    /// A chore, which may be put off for any time.
+    /// A job, which may be put off for any time.
     fn maybe_publish_rest(&self, page: Page) {
         if thread_rng().gen_bool(0.5) {
             self.0.publish_rest(page).unwrap();

@@ -16,14 +16,14 @@ fn tracking_of_huge_pages_is_exact() {
     ALL.pages().for_each(|page| guest.write(page, 1));
     assert_eq!(guest.huge_chunks(), CHUNKS);
     let tracker = guest.tracked();
-    assert_eq!(tracker.written(ALL).unwrap(), []);
+    assert_eq!(tracker.dirty(ALL).unwrap(), []);
 
     let written: Vec<_> = ALL.pages().step_by(3).map(Span::page).collect();
     written.iter().for_each(|span| guest.write(span.start, 2));
-    assert_eq!(tracker.written(ALL).unwrap(), written);
-    assert_eq!(tracker.take_written(ALL).unwrap(), written);
+    assert_eq!(tracker.dirty(ALL).unwrap(), written);
+    assert_eq!(tracker.take_dirty(ALL).unwrap(), written);
     guest.write(3, 3);
-    assert_eq!(tracker.written(ALL).unwrap(), [Span::page(3)]);
+    assert_eq!(tracker.dirty(ALL).unwrap(), [Span::page(3)]);
 }
 
 /// Reading a hole would allocate its chunk, so holes are sent unread, and must be tracked too.
@@ -38,7 +38,7 @@ fn holes_are_found_without_filling_them_and_a_write_to_one_is_seen() {
 
     let page = chunk(3).start + 7;
     guest.write(page, 1);
-    assert_eq!(tracker.written(ALL).unwrap(), [Span::page(page)]);
+    assert_eq!(tracker.dirty(ALL).unwrap(), [Span::page(page)]);
     assert!(!guest.ram.is_hole(Span::page(page)).unwrap());
 }
 
@@ -49,8 +49,8 @@ fn a_scan_fails_once_tracking_has_stopped() {
     let tracker = guest.tracked();
     guest.view().release().unwrap();
     guest.write(7, 1);
-    assert!(matches!(tracker.written(ALL), Err(Error::System { .. })));
-    assert!(matches!(tracker.take_written(ALL), Err(Error::System { .. })));
+    assert!(matches!(tracker.dirty(ALL), Err(Error::System { .. })));
+    assert!(matches!(tracker.take_dirty(ALL), Err(Error::System { .. })));
 }
 
 /// A scan of addresses where nothing is mapped succeeds, and finds nothing written. That is how a
@@ -60,9 +60,9 @@ fn a_scan_fails_once_the_guests_memory_is_gone() {
     let mut process = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
     let guest = Guest::new();
     let tracker = Tracker::new(Arc::new(guest.view()), process.id() as i32).unwrap();
-    assert!(tracker.written(ALL).is_err());
+    assert!(tracker.dirty(ALL).is_err());
     process.wait().unwrap();
-    assert!(tracker.written(ALL).is_err());
+    assert!(tracker.dirty(ALL).is_err());
 }
 
 /// A descriptor's features can be asked for only once, and one registration replaces another.
@@ -77,7 +77,7 @@ fn one_descriptor_serves_an_arrival_and_then_two_attempts_to_leave() {
         assert_eq!(guest.huge_chunks(), CHUNKS);
         let tracker = guest.tracked();
         guest.write(attempt, 2);
-        assert_eq!(tracker.written(ALL).unwrap(), [Span::page(attempt)]);
+        assert_eq!(tracker.dirty(ALL).unwrap(), [Span::page(attempt)]);
     }
 }
 
@@ -89,7 +89,7 @@ fn an_interrupted_release_can_be_finished_or_tracked_over() {
         ALL.pages().for_each(|page| guest.write(page, 1));
         let interrupted = guest.tracked();
         guest.view_of_first(1).release().unwrap();
-        assert!(interrupted.written(chunk(0)).is_err() && interrupted.written(chunk(1)).is_ok());
+        assert!(interrupted.dirty(chunk(0)).is_err() && interrupted.dirty(chunk(1)).is_ok());
         if finish {
             guest.view().release().unwrap();
             guest.view().collapse(&guest.ram).unwrap();
@@ -97,6 +97,6 @@ fn an_interrupted_release_can_be_finished_or_tracked_over() {
         }
         let (tracker, pages) = (guest.tracked(), [7, chunk(2).start]);
         pages.iter().for_each(|&page| guest.write(page, 2));
-        assert_eq!(tracker.written(ALL).unwrap(), pages.map(Span::page));
+        assert_eq!(tracker.dirty(ALL).unwrap(), pages.map(Span::page));
     }
 }

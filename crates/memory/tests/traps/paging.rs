@@ -71,9 +71,9 @@ fn writes_are_remembered(disturb: impl Fn(&Guest)) {
         disturb(&guest);
         assert_eq!(guest.ram.data().unwrap(), [data]);
         assert!(data.split(1).all(|page| !guest.ram.is_hole(page).unwrap()));
-        assert_eq!(tracker.written(ALL).unwrap(), written);
-        assert_eq!(tracker.take_written(ALL).unwrap(), written);
-        assert_eq!(tracker.written(ALL).unwrap(), []);
+        assert_eq!(tracker.dirty(ALL).unwrap(), written);
+        assert_eq!(tracker.take_dirty(ALL).unwrap(), written);
+        assert_eq!(tracker.dirty(ALL).unwrap(), []);
 
         let mut contents = [0; PAGE_BYTES];
         guest.ram.read(written[0], &mut contents);
@@ -98,11 +98,11 @@ fn chunks_are_armed_one_by_one(disturb: impl Fn(&Guest)) {
         assert!(is_data(early) && !guest.ram.is_hole(chunk).unwrap());
 
         tracker.arm(chunk).unwrap();
-        assert_eq!(tracker.written(chunk).unwrap(), []);
+        assert_eq!(tracker.dirty(chunk).unwrap(), []);
         [early, late].into_iter().for_each(|page| guest.write(page, 3));
         written.extend([early, late].map(Span::page));
         disturb(&guest);
-        assert_eq!(tracker.written(Span::new(CHUNK_PAGES, chunk.end)).unwrap(), written);
+        assert_eq!(tracker.dirty(Span::new(CHUNK_PAGES, chunk.end)).unwrap(), written);
     }
 }
 

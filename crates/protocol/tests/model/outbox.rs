@@ -84,7 +84,7 @@ impl World {
                 let was_hole = backlog.round() > Round::FIRST && !dirty_log.is_armed(chunk);
                 let dirty = dirty_log.take_dirty(scenario, chunk);
                 self.rare = (was_hole && !dirty.is_empty()).then_some(Rare::ArmedAfterZeroMarkers);
-                dirty.into_iter().for_each(|span| backlog.written(span));
+                dirty.into_iter().for_each(|span| backlog.mark_dirty(span));
                 backlog.cut(chunk);
             }
             Work::NextRound => {

@@ -31,7 +31,7 @@ impl Mirror {
     }
 
     fn round(&mut self, awaits_devices: bool) {
-        let written = self.tracker.take_written(self.ram.all()).unwrap();
+        let written = self.tracker.take_dirty(self.ram.all()).unwrap();
         if awaits_devices {
             self.vmm.await_device_writes().unwrap();
         }

@@ -14,13 +14,13 @@ const LEAD_PAGES: u32 = 32 * CHUNK_PAGES;
 const GAIN: u32 = 2;
 
 #[derive(Default)]
-pub struct Forecast {
+pub struct Prealloc {
     /// A page of each chunk that will hold data.
     chunks: VecDeque<Page>,
     credit: u32,
 }
 
-impl Forecast {
+impl Prealloc {
     /// For a guest of `all` pages, of which the source says that `stretches` hold data.
     pub fn new(stretches: &[Span], all: Span) -> Self {
         let chunks = stretches.iter().flat_map(|stretch| stretch.within(all).split(CHUNK_PAGES));

@@ -1,4 +1,4 @@
-//! How the threads that a guest's fault waits for avoid waiting themselves.
+//! Cuts page-fault latency: fault-path threads run at nice -15, and busy-poll for 2 ms before they sleep.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -9,7 +9,7 @@ const CORES_TO_SPARE: usize = 8;
 
 /// How long such a thread stays awake after its last work, since waking a core takes longer than a
 /// fault should.
-static VIGIL: LazyLock<Duration> = LazyLock::new(|| {
+static BUSY_POLL: LazyLock<Duration> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Duration::from_millis(if cores >= CORES_TO_SPARE { 2 } else { 0 })
 });
@@ -25,17 +25,17 @@ pub struct BusyPoll {
 
 impl BusyPoll {
     pub fn limit(&self) -> Duration {
-        if self.mean_wait_us.load(Relaxed) < MAX_MEAN_WAIT_US { *VIGIL } else { Duration::ZERO }
+        if self.mean_wait_us.load(Relaxed) < MAX_MEAN_WAIT_US { *BUSY_POLL } else { Duration::ZERO }
     }
 
     pub fn on_waited(&self, wait: Duration) {
-        let wait_us = wait.min(*VIGIL).as_micros() as u32;
+        let wait_us = wait.min(*BUSY_POLL).as_micros() as u32;
         self.mean_wait_us.store((7 * self.mean_wait_us.load(Relaxed) + wait_us) / 8, Relaxed);
     }
 }
 
 /// Puts the calling thread ahead of bulk work on a busy core.
-pub fn take_precedence() {
+pub fn raise() {
     // An agent that may not do so is merely slower.
     _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
 }
@@ -48,7 +48,7 @@ mod tests {
     fn busy_polling_outlasts_one_long_wait_and_stops_while_most_are_long() {
         let poll = BusyPoll::default();
         for (count, us, limit) in
-            [(1, 9_000_000, *VIGIL), (8, 1500, Duration::ZERO), (8, 50, *VIGIL)]
+            [(1, 9_000_000, *BUSY_POLL), (8, 1500, Duration::ZERO), (8, 50, *BUSY_POLL)]
         {
             (0..count).for_each(|_| poll.on_waited(Duration::from_micros(us)));
             assert_eq!(poll.limit(), limit);
