@@ -15,6 +15,10 @@ const MIN_TIME: Duration = Duration::from_millis(60);
 /// Without them it ends after this long, in time and in RTTs.
 const TIMEOUT: (Duration, u32) = (Duration::from_millis(250), 24);
 
+/// Sockets refill in bursts, so the rate of sending is the rougher one. It counts only if the
+/// acknowledged rate is this many times as high.
+const CATCHING_UP: f64 = 1.15;
+
 /// What limits a path's rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bottleneck {
@@ -81,7 +85,10 @@ impl Trial {
             rates.sort_by(f64::total_cmp);
             rates[rates.len() / 2]
         };
-        let rate = || median(|it| it.rate).min(median(|it| it.send_rate));
+        let rate = || match (median(|it| it.rate), median(|it| it.send_rate)) {
+            (acked, sent) if acked > CATCHING_UP * sent => sent,
+            (acked, _) => acked,
+        };
         Some(Verdict { bottleneck, rate: (self.samples.len() >= SAMPLES).then(rate) })
     }
 }
