@@ -288,6 +288,41 @@ The tracer adds no signal, and passes on one that it intercepts. Three corners r
 - A signal that reaches a vCPU between `PTRACE_SEIZE` and `PTRACE_INTERRUPT` is lost if the tracer is then killed between `waitpid` and `PTRACE_DETACH`.
 - The freezer of cgroup v1 holds back `SIGKILL`. If it freezes the tracer in a slice, and not the VMM, the vCPUs stay stopped until the thaw.
 
+## After the workers, the new connections and the link's trial
+
+A reader who wrote none of them checked the release build of `7b74565` on fresh seeds, at a load of about 25 to 70. **No promise was found broken, but one run on separate machines is not `ok`,** through a gap in the judge (below).
+No run was repeated or left out.
+
+| runs | seeds | faults | handovers | reads checked | deltas |
+| --- | --- | --- | --- | --- | --- |
+| 5 inquests, one in plaintext | 449128, 194527, 294311, 366796, 510264 | 540 | 4,141 | 13.3 million | over 34,000 |
+| 3 with a changed guest, one on unlimited links | 438535, 558134, 425038 | 311 | 4,315 | 9.0 million | 196,000 |
+| `apart`, 6 hosts of 4 cores, for 8 minutes | 841632 | 37 | 1,068 | 168 million | 41,000 |
+| The same, with the changed guest, at the same time | 48619 | the same 37 | 1,132 | 168 million | 668,000 |
+| Chaos: 150 mixed, 60 `--network`, 24 `--throttled` | 347829, 996068, 250104 | 783 | 619 moves | | 172,000 |
+
+For those runs alone, the changed guest kept all but three blocks of a page fixed, and took up its memory gradually, so that holes filled during moves. The 37 faults were 9 losses of power (4 with a new disk), 4 freezes of 13 s,
+20 partitions (6 of them one-way) and 4 spells of packet loss. Deltas were counted by polling the controller, so the counts are lower bounds. Of the moves seen so, 2,793 in the inquests and 989 on separate machines fetched pages in postcopy,
+and they replaced 59 and 661 streams. Chaos lost 73 VMs, each as the promises allow, and none to the network alone.
+
+Eight moves went to and from an agent of a9b7608, one each way for `quiet-1g`, `small-writes`, `oltp` at 1 GiB and `fault-postcopy-blip`. All were `ok`, with deltas in each.
+
+**Seed 48619 reported a VM "lost for no good reason", and the judge is wrong.** The destination lost its power just after the commit: its agent had logged the VM as arriving. The source held its copy and said `in-doubt`, as promises 4 and 6 require, and an operator then stopped it.
+The judge learns of a handover from the new copy's `Loaded` entry, but the guest flushes its diary only before it resumes, so the power loss took that entry. Flushing it after `Loaded` too would close the gap, with no new excuse. That is not done.
+
+The inquest's judge does not time the grace, and sees of promise 8 only a move that never ends. So a script of the reader's went through the eight inquests' records:
+
+- Each of the 870 failed moves had a fault on one of its hosts or the controller, or a `vm stop`, close by. Of 10,159 attempts the longest took 10.9 s, or 2.7 s with no fault near. Two were listed in set-up and then never again: the controller was killed before either agent had heard of them.
+- Of 20 VMs killed for silence, none died early. Three were reported after about 10 s, with a grace of 5, since **a restart of the destination's agent starts the grace afresh.** The promises now say so.
+
+| changed test | as strict? |
+| --- | --- |
+| `ad71d79`: the pool, the order of moves, the measure of starvation, two workloads | Stricter than their parents. But `sharing.rs` is not back at its first limits: 20 ms for 15, and 40 for 20. And its rate is now judged from 0.2 to 1 s in place of 0.2 to 3 s, so a later collapse would pass; judging both would be stricter. |
+| `5e9e6a3`: the checker before Linux 6.15 | The same from 6.15 on. **Looser before it,** as promise 4 says, and a unit test bounds the excuse. It is a little wider than the promise: a freeze or a dead agent counts twice too, not only a cut. It has not run on such a kernel. |
+| `b9a2b2f`, `7b74565` | They change no test. The second fixes the code for `each_path_reports_…`, which now passes unchanged. `make simulate-link` still misses its bar. |
+
+Not covered: QEMU, KVM and so the wait for real disks; etcd; guests over 1 GiB; a kernel before 6.15; and old agents under any fault but one cut. Promise 5, faults of single connections and nearly all throttling were left to chaos, whose checker is not independent.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
