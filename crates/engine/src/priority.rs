@@ -40,6 +40,12 @@ pub fn raise() {
     _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
 }
 
+/// Undoes that in a thread that has inherited it.
+pub fn reset() {
+    let main = rustix::process::getpriority_process(Some(rustix::process::getpid()));
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), main.unwrap_or(0));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

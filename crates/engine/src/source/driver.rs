@@ -20,7 +20,8 @@ use super::{held, precopy, session};
 use crate::silence::{self, Silence, TICK};
 use crate::{Custody, Error, Guest, Host, Move, net, record};
 
-/// A paused guest that is not committed resumes after this much silence.
+/// A paused guest that is not committed resumes after this much silence, or the downtime goal if
+/// that is longer.
 const SILENT_PAUSE: Duration = Duration::from_secs(1);
 
 /// It also resumes after this long, however well the destination answers.
@@ -68,6 +69,8 @@ pub struct Driver {
     may_be_paused: bool,
     /// The outcome of a resume that the VMM has yet to answer.
     resuming: Option<Receiver<Result<(), Error>>>,
+    /// Why the control connection was lost during the pause, until the downtime goal has run out.
+    pause_trouble: Option<Error>,
     /// Why there is no session.
     last_trouble: Option<Error>,
     /// Why the attempt ended.
@@ -109,6 +112,7 @@ impl Driver {
             paused_at: None,
             may_be_paused: false,
             resuming: None,
+            pause_trouble: None,
             last_trouble: None,
             cause: Error::Restarted,
         }
@@ -152,6 +156,11 @@ impl Driver {
                 self.is_queued = false;
                 self.transfer_rate.restart(self.dialer.acknowledged_bytes(), Instant::now());
             }
+            // The device state and the lists of clean pages went with the old session.
+            Input::Accepted { .. } if self.step == Step::Pausing => {
+                let cause = self.pause_trouble.take().unwrap_or(Refusal::Session.into());
+                self.suffer(Event::Disconnected, cause);
+            }
             Input::Accepted { control, has_deltas } => self.start_precopy(control, has_deltas),
             Input::Disconnected(error) => self.disconnected(error),
             Input::Heard(peer, reason) => {
@@ -181,7 +190,7 @@ impl Driver {
             Error::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
                 self.suffer(Event::Abort, error)
             }
-            _ if self.step == Step::Pausing => self.suffer(Event::Disconnected, error),
+            _ if self.step == Step::Pausing => _ = self.pause_trouble.get_or_insert(error),
             _ => self.last_trouble = Some(error),
         }
     }
@@ -205,8 +214,15 @@ impl Driver {
             figures.path_rate = path_rate;
             figures.remaining_bytes
         }));
+        let downtime_goal = Duration::from_millis(self.this.attempt().goals.max_pause_ms);
+        if self.paused_at.is_some_and(|at| at.elapsed() >= downtime_goal)
+            && !(self.loaded && self.control.is_some())
+            && let Some(error) = self.pause_trouble.take()
+        {
+            self.suffer(Event::Disconnected, error);
+        }
         let limit = match self.step {
-            Step::Pausing => Some(SILENT_PAUSE),
+            Step::Pausing => Some(downtime_goal),
             step => silence::limit(&self.this.attempt().goals, step == Step::Committed),
         };
         if limit.is_some_and(|limit| silence > limit.max(SILENT_PAUSE)) {
@@ -321,7 +337,9 @@ impl Driver {
     }
 
     fn is_ready(&self) -> bool {
-        self.loaded && (self.is_postcopy_allowed() || self.outbox().is_settled())
+        self.loaded
+            && self.control.is_some()
+            && (self.is_postcopy_allowed() || self.outbox().is_settled())
     }
 
     fn is_postcopy_allowed(&self) -> bool {

@@ -218,6 +218,7 @@ impl Session<'_, '_> {
             Action::Dial(id, lane) => {
                 let (session, dialed) = (self.id, self.dials.0.clone());
                 crate::spawn_scoped(self.scope, "dial", move || {
+                    priority::reset();
                     _ = dialed.send((id, lane, dialer.dial(session, lane).map(|it| it.0)));
                 });
             }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
 use decant_protocol::handshake::Lane;
+use decant_protocol::message::ToDestination;
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
 
@@ -236,4 +237,35 @@ fn precopy_finishes_on_the_control_connection_alone() {
         if begun.is_raised() { fault(frame) } else { Fate::Pass }
     }));
     pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_late_pong_ends_the_pause_only_if_the_downtime_goal_has_run_out() {
+    for goal_ms in [50, 8000] {
+        let mut pair = Pair::new(Postcopy::Force);
+        pair.attempt.goals.max_pause_ms = goal_ms;
+        let (is_paused, is_late) = (Flag::default(), Flag::default());
+        let may_load = is_late.clone();
+        *pair.new.on_load.lock() = Some(Box::new(move |_| {
+            may_load.wait("the source has timed its ping out");
+            Ok(())
+        }));
+        let moves = pair.start(move |frame| {
+            match frame.message() {
+                Some(ToDestination::State(_)) => _ = is_paused.raise(),
+                Some(ToDestination::Ping) if is_paused.is_raised() && !is_late.is_raised() => {
+                    std::thread::sleep(Duration::from_millis(1500));
+                    is_late.raise();
+                }
+                _ => {}
+            }
+            Fate::Pass
+        });
+        if goal_ms == 50 {
+            pair.stayed(&moves);
+        } else {
+            pair.moved(&moves);
+            pair.assert_differs_in(&[]);
+        }
+    }
 }

@@ -158,6 +158,8 @@ impl Machine for &Guest {
             Ok(serde_json::from_value(entry["attempt"].take())?)
         };
         self.note(Deed::Loaded(load().map_err(|error| error.to_string())?));
+        // The source may commit from now on, however soon this host loses power.
+        self.pen.blot();
         self.dawdle();
         Ok(())
     }

@@ -37,6 +37,7 @@ fn sources_that_start_in_postcopy_find_the_rate_of_a_fresh_destination() {
         scenario.hosts[4].jitter = jitter;
         let moves = scenario.run();
         moves.iter().for_each(|it| assert_above(it.gbit(0.2..end), 0.7 * 0.15));
+        moves.iter().for_each(|it| assert_above(it.gbit(0.2..3.0), 0.7 * 0.15));
         assert_below(moves[0].fault_queue(0.2..3.0, 100), 0.04);
     }
 }
