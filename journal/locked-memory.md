@@ -68,3 +68,14 @@ Its two tests are unchanged. They passed once with `retain:false`, in 269 s. The
 So that is two passes running, and not three. In the hung machine, Linux reported RCU stalls from its first seconds, and that CPU 1 got no timer interrupts.
 We could not make it happen again in 53 boots on starved cores, and have not fixed it. Those boots did show that Linux's calibration of its timers
 goes wrong there (once it measured 9 ms for 100), which is our guess at the cause.
+
+### After the workers
+
+At 7b74565, beside 500 chaos runs, the first of three runs failed both tests. No page was wrong, and both VMs stayed.
+
+- **A pong was a second late in the pause,** and the source gave up, though the downtime goal was 8 s. The fix of A1 had made that likelier, since only a pong now satisfies a ping.
+  The source now bears a silent control connection for as long as the goal allows (c3e9735).
+- **The destination was silent for 10 s in precopy.** We could not reproduce that, and have not traced it. Sampling showed that the source's session thread takes almost half an emulated
+  core for its pings, at nice -15, and that its TLS dials inherited that priority. They no longer do, but we cannot say that this was the cause.
+
+At c3e9735 it passed three times running, in under two minutes each, at a load of about 10. It has not been repeated beside chaos.

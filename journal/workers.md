@@ -45,7 +45,7 @@ So nothing is published ahead for the first 60 ms. Restoring huge mappings after
 
 ## CPU: the bar of 0.6 is missed
 
-With RPS, `quiet` cost 2.0 to 2.2 CPU-s a GiB at a9b7608, and 1.2 to 1.45 now. `host` went from about 2.8 to 2.0. The gains are the missing hand-offs, no CRC under TLS, and no hashing of the first round for a guest without small writes.
+On the quiet machine `quiet` costs 0.72 of what it did at a9b7608, and `host` 0.66. Where we profiled, with RPS, `quiet` cost 2.0 to 2.2 CPU-s a GiB at a9b7608, and 1.2 to 1.45 now. `host` went from about 2.8 to 2.0. The gains are the missing hand-offs, no CRC under TLS, and no hashing of the first round for a guest without small writes.
 Of 10 s on `quiet`, AES takes 1.6, four copies 1.9 and zeroing fresh pages 0.6. Interprocessor interrupts, wake-ups and the qdisc's lock take about 3; one wake-up costs some 10 us on this virtual machine.
 
 | tried | CPU-s a GiB, against the same build without | |
