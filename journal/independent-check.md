@@ -323,6 +323,35 @@ The inquest's judge does not time the grace, and sees of promise 8 only a move t
 
 Not covered: QEMU, KVM and so the wait for real disks; etcd; guests over 1 GiB; a kernel before 6.15; and old agents under any fault but one cut. Promise 5, faults of single connections and nearly all throttling were left to chaos, whose checker is not independent.
 
+## After the late pong in the pause
+
+A reader who wrote none of it checked the release build of `c3e9735` on fresh seeds. **Every run was `ok`,** and none was repeated or left out.
+Seeds 934088, 660167 and 392265 ran a build that differs only in where `priority::reset` stands in its file.
+
+| runs | seeds | faults | handovers | reads checked |
+| --- | --- | --- | --- | --- |
+| 1 inquest, unchanged | 40622 | 285 | 2,027 | 5.9 million |
+| 3 with long downtime goals, one in plaintext | 934088, 650707, 245880 | 504 | 4,584 | 15.6 million |
+| 1 with those and the changed guest | 119904 | 191 | 2,278 | 5.8 million |
+| `apart`, 5 hosts of 4 cores, for 7 minutes, with long goals | 660167 | 34 | 1,131 | 112 million |
+| The same, with the changed guest, at the same time | 392265 | the same 34 | 1,059 | 127 million |
+
+For those runs alone, a VM's goal was 8 s, an operator's move drew one from 50 ms to 15 s, and an inquest's short faults lasted up to 2 s. The 34 faults were 9 losses of power (5 with a new disk), 10 freezes and 15 partitions (3 of them one-way).
+The new path ran, though seldom: in the inquests 8 moves waited over 1 s for the destination to load and were then committed, and on separate machines 3 reached the limit of 10 s of pause and stayed.
+
+- Of 10,939 attempts in the inquests the longest took 9.6 s, or 2.4 s with no fault near. Each of the 1,009 that failed had a fault or a `vm stop` close by. Of 21 VMs killed for silence, none died early.
+- Five attempts left the list with no outcome. In each the controller restarted, and neither agent had a record: it had not been asked yet, or had crashed or been put back.
+- Reading found no wrong commit and no hang. The commit needs a working control connection, a session that opens in the pause ends the move, and 10 s bounds any pause.
+- **The cost:** the device state is not sent again. If it is lost with the control connection, or the destination is dead, the guest stays paused for the whole goal before it resumes. The goal now counts with postcopy allowed too.
+
+| changed test | as strict? |
+| --- | --- |
+| The inquest's guest flushes `Loaded` | Yes. The judge has no new excuse: it keeps evidence that a loss of power used to take. The flush adds a little to the load's time. |
+| `sharing.rs` asserts both windows | Stricter. |
+| Tests that set a goal of 5 or 8 s: `Pair`, `paging.rs`, the lab's QEMU moves | Their text is the same, but they now bear that much silence in the pause, not 1 s. The new test's case of 50 ms holds the short limit. |
+
+Not covered: QEMU, KVM, etcd, older agents, guests over 96 MiB, and chaos, and so promise 5 and faults of single connections. No run is known to have opened a new session in the pause, and the dial's priority was only read.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
