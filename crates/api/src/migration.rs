@@ -52,7 +52,8 @@ pub enum Postcopy {
 pub struct Goals {
     /// Whether postcopy is allowed.
     pub postcopy: Postcopy,
-    /// With postcopy forbidden, the pause starts only once what is left fits in this.
+    /// With postcopy forbidden, the pause starts only once what is left fits in this. In any mode, a
+    /// paused guest waits this long for a silent destination, but from 1 to 10 s.
     pub max_pause_ms: u64,
     /// With postcopy forbidden, the most of its time for which a guest that outruns the link may be
     /// stopped, in slices of a few milliseconds. From 0, which is never, to the default of 99.

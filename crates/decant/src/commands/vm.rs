@@ -103,7 +103,8 @@ pub struct GoalArgs {
     /// Whether the guest may resume before all its pages have arrived [a new VM's: auto]
     #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
     postcopy: Option<Postcopy>,
-    /// With `--postcopy never`, the longest pause to aim for [a new VM's: 50ms]
+    /// With `--postcopy never`, the longest pause to aim for. In any mode, a paused guest
+    /// waits this long for a silent destination, but from 1 to 10 s [a new VM's: 50ms]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     max_pause: Option<u64>,
     /// With `--postcopy never`, the most that a guest that outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
