@@ -202,12 +202,10 @@ impl<M: Memory> Stage<M> {
             placed.stale += span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
             // A hole cannot be published. The guest's first fault on it gives it memory.
             for claim in claims.iter().filter(|_| allocated && round == Round::FINAL) {
-                placed
-                    .filled
-                    .as_mut()
-                    .filter(|_| !is_hidden)
-                    .unwrap_or(&mut placed.kept)
-                    .push(claim.span);
+                match &mut placed.filled {
+                    Some(filled) if !is_hidden => filled.push(claim.span),
+                    _ => placed.kept.push(claim.span),
+                }
             }
         }
         Ok(())

@@ -297,12 +297,12 @@ impl Session<'_, '_> {
         if is_urgent {
             // It inherits this thread's priority.
             crate::spawn_scoped(self.scope, "urgent", move || {
-                let error = std::iter::repeat_with(|| replies.receive()).find_map(Result::err);
-                connections.lock().on_error(
-                    id,
-                    error.expect("the loop ends in one"),
-                    Instant::now(),
-                );
+                let error = loop {
+                    if let Err(error) = replies.receive() {
+                        break error;
+                    }
+                };
+                connections.lock().on_error(id, error, Instant::now());
             });
         } else {
             self.replies.insert(id, replies);

@@ -53,8 +53,19 @@ fn mixed_fleet(seed: u64, run: u64) -> Fleet {
         let victim = dice.0.random_range(0..movers);
         faults.extend(dice.faults(&mut vms[victim], &names, streams));
     }
+    fleet_of(names[..sources].to_vec(), streams, hosts, vms, faults)
+}
+
+/// A fleet with the timings that every chaos run has.
+fn fleet_of(
+    drain: Vec<String>,
+    streams: u8,
+    hosts: Vec<Host>,
+    vms: Vec<Vm>,
+    faults: Vec<Fault>,
+) -> Fleet {
     Fleet {
-        drain: names[..sources].to_vec(),
+        drain,
         patch_s: 0.0,
         streams,
         warmup_s: 0.05,

@@ -44,18 +44,7 @@ pub fn network_fleet(seed: u64, run: u64) -> Fleet {
         2 | 3 => dice.silence_with_a_bad_path(),
         _ => dice.blips_then_resets(streams),
     };
-    Fleet {
-        drain: vec!["a".into()],
-        patch_s: 0.0,
-        streams,
-        warmup_s: 0.05,
-        settle_s: 0.1,
-        deadline_s: 90.0,
-        grace_ms: (GRACE * 1e3) as u64,
-        hosts,
-        vms: vec![vm],
-        faults,
-    }
+    super::fleet_of(vec!["a".into()], streams, hosts, vec![vm], faults)
 }
 
 impl Dice {
