@@ -15,8 +15,7 @@ pub const VARIABLE: &str = "DECANT_SABOTAGE";
 /// One safeguard taken away.
 #[derive(Clone, Copy, Debug)]
 pub enum Sabotage {
-    /// A straggler's copy of a page replaces that of a later round. Slow streams are also not
-    /// rested, which is harmless in itself, but would leave too few stragglers to show it.
+    /// A straggler's copy of a page replaces that of a later round.
     FenceRemoved,
     /// The guest sees a page before its contents are in place.
     PublishedEarly,

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use decant_api::{Migration, MigrationId, Milestone};
+use decant_memory::PAGE_BYTES;
 use rustix::process::Signal;
 
 use super::{progress, signal};
 use crate::clock::{self, Seconds};
+use crate::guest::Step;
 use crate::guest::wire::Event;
 use crate::history::{Attempt, FaultState, Harm, History, VmHistory};
 use crate::testbed::{Blow, Flows, Heal, Host, Link, Records, Testbed};
@@ -32,10 +34,10 @@ impl Faults {
         let count = testbed.fleet.faults.len();
         testbed.log.write(|history| {
             history.faults = vec![FaultState::default(); count];
-            let prompt =
-                testbed.fleet.faults.iter().enumerate().filter(|(_, it)| it.after_s == 0.0);
+            let holding = testbed.fleet.faults.iter().enumerate();
+            let holding = holding.filter(|(_, it)| it.after_s == 0.0 || it.kind == Kind::Withhold);
             history.holds =
-                prompt.filter_map(|(index, fault)| Some((index, fault.step()?))).collect();
+                holding.filter_map(|(index, fault)| Some((index, fault.step()?))).collect();
         });
         let spawn = |index| {
             let testbed = testbed.clone();
@@ -92,6 +94,11 @@ impl<'a> Striker<'a> {
             Some((host, flows)) => {
                 let records = records.into_iter().find(|(of, _)| of.name == host.name);
                 match flows {
+                    Some(flows) if self.fault.kind == Kind::Withhold => {
+                        let peer = migration.as_ref().expect("connections have a migration");
+                        self.withhold(host, self.testbed.host(&peer.destination), &flows)
+                            .map(instant)
+                    }
                     Some(flows) => self.strike_flows(host, &flows),
                     None => self.strike(host, migration.as_ref(), records.map(|(_, it)| it)),
                 }
@@ -203,6 +210,18 @@ impl<'a> Striker<'a> {
         heal().map(|()| instant(false))
     }
 
+    /// Returns whether the connections held a page's worth of data at the pause.
+    fn withhold(&self, source: &Host, destination: &Host, flows: &Flows) -> Result<bool> {
+        let heal = source.with_link(|link| link.cut_flows(flows, self.fault.direction))?;
+        let is_paused = self.await_event(Trigger::Step(Step::Pause)).is_some();
+        let unacknowledged = || source.with_link(|link| link.unacknowledged_bytes(flows));
+        let withheld = unacknowledged()?;
+        source.with_link(|_| heal())?;
+        let unread = || destination.with_link(|link| link.unread_bytes(flows));
+        while unacknowledged()? + unread()? > 0 && self.sleep_until(clock::now() + 0.02) {}
+        Ok(is_paused && withheld >= PAGE_BYTES)
+    }
+
     fn strike(
         &self,
         host: &'a Host,
@@ -221,6 +240,7 @@ impl<'a> Striker<'a> {
             Kind::Slow(gbit) => on_link(host, Harm::Slowed, |link| link.slow(None, gbit)),
             Kind::NoConnect => on_link(host, Harm::NoConnect, Link::block_new_connections),
             Kind::DropLarge => on_link(host, Harm::DropLarge, Link::drop_large),
+            Kind::Withhold => bail!("only connections can be withheld"),
             Kind::Hurry => Ok(instant(migration.is_some_and(|it| self.steer(it.id)))),
             Kind::Cancel => {
                 let (testbed, source) = (self.testbed, migration.map(|it| it.source.clone()));

@@ -51,6 +51,17 @@ impl Flows {
         }
     }
 
+    /// A filter of `ss` for them, where the dialling host's port is `near` and the other `far`.
+    fn filter(&self, near: &str, far: &str) -> String {
+        match self {
+            Self::One(port) => format!("{near} = :{port}"),
+            Self::AllBut(_, ports) => {
+                let spared = ports.iter().map(|port| format!(" and {near} != :{port}"));
+                format!("{far} = :{STREAM_PORT}{}", String::from_iter(spared))
+            }
+        }
+    }
+
     /// An expression of `nft` for their packets in one direction.
     fn matcher(&self, direction: Direction) -> String {
         let (near, far) =
@@ -145,6 +156,16 @@ impl Link {
     /// Whether that connection is open.
     pub fn is_open(&self, stream: u16) -> Result<bool> {
         self.connections("-Htn", Some(stream))
+    }
+
+    /// The bytes in the send queues of connections that this host dialled.
+    pub fn unacknowledged_bytes(&self, flows: &Flows) -> Result<usize> {
+        self.queued_bytes(&flows.filter("sport", "dport"), 1)
+    }
+
+    /// The bytes in the receive queues of connections that this host accepted.
+    pub fn unread_bytes(&self, flows: &Flows) -> Result<usize> {
+        self.queued_bytes(&flows.filter("dport", "sport"), 0)
     }
 
     /// Closes connections with a reset, and returns whether there were any.
@@ -280,6 +301,14 @@ impl Link {
                  match {packets} action mirred egress redirect dev {port}detour"
         ))?;
         Ok(Box::new(move || tc(&format!("filter delete dev {port} ingress prio {number}"))))
+    }
+
+    /// Adds up a column of `ss`: 0 is Recv-Q, and 1 is Send-Q.
+    fn queued_bytes(&self, filter: &str, column: usize) -> Result<usize> {
+        let arguments = format!("-Htn state established {filter}");
+        let sockets = self.netns.enter(|| tool("ss", &arguments, ""))?;
+        let bytes = |line: &str| line.split_whitespace().nth(column)?.parse::<usize>().ok();
+        sockets.lines().map(bytes).sum::<Option<_>>().context("`ss` printed no queue lengths")
     }
 
     /// Runs `ss` on connections that cross the link, and returns whether there were any.

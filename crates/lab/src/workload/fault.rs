@@ -44,6 +44,8 @@ pub enum Kind {
     Freeze,
     /// Drops every packet.
     Cut,
+    /// Cuts connections until the VM's pause, and keeps it paused until their data has arrived.
+    Withhold,
     /// Closes connections.
     Reset,
     /// Lets no new connection to or from a host be made.
@@ -135,7 +137,7 @@ impl Kind {
 
     /// Whether it can be aimed at one direction, or at all connections but some.
     pub fn drops_packets(self) -> bool {
-        matches!(self, Self::Cut | Self::DropLarge)
+        matches!(self, Self::Cut | Self::Withhold | Self::DropLarge)
     }
 }
 
@@ -157,9 +159,10 @@ impl fmt::Display for Connection {
 }
 
 impl Fault {
-    /// The VM and the step of its handover that set this off, if one does.
+    /// The VM and the step of its handover that starts or ends this fault, if one does.
     pub fn step(&self) -> Option<(String, Step)> {
         match self.when {
+            _ if self.kind == Kind::Withhold => Some((self.vm.clone()?, Step::Pause)),
             Trigger::Step(step) => Some((self.vm.clone()?, step)),
             _ => None,
         }
@@ -176,6 +179,7 @@ impl fmt::Display for Fault {
             Kind::GuestExit => f.write_str("guest exit on"),
             Kind::Freeze => f.write_str("freeze of"),
             Kind::Cut => f.write_str("cut of"),
+            Kind::Withhold => f.write_str("cut, until the pause, of"),
             Kind::Reset => f.write_str("reset of"),
             Kind::NoConnect => f.write_str("block on new connections of"),
             Kind::DropLarge if self.target.is_host() => f.write_str("loss of large packets to"),
@@ -241,6 +245,7 @@ enum EntryKind {
     AgentCrash,
     Freeze,
     Cut,
+    Withhold,
     Reset,
     NoConnect,
     DropLarge,
@@ -279,13 +284,18 @@ impl Entry {
         let direction = self.direction;
         require(
             kind.drops_packets() || (direction.is_none() && self.except.is_none()),
-            "`direction` and `except` are only for \"cut\" and \"drop-large\"",
+            "`direction` and `except` are only for \"cut\", \"withhold\" and \"drop-large\"",
         )?;
         require(direction.is_none() || !target.is_host(), "`direction` is not for a `host`")?;
         let for_s = (self.for_s > 0.0).then_some(self.for_s);
         match kind {
             Kind::AgentCrash => above_zero("for_s", self.for_s),
-            Kind::Reset | Kind::Corrupt => require(for_s.is_none(), "this kind takes no `for_s`"),
+            Kind::Withhold if target.is_host() || self.when != When::Copy => Err(Invalid::new(
+                "\"withhold\" is for connections, not a `host`, and needs `when = \"copy\"`",
+            )),
+            Kind::Reset | Kind::Corrupt | Kind::Withhold => {
+                require(for_s.is_none(), "this kind takes no `for_s`")
+            }
             _ => Ok(()),
         }?;
         let when = match self.when {
@@ -307,6 +317,7 @@ impl Entry {
             (EntryKind::AgentCrash, None) => Ok(Kind::AgentCrash),
             (EntryKind::Freeze, None) => Ok(Kind::Freeze),
             (EntryKind::Cut, None) => Ok(Kind::Cut),
+            (EntryKind::Withhold, None) => Ok(Kind::Withhold),
             (EntryKind::Reset, None) => Ok(Kind::Reset),
             (EntryKind::NoConnect, None) => Ok(Kind::NoConnect),
             (EntryKind::DropLarge, None) => Ok(Kind::DropLarge),

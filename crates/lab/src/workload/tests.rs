@@ -170,6 +170,8 @@ fn every_mistake_is_named() {
         ("fault", "kind = 'cut'; channel = 'bulk'; when = 'copy'; vm = 'one'", "bulk"),
         ("fault", "kind = 'cut'; channel = 'urgent'; stream = 0", "exactly one"),
         ("fault", "kind = 'cut'; channel = 'control'", "name a host"),
+        ("fault", "kind = 'withhold'; host = 'a'; when = 'copy'; vm = 'one'", "not a `host`"),
+        ("fault", "kind = 'withhold'; stream = 0; when = 'pause'; vm = 'one'", "needs `when"),
         ("fault", "kind = 'cancel'", "needs `vm`"),
         ("fault", "kind = 'cancel'; vm = 'one'; host = 'a'", "takes no `host`"),
         ("fault", "kind = 'slow'; host = 'a'", "needs `gbit`"),

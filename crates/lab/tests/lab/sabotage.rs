@@ -44,6 +44,14 @@ fn without_the_fence_a_stragglers_copy_wins() {
     assert_caught(Sabotage::FenceRemoved, "stragglers.toml", 1, "is stale");
 }
 
+/// Whether a later round overtakes a slow stream is a race, so no bug is planted here.
+#[test]
+fn slow_streams_leave_no_page_stale() {
+    let _cores = Cores::take(4);
+    let report = run(Path::new(LAB), Sabotage::FenceRemoved, "slow-streams.toml");
+    assert!(report.ok, "{report}");
+}
+
 #[test]
 fn a_page_that_is_published_before_it_is_whole_is_seen() {
     assert_caught(Sabotage::PublishedEarly, "faults.toml", 2, "not version");

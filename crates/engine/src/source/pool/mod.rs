@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 
 use decant_protocol::handshake::Lane;
 use decant_protocol::{BatchId, StreamId};
-use decant_sabotage::Sabotage;
 
 /// The least is above TCP's minimum RTO, so that one lost packet stalls nothing.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
@@ -270,7 +269,7 @@ impl Pool {
     pub fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
-        let is_straggler = latency > self.straggler_latency() && !Sabotage::FenceRemoved.is_on();
+        let is_straggler = latency > self.straggler_latency();
         // Steps of one size up and down find the median, whatever the stragglers take.
         let step = if latency > self.median_latency { 1.1 } else { 1.0 / 1.1 };
         (self.latest_latency, self.median_latency) = (latency, self.median_latency.mul_f64(step));
