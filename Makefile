@@ -7,6 +7,10 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 # Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
 AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 
+# Where dumps of real memory are kept. The lab's corpus/cache.rs has the same path.
+CORPUS_CACHE := /var/cache/decant-lab/corpus-1
+CORPUS := $(notdir $(wildcard guests/corpus/recipes/*))
+
 DENY_VERSION := 0.22.3
 DENY_ROOT := target/cargo-deny-$(DENY_VERSION)
 
@@ -16,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench microbench build demo package try-package check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -36,6 +40,10 @@ try-package: package
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot', see docs/bench.md.
 bench: build test-packages
 	$(SUDO) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
+
+# Dumps of six real guests, side by side. For some only: make corpus CORPUS='pgshop jvm'. See docs/corpus.md.
+corpus: corpus-packages
+	printf '%s\n' $(CORPUS) | xargs -P 0 -I {} $(SUDO) guests/corpus/build {} $(CORPUS_CACHE)/{}.zst
 
 # Each step of the page path on one core, in a minute. For some only: make microbench BENCH=deltas
 microbench: rust
@@ -91,10 +99,13 @@ deny: rust
 packages:
 	@scripts/install-packages build-essential ca-certificates curl iproute2 nftables
 
-test-packages: packages
+corpus-packages: packages
+	@scripts/install-packages e2fsprogs mmdebstrap zstd
+	@$(SUDO) scripts/install-qemu
+
+test-packages: corpus-packages
 	@scripts/install-packages chromium chromium-driver kmod libnss3-tools openssl
 	@$(SUDO) scripts/install-servers
-	@$(SUDO) scripts/install-qemu
 
 rust: packages
 	@scripts/install-rust

@@ -8,6 +8,7 @@
 pub mod bench;
 pub mod chaos;
 pub mod clock;
+pub mod corpus;
 mod draw;
 pub mod guest;
 pub mod history;

@@ -16,10 +16,12 @@ use super::page::{LINE_BYTES, LINES, Page, Stamp};
 use super::wire::Event;
 use super::{Meters, Uplink};
 use crate::clock::{self, Seconds};
+use crate::corpus::{Dump, RUN_PAGES};
 use crate::draw::{self, Generator};
 use crate::workload::Guest;
 
 const CHUNK_PAGES: u64 = (HUGE_PAGE_BYTES / PAGE_BYTES) as u64;
+const _: () = assert!(CHUNK_PAGES == RUN_PAGES, "the fill draws one run of a dump for each chunk");
 /// Pages this far apart share a lock. Only one copy runs at a time, so the locks can be its own.
 const MAX_LOCKS: u64 = 32 * CHUNK_PAGES;
 const MAX_FLAWS_TOLD: u64 = 8;
@@ -46,6 +48,8 @@ pub struct Memory {
     guest: Guest,
     file: File,
     ram: Mapping,
+    /// Where its data comes from, unless that is random.
+    dump: Option<Dump>,
     locks: Vec<RwLock<()>>,
     pub ledger: Ledger,
     pub meters: Meters,
@@ -70,16 +74,24 @@ impl Memory {
         guest: &Guest,
         file: File,
         (ledger, meters): (Ledger, Meters),
+        dump: Option<Dump>,
         uplink: Arc<Uplink>,
     ) -> io::Result<Self> {
         let locks = (0..guest.pages().min(MAX_LOCKS)).map(|_| RwLock::new(())).collect();
         let ram = Mapping::new(&file)?;
         let seen = Flaws::new(Event::SawWrongPage);
-        Ok(Self { guest: guest.clone(), file, ram, locks, ledger, meters, uplink, seen })
+        Ok(Self { guest: guest.clone(), file, ram, dump, locks, ledger, meters, uplink, seen })
     }
 
     pub fn address(&self) -> u64 {
         self.ram.address()
+    }
+
+    /// Maps the measuring equipment now, so that no operation has to wait for that.
+    pub fn prefault(&self) -> io::Result<()> {
+        self.ledger.prefault()?;
+        self.meters.prefault()?;
+        self.dump.iter().try_for_each(Dump::prefault)
     }
 
     /// Whether the initial fill writes this page.
@@ -92,14 +104,15 @@ impl Memory {
         self.in_parallel(|chunk, page| {
             let mut random = draw::generator([self.seed(), chunk.start, 1]);
             let written_ms = wrapping_ms(clock::now());
-            for number in chunk {
+            let run = self.draw_dump_pages(RUN_PAGES, &mut random);
+            for (number, from) in chunk.zip(run..) {
                 if !self.starts_stamped(number) {
                     if self.guest.zero_touched {
                         self.touch(number);
                     }
                     continue;
                 }
-                page.scribble(0..PAGE_BYTES, self.random_words(), &mut random);
+                self.put_data(page, 0..PAGE_BYTES, from, &mut random);
                 let checksum = page.stamp(Stamp::of(self.seed(), number), 1);
                 self.ram.write(offset(number), &page.bytes);
                 self.ledger.set(number, Entry { version: 1, checksum, written_ms });
@@ -127,12 +140,13 @@ impl Memory {
         let _exclusive = (operation != Operation::Read).then(|| lock.write());
         let found = self.ledger.get(number);
         self.verify(number, page, &self.seen);
-        let (next, words) = (found.version.wrapping_add(1), self.random_words());
+        let next = found.version.wrapping_add(1);
         let (version, checksum) = match operation {
             Operation::Read => return found.checksum,
             Operation::Write { lines } => {
                 let changed = wrapping_lines(random.random_range(0..LINES), lines);
-                changed.iter().for_each(|bytes| page.scribble(bytes.clone(), words, random));
+                let from = self.draw_dump_pages(1, random);
+                changed.iter().for_each(|bytes| self.put_data(page, bytes.clone(), from, random));
                 (next, self.store(number, next, page, changed))
             }
             Operation::Zero => {
@@ -142,7 +156,9 @@ impl Memory {
             Operation::Toggle { lines } => {
                 let first = draw::hash([self.seed(), number, 2]) as usize % LINES;
                 let (changed, version) = (wrapping_lines(first, lines), found.version ^ TOGGLED);
-                changed.iter().for_each(|bytes| page.invert(bytes.clone(), words));
+                changed
+                    .iter()
+                    .for_each(|bytes| page.invert(bytes.clone(), self.guest.data_words()));
                 (version, self.store(number, version, page, changed))
             }
             Operation::Rewrite => {
@@ -173,6 +189,19 @@ impl Memory {
             checked.fetch_add(chunk.end - chunk.start, Relaxed);
         });
         checked.into_inner()
+    }
+
+    /// The first of that many consecutive pages of the dump. Without one, nothing is drawn.
+    fn draw_dump_pages(&self, pages: u64, random: &mut Generator) -> u64 {
+        self.dump.as_ref().map_or(0, |dump| dump.draw(pages, random))
+    }
+
+    /// Fills whole lines of `page` with the same lines of the dump's page `from`, or at random.
+    fn put_data(&self, page: &mut Page, bytes: Range<usize>, from: u64, random: &mut Generator) {
+        match &self.dump {
+            Some(dump) => dump.read(from, bytes.start, &mut page.bytes[bytes]),
+            None => page.scribble(bytes, self.guest.data_words(), random),
+        }
     }
 
     fn is_hole(&self, bytes: &Range<u64>) -> bool {
@@ -230,10 +259,6 @@ impl Memory {
     fn seed(&self) -> u64 {
         self.guest.seed as u64
     }
-
-    fn random_words(&self) -> usize {
-        (self.guest.entropy * 8.0).ceil() as usize
-    }
 }
 
 /// A moment as the ledger keeps it.
@@ -258,15 +283,70 @@ mod tests {
 
     use super::*;
 
+    fn filled(guest: &Guest, dump: Option<Dump>) -> (Memory, UnixStream) {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, (socket, lab)) = (tempfile::tempfile().unwrap(), UnixStream::pair().unwrap());
+        file.set_len(guest.memory_mib << 20).unwrap();
+        let ledger = Ledger::open(directory.path(), guest.pages()).unwrap();
+        let equipment = (ledger, Meters::open(directory.path(), guest).unwrap());
+        let memory =
+            Memory::new(guest, file, equipment, dump, Uplink(socket.into()).into()).unwrap();
+        memory.fill();
+        (memory, lab)
+    }
+
+    /// Every word of its line `l` of page `p` is `p << 32 | l + 1`. Every third page of its file is zero.
+    fn numbered_dump(pages: u64) -> Dump {
+        let page =
+            |page: u64| (0..512).flat_map(move |word| (page << 32 | (word / 8 + 1)).to_le_bytes());
+        let padding = |page| vec![0; page as usize % 2 * PAGE_BYTES];
+        let bytes: Vec<_> = (0..pages).flat_map(|it| page(it).chain(padding(it))).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        Dump::create(file.path(), &bytes[..]).unwrap();
+        Dump::open(file.path()).unwrap()
+    }
+
+    /// The page of that dump that each line came from, the stamp left out.
+    fn origins(memory: &Memory, number: u64) -> Vec<u64> {
+        let (mut page, stamp) = (Page::zeroed(), Stamp::of(memory.seed(), number).bytes());
+        memory.ram.read(offset(number), &mut page.bytes);
+        let lines = page.bytes.as_chunks::<LINE_BYTES>().0.iter().enumerate();
+        let origin = |(index, line): (usize, &[u8; LINE_BYTES])| {
+            let word = u64::from_le_bytes(*line.first_chunk().unwrap());
+            assert_eq!((word as u32 as usize, &line[..]), (index + 1, &line[..8].repeat(8)[..]));
+            word >> 32
+        };
+        lines.filter(|(index, _)| !stamp.contains(&(index * LINE_BYTES))).map(origin).collect()
+    }
+
+    #[test]
+    fn runs_start_as_consecutive_pages_of_a_dump_and_a_write_takes_lines_of_one_other() {
+        let (memory, _lab) = filled(&Guest::idle(7), Some(numbered_dump(2000)));
+        let run_start = |number| origins(&memory, number / RUN_PAGES * RUN_PAGES)[0];
+        for number in 0..memory.guest.pages() {
+            assert_eq!(
+                origins(&memory, number),
+                [run_start(number) + number % RUN_PAGES; LINES - 1]
+            );
+        }
+        assert_ne!(run_start(0), run_start(RUN_PAGES));
+
+        let (mut page, mut random) = (Page::zeroed(), draw::generator([1]));
+        for number in 0..20 {
+            let old = origins(&memory, number)[0];
+            memory.operate(number, Operation::Write { lines: 40 }, &mut page, &mut random);
+            let new: Vec<_> =
+                origins(&memory, number).into_iter().filter(|&it| it != old).collect();
+            assert!(new == [new[0]; 40] || new == [new[0]; 39], "{new:?}");
+        }
+        assert_eq!((memory.check(), memory.meters.failed_checks()), (memory.guest.pages(), 0));
+        memory.ram.write(offset(600) + 100, &[0xff]);
+        assert_eq!((memory.check(), memory.meters.failed_checks()), (memory.guest.pages(), 1));
+    }
+
     #[test]
     fn two_toggles_restore_a_page_and_a_rewrite_keeps_it_and_a_missed_toggle_is_seen() {
-        let (guest, directory) = (Guest::idle(1), tempfile::tempdir().unwrap());
-        let (file, (socket, _lab)) = (tempfile::tempfile().unwrap(), UnixStream::pair().unwrap());
-        file.set_len(1 << 20).unwrap();
-        let ledger = Ledger::open(directory.path(), guest.pages()).unwrap();
-        let equipment = (ledger, Meters::open(directory.path(), &guest).unwrap());
-        let memory = Memory::new(&guest, file, equipment, Uplink(socket.into()).into()).unwrap();
-        memory.fill();
+        let (memory, _lab) = filled(&Guest::idle(1), None);
         let after = |operation| {
             let mut page = Page::zeroed();
             memory.operate(0, operation, &mut page, &mut draw::generator([1]));

@@ -33,8 +33,8 @@ pub use meters::{Meters, Work};
 pub use schedule::Schedule;
 pub use wire::Step;
 
-use crate::clock;
 use crate::workload::Guest;
+use crate::{clock, corpus};
 use machine::Machine;
 use memory::Memory;
 use wire::{Command, Event, Hello};
@@ -85,8 +85,10 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
     let pid = std::process::id() as i32;
     wire::send(&socket, &Hello { vm: launch.name.clone(), host, pid, at: launched })?;
     let uplink = Arc::new(Uplink(Mutex::new(socket.try_clone()?)));
+    let (equipment, dump) =
+        (open_equipment(lab, &launch, &guest)?, corpus::open(lab, &guest.contents)?);
     let shared = Arc::new(Shared {
-        memory: Memory::new(&guest, ram, open_equipment(lab, &launch, &guest)?, uplink.clone())?,
+        memory: Memory::new(&guest, ram, equipment, dump, uplink.clone())?,
         uplink,
         running: false.into(),
         first_access_due: false.into(),
@@ -125,7 +127,7 @@ fn obey(shared: Arc<Shared>, socket: UnixStream) -> mpsc::Receiver<()> {
     let (proceed, receiver) = mpsc::channel();
     thread::spawn(move || {
         let memory = &shared.memory;
-        memory.ledger.prefault().and(memory.meters.prefault()).expect("the lab's tmpfs has room");
+        memory.prefault().expect("the lab's tmpfs has room");
         for command in wire::receive(&mut BufReader::new(socket)) {
             match command {
                 Command::Proceed => proceed.send(()).expect("the machine lives for ever"),

@@ -18,6 +18,7 @@ pub use faults::Faults;
 pub(crate) use reserve::Reserve;
 
 use crate::clock::{self, Seconds};
+use crate::corpus;
 use crate::guest::wire::Hello;
 use crate::guest::{self, Ledger};
 use crate::history::Harm;
@@ -47,6 +48,8 @@ pub struct Manner {
 /// Runs a fleet. Call it once, in a sandbox.
 pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     progress(format_args!("starting {} hosts and {} VMs", fleet.hosts.len(), fleet.vms.len()));
+    // Before the reserve, which takes what memory is left.
+    corpus::load(DIRECTORY.as_ref(), fleet.contents())?;
     let reserve = if manner.cold { None } else { Reserve::warm(&fleet)? };
     let testbed = Testbed::start(fleet, options)?;
     let (fleet, booted) = (&testbed.fleet, testbed.boot()?);

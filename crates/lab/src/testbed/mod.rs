@@ -36,6 +36,7 @@ pub use options::Options;
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
+use crate::corpus;
 use crate::guest;
 use crate::guest::wire::{Command, Event};
 use crate::history::{History, Log};
@@ -75,6 +76,7 @@ impl Testbed {
     /// Starts the hosts and the controller, with no VM yet. The calling thread joins their network.
     pub fn start(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
         ensure!(sandbox::is_inside(), "a testbed needs a sandbox");
+        corpus::load(sandbox::DIRECTORY.as_ref(), fleet.contents())?;
         let pinnings = cores::set_aside(&fleet.hosts)?;
         link::become_router()?;
         fs::create_dir_all(&options.logs)?;

@@ -7,7 +7,9 @@ use decant_api::{Goals, Postcopy};
 use decant_trust::Principal;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, Guest, Invalid, above_zero, at_least_zero, fault, number, require, share};
+use super::{
+    Contents, Fault, Guest, Invalid, above_zero, at_least_zero, fault, number, require, share,
+};
 use crate::clock::Seconds;
 
 const MAX_COUNT: u32 = 100_000;
@@ -170,6 +172,11 @@ impl Fleet {
         self.vms.iter().find(|vm| vm.name == name)
     }
 
+    /// Each VM's `contents`.
+    pub fn contents(&self) -> impl Iterator<Item = &Contents> {
+        self.vms.iter().map(|vm| &vm.guest.contents)
+    }
+
     /// Whether the host is one of those to drain.
     pub fn drains(&self, host: &str) -> bool {
         self.drain.iter().any(|name| name == host)
@@ -237,13 +244,7 @@ impl VmEntry {
         require(well_named, "a name is made of letters, digits, `-` and `_`")?;
         let counted = (1..=MAX_COUNT).contains(&self.count);
         require(counted, format_args!("`count` must be from 1 to {MAX_COUNT}"))?;
-        let mut guest: Guest = match &self.guest {
-            toml::Value::String(path) => {
-                read_with(&directory.join(path), |text| toml::from_str(text).map_err(Invalid::new))
-            }
-            table @ toml::Value::Table(_) => table.clone().try_into().map_err(Invalid::new),
-            _ => Err(Invalid::new("`guest` must be a path or a table")),
-        }?;
+        let mut guest = self.read_guest(directory)?;
         guest.memory_mib = self.memory_mib.unwrap_or(guest.memory_mib);
         guest.seed = self.seed.unwrap_or(guest.seed);
         guest.validate()?;
@@ -256,6 +257,21 @@ impl VmEntry {
             expect: self.expect,
         };
         Ok((0..self.count).map(vm).collect())
+    }
+
+    fn read_guest(&self, directory: &Path) -> Result<Guest, Invalid> {
+        let finish = |parsed: Result<Guest, toml::de::Error>, directory: &Path| {
+            let mut guest = parsed.map_err(Invalid::new)?;
+            guest.contents.resolve(directory).map(|()| guest)
+        };
+        match &self.guest {
+            toml::Value::String(path) => {
+                let path = &directory.join(path);
+                read_with(path, |text| finish(toml::from_str(text), path.parent().unwrap_or(path)))
+            }
+            table @ toml::Value::Table(_) => finish(table.clone().try_into(), directory),
+            _ => Err(Invalid::new("`guest` must be a path or a table")),
+        }
     }
 }
 

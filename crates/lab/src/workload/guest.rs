@@ -5,7 +5,7 @@ use std::ops::Range;
 use decant_memory::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
-use super::{Invalid, above_zero, at_least_zero, number, require, share};
+use super::{Contents, Invalid, above_zero, at_least_zero, number, require, share};
 
 /// Keeps every size in bytes far from overflow.
 const MAX_MEMORY_MIB: u64 = 1 << 24;
@@ -25,8 +25,9 @@ pub struct Guest {
     pub zero_touched: bool,
     #[serde(default = "number::<_, 512>")]
     pub zero_run: u64,
-    #[serde(default = "number::<_, 1>")]
-    pub entropy: f64,
+    pub entropy: Option<f64>,
+    #[serde(default)]
+    pub contents: Contents,
     #[serde(default, rename = "group")]
     pub groups: Vec<Group>,
 }
@@ -119,13 +120,21 @@ impl Guest {
         (self.memory_mib << 20) / PAGE_BYTES as u64
     }
 
+    /// How many of a line's eight words hold data. The others are zero.
+    pub fn data_words(&self) -> usize {
+        (self.entropy.unwrap_or(1.0) * 8.0).ceil() as usize
+    }
+
     /// Fails if a value is out of range.
     pub fn validate(&self) -> Result<(), Invalid> {
         let sized = (1..=MAX_MEMORY_MIB).contains(&self.memory_mib);
         require(sized, format_args!("`memory_mib` must be from 1 to {MAX_MEMORY_MIB}"))?;
         share("zero_share", self.zero_share)?;
         require(self.zero_run > 0, "`zero_run` must be 1 or more")?;
-        share("entropy", self.entropy)?;
+        if let Some(entropy) = self.entropy {
+            share("entropy", entropy)?;
+            require(self.contents == Contents::Random, "`entropy` is only for random `contents`")?;
+        }
         self.groups.iter().zip(1..).try_for_each(|(group, number)| {
             group.validate(self.pages()).map_err(|error| error.within(format!("group {number}")))
         })

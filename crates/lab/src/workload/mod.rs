@@ -1,9 +1,11 @@
 //! Workload files, as `docs/workloads.md` describes them.
 
+mod contents;
 mod fault;
 mod fleet;
 mod guest;
 
+pub use contents::{CORPUS, Contents};
 pub use fault::{Channel, Connection, Direction, Fault, Kind, Target, Trigger};
 pub use fleet::{Fleet, Host, Outcome, Vm};
 pub use guest::{Group, Guest, Pattern, Since};

@@ -42,7 +42,9 @@ fn defaults_are_as_documented() {
     assert_eq!((link_gbit, delay_ms, mismatched), (25.0, 0.0, false));
     assert_eq!((fleet.vms[0].postcopy, fleet.vms[0].expect), (Postcopy::Auto, None));
     assert_eq!(parse("host", "jitter_ms = 0; loss = 0; cores = 0").unwrap(), fleet);
-    let guest = "seed = 1; zero_share = 0; zero_touched = false; zero_run = 512; entropy = 1";
+    let guest =
+        "seed = 1; zero_share = 0; zero_touched = false; zero_run = 512; contents = 'random'";
+    assert_eq!(fleet.vms[0].guest.data_words(), 8);
     assert_eq!(parse("guest", guest).unwrap(), fleet);
     let group = "region = [0, 1]; scatter = false; window = 0; move_every_s = 0; move_by = 1; \
                  pattern = 'uniform'; skew = 1; stride = 1; run = 1; threads = 1; write = 0; \
@@ -68,6 +70,27 @@ fn a_guest_file_is_found_beside_the_fleet_file_and_is_no_fleet_itself() {
         .unwrap();
     assert_eq!(Fleet::read(&fleet).unwrap().vms[0].guest, Guest::idle(5));
     assert!(Fleet::read(&guest).unwrap_err().to_string().contains("not a fleet file"));
+}
+
+#[test]
+fn a_dump_is_found_beside_the_file_that_names_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let inner = directory.path().join("inner");
+    std::fs::create_dir(&inner).unwrap();
+    std::fs::write(inner.join("guest.toml"), "memory_mib = 5\ncontents = './redis'").unwrap();
+    std::fs::write(inner.join("redis"), "").unwrap();
+    for guest in ["'inner/guest.toml'", "{ memory_mib = 5, contents = 'inner/redis' }"] {
+        let file = format!("{}guest = {guest}", FILE.split_once("#vm").unwrap().0);
+        let fleet = Fleet::parse(&file, directory.path()).unwrap();
+        assert_eq!(fleet.vms[0].guest.contents, Contents::File(inner.join("redis")));
+    }
+}
+
+#[test]
+fn the_corpus_is_what_has_a_recipe() {
+    let recipes = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../guests/corpus/recipes");
+    assert_eq!(recipes.read_dir().unwrap().count(), CORPUS.len());
+    assert!(CORPUS.iter().all(|name| recipes.join(name).is_file()));
 }
 
 #[test]
@@ -126,6 +149,9 @@ fn every_mistake_is_named() {
         ("guest", "zero_share = 1.1", "zero_share"),
         ("guest", "zero_run = 0", "zero_run"),
         ("guest", "entropy = -0.1", "entropy"),
+        ("guest", "entropy = 1; contents = 'redis'", "only for random"),
+        ("guest", "contents = 'radis'", "pgshop, redis"),
+        ("guest", "contents = ''", "no file"),
         ("guest", "[[vm.guest.group]]", "rate"),
         ("guest", "[[vm.guest.group]]; rate = -1", "rate"),
         ("group", "colour = 1", "colour"),

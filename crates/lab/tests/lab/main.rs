@@ -4,6 +4,7 @@ mod apart;
 mod chaos;
 mod checker;
 mod cli;
+mod contents;
 mod inquest;
 mod leaks;
 mod links;

@@ -35,7 +35,8 @@ fn large_workloads_are_ok() {
 /// These take too much memory or time to be run here.
 #[test]
 fn the_workloads_that_are_run_by_hand_are_valid() {
-    let fleets: Result<Vec<_>, _> = files_in("large").map(|file| Fleet::read(&file)).collect();
+    let fleets: Result<Vec<_>, _> =
+        files_in("large").chain(files_in("real")).map(|file| Fleet::read(&file)).collect();
     assert!(!fleets.unwrap().is_empty());
 }
 

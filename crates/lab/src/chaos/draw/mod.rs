@@ -85,7 +85,7 @@ pub fn throttled_fleet(seed: u64, run: u64) -> Fleet {
     fleet.hosts.iter_mut().for_each(|host| host.link_gbit = host.link_gbit.min(1.0));
     let vm = &mut fleet.vms[0];
     vm.postcopy = Postcopy::Never;
-    (vm.guest.memory_mib, vm.guest.zero_share, vm.guest.entropy) = (32, 0.0, 1.0);
+    (vm.guest.memory_mib, vm.guest.zero_share, vm.guest.entropy) = (32, 0.0, None);
     vm.guest.groups = vec![Group { write: 1.0, write_bytes: 4096, ..Group::at_rate(60_000.0) }];
     let (when, vm) = (Trigger::Throttle, Some(vm.name.clone()));
     for _ in 0..dice.pick([1, 1, 2]) {
@@ -126,7 +126,8 @@ impl Dice {
             zero_share: self.pick([0.0, 0.0, 0.3, 0.9]),
             zero_touched: false,
             zero_run: self.pick([1, 37, 512, 1024]),
-            entropy: self.pick([1.0, 1.0, 0.25, 0.0]),
+            entropy: Some(self.pick([1.0, 1.0, 0.25, 0.0])),
+            contents: Default::default(),
             groups: (0..self.pick([0, 1, 1, 2, 2, 3])).map(|_| self.group(rates)).collect(),
         };
         let max_brownout_ms = Goals::default().max_brownout_ms;
