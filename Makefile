@@ -106,6 +106,9 @@ corpus-packages: packages
 test-packages: corpus-packages
 	@scripts/install-packages chromium chromium-driver kmod libnss3-tools openssl
 	@$(SUDO) scripts/install-servers
+	@$(SUDO) scripts/install-qemu
+	@$(SUDO) scripts/unpack-debian trixie
+	@$(SUDO) scripts/unpack-debian trixie-backports
 
 rust: packages
 	@scripts/install-rust

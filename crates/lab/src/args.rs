@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use decant_lab::inquest::apart;
 use decant_lab::testbed::Options;
-use decant_lab::{bench, chaos, qemu};
+use decant_lab::{bench, chaos, libvirt, qemu};
 
 /// Runs real agents, a controller and page-checking guests on one machine. Needs root.
 #[derive(Parser)]
@@ -91,6 +91,9 @@ pub enum Command {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Hosts that run libvirt
+    #[command(subcommand, hide = true)]
+    Libvirt(Libvirt),
     /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
     Stalls {
         /// The VM's RAM, of which the guest uses 256 MiB
@@ -214,6 +217,33 @@ pub enum Apart {
         #[arg(long)]
         json: bool,
     },
+}
+
+#[derive(Subcommand)]
+pub enum Libvirt {
+    /// Start hosts with libvirt and domains, and leave them for use by hand
+    Up {
+        #[command(flatten)]
+        hosts: Hosts,
+        /// The domains to boot on the first host
+        #[arg(long, value_enum, value_delimiter = ',', default_value = "plain")]
+        domains: Vec<libvirt::Kind>,
+        /// Each domain's RAM
+        #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(384..=65536))]
+        memory_mib: u64,
+        /// Start no agent, to start and add them by hand
+        #[arg(long)]
+        no_agents: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+}
+
+#[derive(Args)]
+pub struct Hosts {
+    /// Each host's suite of Debian, which decides its QEMU; see scripts/unpack-debian
+    #[arg(long, value_name = "SUITES", value_delimiter = ',', default_value = "trixie,trixie")]
+    pub debian: Vec<String>,
 }
 
 #[derive(Args)]

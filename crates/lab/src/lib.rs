@@ -6,6 +6,7 @@
 //! An [`inquest`] is a second opinion, with a guest and a judge of its own.
 
 pub mod bench;
+pub mod cgroups;
 pub mod chaos;
 pub mod clock;
 pub mod corpus;
@@ -13,6 +14,7 @@ mod draw;
 pub mod guest;
 pub mod history;
 pub mod inquest;
+pub mod libvirt;
 pub mod night;
 pub mod qemu;
 pub mod rollout;

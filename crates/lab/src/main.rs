@@ -14,11 +14,11 @@ use decant_lab::inquest::apart;
 use decant_lab::run::{Manner, progress, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, inquest, night, qemu, rollout, up};
+use decant_lab::{bench, chaos, guest, inquest, libvirt, night, qemu, rollout, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
-use args::{Apart, Command, Subject};
+use args::{Apart, Command, Libvirt, Subject};
 
 fn main() -> ExitCode {
     execute(Command::parse()).unwrap_or_else(|error| {
@@ -75,6 +75,11 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
             print(&report, report.ok, json)
         }
+        Command::Libvirt(Libvirt::Up { hosts, domains, memory_mib, no_agents, testbed }) => {
+            let domain = |(number, kind)| libvirt::Domain::new(number, kind, memory_mib, 2);
+            let domains: Vec<_> = (0..).zip(domains).map(domain).collect();
+            match libvirt::up(&hosts.debian, &domains, !no_agents, testbed.options()?)? {}
+        }
         Command::Stalls { memory_gib, repeats, json, testbed } => {
             let report = qemu::stalls::measure(memory_gib, repeats.get(), testbed.options()?)?;
             print(&report, report.wrong_pages == 0, json)
@@ -120,7 +125,7 @@ fn start_again_in_sandbox(command: &Command) -> Result<ExitCode> {
     // That is the only way in which `up` ends well.
     let stopped = status.signal().is_some() || status.code() == Some(128 + Signal::SIGINT as i32);
     Ok(match command {
-        Command::Up { .. } if stopped => ExitCode::SUCCESS,
+        Command::Up { .. } | Command::Libvirt(Libvirt::Up { .. }) if stopped => ExitCode::SUCCESS,
         _ if stopped => ExitCode::from(128 + Signal::SIGINT as u8),
         _ => exit_code(status),
     })

@@ -22,6 +22,8 @@ use nix::sys::signal::SigSet;
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{self, Pid, Resource, Signal, WaitOptions};
 
+use crate::cgroups;
+
 /// The lab's working directory: a tmpfs that only the sandbox sees.
 pub const DIRECTORY: &str = "/run/decant-lab";
 
@@ -33,12 +35,17 @@ pub fn is_inside() -> bool {
     env::var_os(VARIABLE).is_some()
 }
 
+/// The number that the sandbox's process 1 has outside.
+pub fn pid_from_outside() -> String {
+    env::var(VARIABLE).unwrap_or_default()
+}
+
 /// The name that a file has outside the sandbox.
 pub fn path_from_outside(path: &Path) -> PathBuf {
     if !path.starts_with(DIRECTORY) {
         return path.into();
     }
-    format!("/proc/{}/root{}", env::var(VARIABLE).unwrap_or_default(), path.display()).into()
+    format!("/proc/{}/root{}", pid_from_outside(), path.display()).into()
 }
 
 /// A command that runs in a sandbox.
@@ -63,7 +70,9 @@ impl Sandbox {
             unshare(CloneFlags::CLONE_NEWPID)?;
             let child = command.spawn()?;
             started.send(Pid::from_child(&child)).expect("the caller is waiting");
-            child.wait_with_output()
+            let output = child.wait_with_output();
+            cgroups::remove_stale();
+            output
         });
         match init.recv() {
             Ok(init) => Ok(Self { init, waiter }),
@@ -106,7 +115,7 @@ pub fn init(caller: u32, command: &[OsString]) -> Result<ExitStatus> {
     mount("proc", "/proc", "proc", MountFlags::empty(), None)?;
     fs::create_dir_all(DIRECTORY)?;
     // Large ledgers get huge pages, and small files do not.
-    mount("lab", DIRECTORY, "tmpfs", MountFlags::empty(), c"huge=within_size,mode=0700")?;
+    mount("lab", DIRECTORY, "tmpfs", MountFlags::empty(), c"huge=within_size,mode=0711")?;
     // The lab holds a socket for every guest.
     let files = process::getrlimit(Resource::Nofile);
     process::setrlimit(Resource::Nofile, process::Rlimit { current: files.maximum, ..files })?;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, TcpListener};
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::Result;
@@ -15,28 +16,41 @@ use crate::workload::Fleet;
 
 /// Runs until the sandbox is ended. Standard output is for a shell to evaluate.
 pub fn up(fleet: Fleet, options: Options) -> Result<Infallible> {
-    // Made before the testbed, this socket stays in the machine's own network.
-    let door = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let door = Door::open()?;
     progress(format_args!("starting {} hosts and {} VMs", fleet.hosts.len(), fleet.vms.len()));
     let testbed = Testbed::start(fleet, options)?;
     testbed.boot()?;
     let _faults = Faults::arm(&testbed);
+    door.serve(&testbed)
+}
 
-    println!("export DECANT_CONTROLLER={}", door.local_addr()?);
-    match testbed.trust.directory(&Trust::operator())? {
-        Some(certs) => println!("export DECANT_CERTS={}", path_from_outside(&certs).display()),
-        None => println!("export DECANT_PLAINTEXT=true"),
+/// A port on the machine's own loopback that leads to a testbed's controller.
+pub(crate) struct Door(TcpListener);
+
+impl Door {
+    /// Call this before starting the testbed, which takes the thread to another network.
+    pub fn open() -> Result<Self> {
+        Ok(Self(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?))
     }
-    progress(format_args!(
-        "up. In a root shell with those variables, try `{} vm list`.\n\
-         The daemons log to {}. Ctrl-C ends it all.",
-        testbed.options.decant.display(),
-        path_from_outside(&testbed.options.logs).display(),
-    ));
-    let watched = testbed.clone();
-    thread::spawn(move || tell_of_trouble(&watched));
-    door.set_nonblocking(true)?;
-    testbed.runtime.block_on(forward(door))
+
+    /// Prints how to point the CLI at the testbed, and forwards its connections.
+    pub fn serve(self, testbed: &Arc<Testbed>) -> Result<Infallible> {
+        println!("export DECANT_CONTROLLER={}", self.0.local_addr()?);
+        match testbed.trust.directory(&Trust::operator())? {
+            Some(certs) => println!("export DECANT_CERTS={}", path_from_outside(&certs).display()),
+            None => println!("export DECANT_PLAINTEXT=true"),
+        }
+        progress(format_args!(
+            "up. In a root shell with those variables, try `{} vm list`.\n\
+             The daemons log to {}. Ctrl-C ends it all.",
+            testbed.options.decant.display(),
+            path_from_outside(&testbed.options.logs).display(),
+        ));
+        let watched = testbed.clone();
+        thread::spawn(move || tell_of_trouble(&watched));
+        self.0.set_nonblocking(true)?;
+        testbed.runtime.block_on(forward(self.0))
+    }
 }
 
 async fn forward(door: TcpListener) -> Result<Infallible> {

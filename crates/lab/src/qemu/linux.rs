@@ -5,8 +5,8 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::net::TcpStream;
-use std::path::{Path, PathBuf};
+use std::net::{Ipv4Addr, TcpStream};
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -17,14 +17,14 @@ use serde_json::json;
 
 use super::{BRIDGE, PATIENCE, Rig, VM, poll};
 
-const ADDRESS: &str = "10.232.0.2";
-const DISK_BYTES: u64 = 256 << 20;
+/// The size of its disk.
+pub const DISK_BYTES: u64 = 256 << 20;
 
 /// The running guest.
 pub struct Linux<'a> {
-    rig: &'a Rig,
+    /// Returns what the console has said since the last call.
+    read_console: Box<dyn FnMut() -> Result<String> + Send + 'a>,
     console: String,
-    read_to: u64,
     hang_up: mpsc::Sender<()>,
     client: Option<JoinHandle<Result<u64>>>,
 }
@@ -41,25 +41,36 @@ pub struct Tally {
 impl<'a> Linux<'a> {
     /// Returns once all its checks are running.
     pub fn boot(rig: &'a Rig, memory_mib: u64) -> Result<Self> {
-        let (disk, checked_mib) = (make_disk()?, memory_mib * 3 / 4 - 128);
-        let cmdline = format!(
-            "console=ttyS0 quiet panic=-1 work=check address={ADDRESS}/24 checked_mib={checked_mib}"
-        );
+        let disk = Path::new(crate::sandbox::DIRECTORY).join("disk");
+        make_disk(&disk)?;
         let settings = json!({
             "vcpus": 2,
             "accel": "tcg",
             "kernel": rig.images.join("linux.kernel"),
             "initrd": rig.images.join("linux.initrd"),
-            "cmdline": cmdline,
+            "cmdline": cmdline(address(0), memory_mib * 3 / 4 - 128),
             "disks": [{ "path": disk, "cache": "none" }],
             "nics": [{ "bridge": BRIDGE, "mac": "52:54:00:00:00:01" }],
             "args": ["-no-reboot"],
         });
         rig.boot(memory_mib, settings)?;
-        let (hang_up, hung_up) = mpsc::channel();
-        let mut guest = Self { rig, console: String::new(), read_to: 0, hang_up, client: None };
+        let mut read_to = 0;
+        Self::watch(address(0), move || {
+            let more = rig.testbed.insist(async |api| api.console(VM, read_to).await)?;
+            read_to = more.next;
+            Ok(more.text)
+        })
+    }
+
+    /// Waits for a guest that something else has started, and connects to it.
+    pub fn watch(
+        address: Ipv4Addr,
+        read_console: impl FnMut() -> Result<String> + Send + 'a,
+    ) -> Result<Self> {
+        let ((hang_up, hung_up), read_console) = (mpsc::channel(), Box::new(read_console));
+        let mut guest = Self { read_console, console: String::new(), hang_up, client: None };
         guest.await_console("the guest to boot", |console| console.contains("lab: ready"))?;
-        let server = poll("the guest's server", || Ok(TcpStream::connect((ADDRESS, 7)).ok()))?;
+        let server = poll("the guest's server", || Ok(TcpStream::connect((address, 7)).ok()))?;
         guest.client = Some(thread::spawn(move || converse(server, &hung_up)));
         Ok(guest)
     }
@@ -84,17 +95,35 @@ impl<'a> Linux<'a> {
     }
 
     fn await_console(&mut self, what: &str, holds: impl Fn(&str) -> bool) -> Result<()> {
-        let testbed = &self.rig.testbed;
         let waited = poll(what, || {
-            let more = testbed.insist(async |api| api.console(VM, self.read_to).await)?;
-            self.console += &more.text;
-            self.read_to = more.next;
+            self.console += &(self.read_console)()?;
             ensure!(!self.console.contains("Kernel panic"), "the guest has crashed");
             Ok(holds(&self.console).then_some(()))
         });
         let end = &self.console
             [self.console.ceil_char_boundary(self.console.len().saturating_sub(2000))..];
         waited.with_context(|| format!("the console ends with:\n{end}\n"))
+    }
+}
+
+/// The address of a rig's `number`th guest.
+pub fn address(number: u8) -> Ipv4Addr {
+    Ipv4Addr::new(10, 232, 0, 2 + number)
+}
+
+/// The kernel's command line for a guest that checks its disk, and that much of its memory.
+pub fn cmdline(address: Ipv4Addr, checked_mib: u64) -> String {
+    format!(
+        "console=ttyS0 quiet panic=-1 work=check address={address}/24 checked_mib={checked_mib}"
+    )
+}
+
+/// Reads a console that is logged in a file, for [`Linux::watch`].
+pub fn follow(mut log: File) -> impl FnMut() -> Result<String> {
+    move || {
+        let mut more = Vec::new();
+        log.read_to_end(&mut more)?;
+        Ok(String::from_utf8_lossy(&more).into())
     }
 }
 
@@ -140,11 +169,9 @@ fn converse(mut server: TcpStream, hung_up: &mpsc::Receiver<()>) -> Result<u64> 
 }
 
 /// A file on a real disk, for real direct I/O. Its only name is a mount that ends with the sandbox.
-fn make_disk() -> Result<PathBuf> {
+pub fn make_disk(path: &Path) -> Result<()> {
     let file = tempfile::NamedTempFile::new_in("/var/tmp")?;
     file.as_file().set_len(DISK_BYTES)?;
-    let path = Path::new(crate::sandbox::DIRECTORY).join("disk");
-    File::create(&path)?;
-    rustix::mount::mount_bind(file.path(), &path)?;
-    Ok(path)
+    File::create(path)?;
+    Ok(rustix::mount::mount_bind(file.path(), path)?)
 }

@@ -27,7 +27,7 @@ use crate::workload::Fleet;
 const VM: &str = "qemu";
 
 /// The guests' network is a bridge on every host, each joined to one in the lab's namespace.
-const BRIDGE: &str = "guests";
+pub(crate) const BRIDGE: &str = "guests";
 const LAB_ADDRESS: &str = "10.232.0.1/24";
 
 /// Emulation on a busy machine is slow.
@@ -145,7 +145,7 @@ pub fn poll_every<T>(
 }
 
 /// Returns the directory that holds them.
-fn build_images() -> Result<PathBuf> {
+pub(crate) fn build_images() -> Result<PathBuf> {
     let qemu = Command::new("qemu-system-x86_64").arg("--version").output();
     qemu.context("QEMU is not installed: run scripts/install-qemu")?;
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -155,7 +155,7 @@ fn build_images() -> Result<PathBuf> {
     Ok(root.join("target/guests").canonicalize()?)
 }
 
-fn lay_network(testbed: &Testbed) -> Result<()> {
+pub(crate) fn lay_network(testbed: &Testbed) -> Result<()> {
     let bridge = format!("link add {BRIDGE} up type bridge");
     ip(&format!("{bridge}\naddress add {LAB_ADDRESS} dev {BRIDGE}"))?;
     for (index, host) in testbed.hosts.iter().enumerate() {

@@ -14,7 +14,9 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::cores::Pinning;
+use super::debian::Debian;
 use super::detour::Impairment;
+use super::libvirtd::Libvirtd;
 use super::link::{Heal, Link};
 use super::{Daemon, Options, Trust};
 use crate::clock;
@@ -37,6 +39,10 @@ pub struct Host {
     pub state_dir: PathBuf,
     /// Its agent's API.
     pub address: SocketAddr,
+    /// Its own system, unless it uses this machine's programs.
+    pub debian: Option<Debian>,
+    /// Its libvirt, if it has one.
+    pub libvirtd: Option<Libvirtd>,
     pub(super) link: Link,
     pinning: Pinning,
     tmpfs_bytes: u64,
@@ -61,6 +67,7 @@ pub struct Records {
 }
 
 impl Host {
+    /// Boots it, but starts no agent.
     pub(super) fn start(
         index: u32,
         spec: &workload::Host,
@@ -101,6 +108,14 @@ impl Host {
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
         }
+        let debian = options.debian.get(&name);
+        let debian = debian.map(|it| Debian::new(&name, it, &directory, options)).transpose()?;
+        let mut libvirtd = None;
+        if let (Some(vmms), Some(libvirt)) = (config["vmm"].as_table_mut(), &options.libvirt) {
+            vmms.extend(libvirt.clone());
+            let etc = directory.join("etc");
+            libvirtd = Some(Libvirtd::install(&name, index, &etc, options)?);
+        }
         if let Some(cap) = spec.cap_gbit {
             config.insert("bandwidth".into(), format!("{cap}gbit").into());
         }
@@ -116,6 +131,8 @@ impl Host {
             memory_dir,
             state_dir,
             address,
+            debian,
+            libvirtd,
             link,
             pinning,
             tmpfs_bytes,
@@ -123,7 +140,8 @@ impl Host {
             busy,
         };
         host.mount()?;
-        host.start_agent()?;
+        host.boot()?;
+        host.start_libvirtd()?;
         Ok(host)
     }
 
@@ -138,9 +156,12 @@ impl Host {
         self.link.netns.path()
     }
 
-    /// Runs `work` in its network namespace.
+    /// Runs `work` in its namespaces.
     pub fn enter<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-        self.link.netns.enter(work)
+        self.link.netns.enter(|| {
+            self.debian.iter().try_for_each(Debian::join)?;
+            work()
+        })
     }
 
     /// Notes that it suffers `harm` from now until it is healed.
@@ -165,6 +186,7 @@ impl Host {
         let heal = self.suffer(harm);
         self.stop_all(&busy)?;
         self.agent.kill()?;
+        self.libvirtd.iter().try_for_each(Libvirtd::kill)?;
         while self.signal_all(Signal::KILL, &busy)? > 0 {
             std::thread::sleep(Duration::from_millis(1));
         }
@@ -174,6 +196,7 @@ impl Host {
         }
         unmount(&self.memory_dir, UnmountFlags::DETACH)?;
         self.mount()?;
+        self.boot()?;
         for home in fs::read_dir(self.state_dir.join("vms")).into_iter().flatten() {
             decant_vmm::output::release(&home?.path());
         }
@@ -273,11 +296,27 @@ impl Host {
         if !frozen {
             self.signal_all(Signal::CONT, busy)?;
         }
+        if self.is_on() && !frozen {
+            self.start_libvirtd()?;
+        }
         let awake = self.log.read().is_awake(&self.name);
         if awake { self.start_agent() } else { Ok(()) }
     }
 
-    fn start_agent(&self) -> Result<()> {
+    /// Gives it a fresh `/run`, if it has a system of its own.
+    fn boot(&self) -> Result<()> {
+        self.link.netns.enter(|| {
+            self.debian.iter().try_for_each(Debian::boot)?;
+            self.libvirtd.iter().try_for_each(|_| Libvirtd::mount_memory())
+        })
+    }
+
+    /// Starts those of libvirt's daemons that do not run.
+    pub fn start_libvirtd(&self) -> Result<()> {
+        self.libvirtd.iter().try_for_each(|libvirtd| self.enter(|| libvirtd.start()))
+    }
+
+    pub(super) fn start_agent(&self) -> Result<()> {
         self.enter(|| self.pinning.enter().and_then(|()| self.agent.start()))
     }
 

@@ -5,8 +5,10 @@
 mod control;
 mod cores;
 mod daemon;
+mod debian;
 mod detour;
 mod host;
+mod libvirtd;
 mod link;
 mod netns;
 mod observers;
@@ -29,7 +31,9 @@ use tokio::runtime::Runtime;
 pub use control::{Control, Store};
 pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
+pub use debian::Debian;
 pub use host::{Blow, Host, Records};
+pub use libvirtd::{Libvirtd, QEMU_UID};
 pub use link::{Flows, Heal, Link};
 pub(crate) use netns::{ip, tool};
 pub use options::Options;
@@ -75,6 +79,13 @@ impl Testbed {
 
     /// Starts the hosts and the controller, with no VM yet. The calling thread joins their network.
     pub fn start(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
+        let testbed = Self::without_agents(fleet, options)?;
+        testbed.start_agents()?;
+        Ok(testbed)
+    }
+
+    /// The same, for hosts that have a life before decant. [`Self::start_agents`] does the rest.
+    pub fn without_agents(fleet: Fleet, options: Options) -> Result<Arc<Self>> {
         ensure!(sandbox::is_inside(), "a testbed needs a sandbox");
         corpus::load(sandbox::DIRECTORY.as_ref(), fleet.contents())?;
         let pinnings = cores::set_aside(&fleet.hosts)?;
@@ -108,9 +119,15 @@ impl Testbed {
         });
         let supervised = testbed.clone();
         thread::spawn(move || supervised.supervise());
-        testbed.register_hosts()?;
-        testbed.watch_controller();
         Ok(testbed)
+    }
+
+    /// Starts every agent, and adds its host to the fleet.
+    pub fn start_agents(&self) -> Result<()> {
+        self.hosts.iter().try_for_each(Host::start_agent)?;
+        self.register_hosts()?;
+        self.watch_controller();
+        Ok(())
     }
 
     /// Boots the fleet's VMs, and returns when the last one had filled its memory.
@@ -262,7 +279,10 @@ impl Testbed {
     fn supervise(&self) {
         let agents =
             self.hosts.iter().map(|host| (format!("the agent of {}", host.name), &host.agent));
-        let daemons: Vec<_> = agents.chain(self.control.daemons()).collect();
+        let libvirtds = self.hosts.iter().filter_map(|host| {
+            Some((format!("libvirtd on {}", host.name), &host.libvirtd.as_ref()?.daemon))
+        });
+        let daemons: Vec<_> = agents.chain(libvirtds).chain(self.control.daemons()).collect();
         loop {
             for (name, daemon) in &daemons {
                 if let Some(how) = daemon.supervise() {

@@ -1,0 +1,187 @@
+//! The lab's domains, as libvirt's XML. All are like a cloud's, and each kind differs in one way.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use crate::qemu::{BRIDGE, linux};
+use crate::testbed::Libvirtd;
+
+/// What is added to a running [`Kind::HotAdded`] domain.
+pub const DIMM_MIB: u64 = 128;
+
+/// How a domain differs from the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Anonymous RAM, a balloon with free page reporting, VGA, and qcow2 with direct I/O
+    Plain,
+    /// Two NUMA cells
+    Numa,
+    /// A DIMM and a second disk, both added while it runs
+    HotAdded,
+    /// RAM in a shared memfd
+    Memfd,
+    /// UEFI, with its variables in a flash chip
+    Uefi,
+    /// Its balloon is inflated, and its kernel zeroes the free pages that it reports
+    Ballooned,
+    /// RAM in 2 MiB pages of hugetlbfs
+    Hugetlb,
+    /// The older machine type, i440FX, with a disk that is read by threads
+    I440fx,
+    /// A disk with an I/O thread of its own, read by io_uring
+    IoThread,
+    /// A second disk that another process serves by vhost-user, which only libvirt can move
+    VhostUser,
+}
+
+/// One domain.
+#[derive(Clone, Debug)]
+pub struct Domain {
+    /// Its name.
+    pub name: String,
+    /// How it differs.
+    pub kind: Kind,
+    /// Its RAM at boot.
+    pub memory_mib: u64,
+    /// Its vCPUs.
+    pub vcpus: u64,
+    /// Tells its addresses and UUID from the others'.
+    number: u8,
+}
+
+impl Domain {
+    /// The `number`th domain of a rig.
+    pub fn new(number: u8, kind: Kind, memory_mib: u64, vcpus: u64) -> Self {
+        let name = format!("{kind:?}{number}").to_lowercase();
+        Self { name, kind, memory_mib, vcpus, number }
+    }
+
+    /// Its address on the guests' network.
+    pub fn address(&self) -> Ipv4Addr {
+        linux::address(self.number)
+    }
+
+    /// One of its files on the shared storage.
+    pub fn file(&self, extension: &str) -> PathBuf {
+        Libvirtd::shared_directory().join(&self.name).with_extension(extension)
+    }
+
+    /// Its definition.
+    pub fn xml(&self) -> String {
+        let Self { name, kind, memory_mib, vcpus, number } = self;
+        let [kernel, initrd, disk, console] =
+            ["kernel", "initrd", "qcow2", "console"].map(|it| self.file(it).display().to_string());
+        let (general, firmware, cells, devices) =
+            (self.general(), self.firmware(), self.cells(), self.devices());
+        let machine = if *kind == Kind::I440fx { "pc-i440fx-10.0" } else { "pc-q35-10.0" };
+        let io = match kind {
+            Kind::I440fx => "io='threads'",
+            Kind::IoThread => "io='io_uring' iothread='1'",
+            _ => "io='native'",
+        };
+        let cmdline = linux::cmdline(self.address(), self.checked_mib());
+        let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
+        format!(
+            "<domain type='qemu'>
+               <name>{name}</name>
+               <uuid>{number:08x}-d0a1-4000-8000-000000000000</uuid>
+               <memory unit='MiB'>{memory_mib}</memory>
+               <vcpu>{vcpus}</vcpu>
+               {general}
+               <os>
+                 <type arch='x86_64' machine='{machine}'>hvm</type>
+                 <kernel>{kernel}</kernel>
+                 <initrd>{initrd}</initrd>
+                 <cmdline>{cmdline} memhp_default_state=online {zeroing}</cmdline>
+                 {firmware}
+               </os>
+               <features><acpi/><apic/></features>
+               <cpu mode='custom' check='none'><model>qemu64</model>{cells}</cpu>
+               <on_reboot>destroy</on_reboot>
+               <devices>
+                 <disk type='file' device='disk'>
+                   <driver name='qemu' type='qcow2' cache='none' {io}/>
+                   <source file='{disk}'/>
+                   <target dev='vda' bus='virtio'/>
+                 </disk>
+                 {devices}
+                 <interface type='bridge'>
+                   <source bridge='{BRIDGE}'/>
+                   <mac address='52:54:00:00:00:{number:02x}'/>
+                   <model type='virtio'/>
+                 </interface>
+                 <serial type='pty'><log file='{console}' append='on'/></serial>
+                 <graphics type='vnc' listen='127.0.0.1'/>
+                 <video><model type='vga' vram='16384'/></video>
+                 <input type='tablet' bus='usb'/>
+                 <memballoon model='virtio' freePageReporting='on'><stats period='10'/></memballoon>
+                 <rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>
+               </devices>
+             </domain>"
+        )
+    }
+
+    /// How much memory stressapptest takes.
+    fn checked_mib(&self) -> u64 {
+        self.memory_mib * 3 / 4 - 160
+    }
+
+    fn general(&self) -> String {
+        match self.kind {
+            Kind::HotAdded => {
+                format!("<maxMemory slots='2' unit='MiB'>{}</maxMemory>", self.memory_mib * 2)
+            }
+            Kind::Memfd | Kind::VhostUser => {
+                "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
+                    .into()
+            }
+            Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
+            Kind::IoThread => "<iothreads>1</iothreads>".into(),
+            _ => String::new(),
+        }
+    }
+
+    fn firmware(&self) -> String {
+        if self.kind != Kind::Uefi {
+            return String::new();
+        }
+        format!(
+            "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
+             <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>/var/lib/libvirt/qemu/nvram/{}.fd</nvram>",
+            self.name
+        )
+    }
+
+    fn cells(&self) -> String {
+        let (mib, last) = (self.memory_mib, self.vcpus - 1);
+        match self.kind {
+            Kind::Numa => format!(
+                "<numa><cell cpus='0-{last}' memory='{0}' unit='MiB'/><cell memory='{0}' unit='MiB'/></numa>",
+                mib / 2
+            ),
+            Kind::HotAdded => {
+                format!("<numa><cell cpus='0-{last}' memory='{mib}' unit='MiB'/></numa>")
+            }
+            _ => String::new(),
+        }
+    }
+
+    fn devices(&self) -> String {
+        if self.kind != Kind::VhostUser {
+            return String::new();
+        }
+        format!(
+            "<disk type='vhostuser' device='disk'>
+               <driver name='qemu' type='raw' queues='1'/>
+               <source type='unix' path='{}'/>
+               <target dev='vdb' bus='virtio'/>
+             </disk>",
+            self.vhost_user_socket()
+        )
+    }
+
+    /// Where each host serves the disk of a [`Kind::VhostUser`] domain.
+    pub fn vhost_user_socket(&self) -> String {
+        format!("/run/{}.sock", self.name)
+    }
+}

@@ -1,0 +1,46 @@
+//! `decant-lab libvirt up`: hosts and domains for use by hand.
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result};
+
+use super::{Domain, Rig};
+use crate::qemu::Guest;
+use crate::run::progress;
+use crate::sandbox::pid_from_outside;
+use crate::testbed::Options;
+use crate::up::Door;
+
+/// Boots the domains on the first host, and runs until the sandbox is ended. Standard output is
+/// for a shell to evaluate.
+pub fn up(
+    suites: &[String],
+    domains: &[Domain],
+    agents: bool,
+    options: Options,
+) -> Result<Infallible> {
+    let door = Door::open()?;
+    let rig = Rig::start(suites, Guest::Linux.gbit(), options)?;
+    let mut guests = Vec::new();
+    for domain in domains {
+        progress(format_args!(
+            "booting {}, whose console is {:?}",
+            domain.name,
+            domain.file("console")
+        ));
+        guests.push(rig.boot("a", domain)?);
+    }
+    if agents {
+        rig.testbed.start_agents()?;
+    }
+    for host in &rig.testbed.hosts {
+        let inhabitant =
+            host.libvirtd.as_ref().and_then(|it| it.locks.pid()).context("no virtlockd")?;
+        let (name, sandbox) = (&host.name, pid_from_outside());
+        println!(
+            "on_{name}() {{ nsenter -t {sandbox} -m -p nsenter -t {inhabitant} -m -n -u -C \"$@\"; }}"
+        );
+    }
+    progress(format_args!("`on_a virsh list` runs a command on host a"));
+    door.serve(&rig.testbed)
+}

@@ -1,0 +1,89 @@
+//! A host's libvirt, set up as a cloud would have it: QEMU is unprivileged and sandboxed, disks are
+//! leased through virtlockd, and other hosts reach libvirtd over TCP.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use rustix::mount::{MountFlags, mount};
+
+use super::{Daemon, Options};
+use crate::sandbox::DIRECTORY;
+
+/// The user and group that Debian gives QEMU.
+pub const QEMU_UID: u32 = 64055;
+
+const MEMORY_BACKING: &str = "/var/lib/libvirt/qemu/ram";
+const HUGETLBFS: &str = "/run/hugepages";
+
+/// libvirt's daemons on one host.
+pub struct Libvirtd {
+    /// libvirtd itself.
+    pub daemon: Daemon,
+    /// virtlockd.
+    pub locks: Daemon,
+}
+
+impl Libvirtd {
+    /// A directory that every host sees, and that libvirt takes for shared storage.
+    pub fn shared_directory() -> PathBuf {
+        Path::new(DIRECTORY).join("shared")
+    }
+
+    /// Writes its configuration in the host's `etc`, and starts nothing.
+    pub(super) fn install(name: &str, index: u32, etc: &Path, options: &Options) -> Result<Self> {
+        let shared = Self::shared_directory();
+        fs::create_dir_all(&shared)?;
+        fs::create_dir_all(etc.join("libvirt"))?;
+        let files = [
+            ("nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n".into()),
+            ("passwd", format!("root:x:0:0::/:\nlibvirt-qemu:x:{QEMU_UID}:{QEMU_UID}::/:\n")),
+            ("group", format!("root:x:0:\nlibvirt-qemu:x:{QEMU_UID}:\n")),
+            (
+                "libvirt/libvirtd.conf",
+                format!(
+                    "listen_tls = 0\nlisten_tcp = 1\nauth_tcp = 'none'\n\
+                     auth_unix_ro = 'none'\nauth_unix_rw = 'none'\n\
+                     host_uuid = '{index:08x}-dec0-4000-8000-000000000000'\n"
+                ),
+            ),
+            // QEMU writes its console's log itself, so that what two hosts add stays in order.
+            // Shared storage such as NFS has no attributes in which to remember a file's owner.
+            (
+                "libvirt/qemu.conf",
+                format!(
+                    "security_driver = 'none'\nlock_manager = 'lockd'\nstdio_handler = 'file'\n\
+                     remember_owner = 0\nshared_filesystems = [{shared:?}]\n\
+                     hugetlbfs_mount = '{HUGETLBFS}'\n"
+                ),
+            ),
+        ];
+        files.iter().try_for_each(|(path, text)| fs::write(etc.join(path), text))?;
+
+        let daemon = |program: &str, arguments: &[&str]| {
+            let mut command = Command::new(Path::new("/usr/sbin").join(program));
+            command.args(arguments).env_clear().env("PATH", "/usr/sbin:/usr/bin");
+            let log = options.log_file(&format!("{name}-{program}"));
+            Daemon::of(command, "run scripts/unpack-debian", log)
+        };
+        Ok(Self { daemon: daemon("libvirtd", &["--listen"])?, locks: daemon("virtlockd", &[])? })
+    }
+
+    /// What a host does once as it boots. The calling thread must be on the host.
+    pub(super) fn mount_memory() -> Result<()> {
+        fs::create_dir_all(MEMORY_BACKING)?;
+        mount("ram", MEMORY_BACKING, "tmpfs", MountFlags::empty(), c"huge=always,mode=0755")?;
+        fs::create_dir(HUGETLBFS)?;
+        Ok(mount("hugetlbfs", HUGETLBFS, "hugetlbfs", MountFlags::empty(), c"pagesize=2M")?)
+    }
+
+    /// Starts the daemons that do not run. The calling thread must be on the host.
+    pub(super) fn start(&self) -> Result<()> {
+        self.locks.start().and_then(|()| self.daemon.start())
+    }
+
+    pub(super) fn kill(&self) -> Result<()> {
+        self.daemon.kill().and(self.locks.kill()).map(drop)
+    }
+}
