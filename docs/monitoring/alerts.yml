@@ -3,7 +3,7 @@ groups:
   - name: decant
     rules:
       - alert: DecantVmDown
-        expr: decant_vm_trouble
+        expr: decant_vm_unhealthy
         for: 30s
         labels: { severity: page }
         annotations:
@@ -13,7 +13,7 @@ groups:
         expr: decant_agent_migrations{phase="postcopy-paused"} > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} gets no pages through in postcopy. Unless the link returns within the grace, the VM dies."
+          summary: "{{ $labels.instance }} gets no pages through in postcopy. Unless the link returns within the postcopy timeout, the VM dies."
 
       - alert: DecantMigrationStalled
         expr: increase(decant_agent_stalls_total[5m]) > 0
@@ -29,8 +29,8 @@ groups:
           summary: "No controller leads, so no move starts. Check the controllers, and etcd's quorum."
 
       # Rather than `up == 0`, which would fire for every host that a rollout reboots.
-      - alert: DecantHostInTrouble
-        expr: decant_host_trouble
+      - alert: DecantHostUnhealthy
+        expr: decant_host_unhealthy
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -56,7 +56,7 @@ groups:
           summary: "Migrations keep failing. `decant events` has their causes."
 
       - alert: DecantLongPauses
-        expr: histogram_quantile(0.99, sum by (le) (rate(decant_agent_pause_seconds_bucket[15m]))) > 0.256
+        expr: histogram_quantile(0.99, sum by (le) (rate(decant_agent_downtime_seconds_bucket[15m]))) > 0.256
         labels: { severity: ticket }
         annotations:
           summary: "One pause in a hundred lasts over a quarter of a second. See `decant migration list`."
@@ -65,4 +65,4 @@ groups:
         expr: decant_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. See `decant certs DIR --renew`."
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. See `decant certs renew --dir DIR`."

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, MemoryStats, Outgoing, Release, Report};
+use decant_api::agent::{Attempt, MemoryStats, Outgoing, Report, Resolve};
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest, Move};
 use decant_http::FenceGate;
@@ -19,7 +19,7 @@ use crate::config::Config;
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
-use crate::inventory::{CopyState, Entry, Inventory, ReleaseAction, RequestError};
+use crate::inventory::{CopyState, Entry, Inventory, RequestError, Resolution};
 use crate::metrics::Totals;
 use crate::sampler::{self, Sampler};
 use crate::vm_locks::VmLocks;
@@ -70,7 +70,7 @@ impl Agent {
         let resumes = released.map(|(vm, Entry { epoch, .. })| {
             let agent = self.clone();
             tokio::task::spawn_blocking(move || {
-                if let Err(error) = agent.release(&vm, Release { epoch, resume: true }) {
+                if let Err(error) = agent.release(&vm, Resolve { epoch, resume: true }) {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
             })
@@ -100,19 +100,19 @@ impl Agent {
     }
 
     pub fn report(&self) -> Report {
-        let stamp = self.gate.stamp();
+        let watermark = self.gate.watermark();
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.engine.moves().iter().map(Move::migration).collect();
         let host = self.fresh_host();
         Report {
             host: self.config.name.clone(),
-            boot: host.files.boot.clone(),
-            stamp,
+            boot_id: host.files.boot.clone(),
+            watermark,
             capacity_mib: self.config.capacity_mib,
             stream_port: self.engine.port(),
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),
-            goals_version: decant_api::Goals::VERSION,
+            parameters_version: decant_api::Parameters::VERSION,
             vmms: self.config.vmm.keys().cloned().collect(),
             vms: host.vms(&self.config.name),
             migrations,
@@ -165,12 +165,12 @@ impl Agent {
         self.host.lock().discard(name);
     }
 
-    pub fn release(&self, name: &str, release: Release) -> Result<(), Problem> {
+    pub fn release(&self, name: &str, release: Resolve) -> Result<(), Problem> {
         let _vm_lock = self.vm_locks.lock(name);
         let mut host = self.fresh_host();
         let (action, guest) = (host.inventory.settle(name, release)?, host.guest(name));
         match (action, guest) {
-            (ReleaseAction::Resume, Some(guest)) => {
+            (Resolution::Resume, Some(guest)) => {
                 let entry = host.inventory.entries[name].clone();
                 let moves = self.engine.moves();
                 if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
@@ -181,10 +181,10 @@ impl Agent {
                 guest.vmm.resume().map_err(internal)?;
                 self.fresh_host().resumed(name);
             }
-            (ReleaseAction::Resume, None) => return Err(RequestError::NotHeld(name.into()).into()),
+            (Resolution::Resume, None) => return Err(RequestError::NotHeld(name.into()).into()),
             // A held copy is paused, so it does no harm until it is killed in the background.
-            (ReleaseAction::Discard, _) => host.discard(name),
-            (ReleaseAction::DoneAlready, _) => {}
+            (Resolution::Discard, _) => host.discard(name),
+            (Resolution::DoneAlready, _) => {}
         }
         Ok(())
     }

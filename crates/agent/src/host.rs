@@ -307,7 +307,7 @@ fn state_of(moving: &Move) -> Option<CopyState> {
     match moving.custody() {
         Custody::Leaving => Some(CopyState::Leaving),
         Custody::Incoming => Some(CopyState::Incoming),
-        Custody::Arriving => Some(CopyState::Arriving),
+        Custody::Arriving => Some(CopyState::Postcopy),
         Custody::Running => Some(CopyState::Running),
         Custody::Held => Some(CopyState::Held(reason())),
         Custody::Dead => Some(CopyState::Failed(reason())),

@@ -2,7 +2,7 @@
 
 use decant_api::agent::Report;
 use decant_api::overview::MigrationSummary;
-use decant_api::{BrownoutMiss, Figures, Migration, Phase, VmState, word};
+use decant_api::{BrownoutMiss, Migration, Phase, Stats, VmState, word};
 use decant_engine::Move;
 use decant_http::Scrape;
 use prometheus::{Histogram, IntCounter, IntCounterVec, exponential_buckets, histogram_opts, opts};
@@ -11,7 +11,7 @@ use prometheus::{Histogram, IntCounter, IntCounterVec, exponential_buckets, hist
 pub struct Totals {
     host: String,
     /// Migrations whose end is not counted yet, with what has been counted of each.
-    followed: Vec<(Move, Figures)>,
+    followed: Vec<(Move, Stats)>,
     ended: IntCounterVec,
     sent_bytes: IntCounter,
     delta_pages: IntCounter,
@@ -53,8 +53,8 @@ impl Totals {
             brownout_misses.with_label_values(&[word(cause)]);
         }
         let unfinished = |moving: Move| {
-            let Migration { phase, figures, .. } = moving.migration();
-            (!phase.is_over()).then_some((moving, figures))
+            let Migration { phase, stats, .. } = moving.migration();
+            (!phase.is_over()).then_some((moving, stats))
         };
         Self {
             host: host.into(),
@@ -83,7 +83,7 @@ impl Totals {
                 "Times that a migration made no progress for 2 s.",
             ),
             pause: histogram(
-                "decant_agent_pause_seconds",
+                "decant_agent_downtime_seconds",
                 "From pausing a guest until hearing that it runs on its destination.",
                 0.001,
                 14,
@@ -106,14 +106,14 @@ impl Totals {
 
     /// Counts a new migration from its start.
     pub fn follow(&mut self, moving: Move) {
-        self.followed.push((moving, Figures::default()));
+        self.followed.push((moving, Stats::default()));
     }
 
     /// Counts what has happened since the last call.
     pub fn update(&mut self) {
         for (moving, counted) in std::mem::take(&mut self.followed) {
             let migration = moving.migration();
-            let now = &migration.figures;
+            let now = &migration.stats;
             self.sent_bytes.inc_by(now.sent_bytes - counted.sent_bytes);
             self.delta_pages.inc_by(now.delta_pages - counted.delta_pages);
             self.delta_saved_bytes.inc_by(now.delta_saved_bytes - counted.delta_saved_bytes);
@@ -124,25 +124,25 @@ impl Totals {
             if migration.phase.is_over() {
                 self.count_end(migration);
             } else {
-                self.followed.push((moving, migration.figures));
+                self.followed.push((moving, migration.stats));
             }
         }
     }
 
     fn count_end(&self, migration: Migration) {
         let is_source = migration.source == self.host;
-        if let Some(pause_us) = migration.figures.pause_us {
-            self.pause.observe(pause_us as f64 / 1e6);
+        if let Some(downtime_us) = migration.stats.downtime_us {
+            self.pause.observe(downtime_us as f64 / 1e6);
         }
         if let [first, .., last] = migration.timeline[..]
             && is_source
             && migration.phase == Phase::Completed
         {
             self.duration.observe(last.at_us.saturating_sub(first.at_us) as f64 / 1e6);
-            if let Some(brownout_us) = migration.figures.postcopy_us {
+            if let Some(brownout_us) = migration.stats.postcopy_us {
                 self.brownout.observe(brownout_us as f64 / 1e6);
             }
-            if let Some(cause) = migration.figures.brownout_miss {
+            if let Some(cause) = migration.stats.brownout_miss {
                 self.brownout_misses.with_label_values(&[word(cause)]).inc();
             }
         }
@@ -183,16 +183,20 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
     );
     let living = report.vms.iter().filter(|vm| vm.state != VmState::Failed);
     let used_mib: u64 = living.map(|vm| vm.spec.memory_mib).sum();
-    scrape.gauge("decant_agent_used_bytes", "The RAM of the VMs here.", (used_mib << 20) as f64);
+    scrape.gauge(
+        "decant_agent_memory_used_bytes",
+        "The RAM of the VMs here.",
+        (used_mib << 20) as f64,
+    );
     let capacity = report.capacity_mib as f64 * f64::from(1 << 20);
-    scrape.gauge("decant_agent_capacity_bytes", "The limit on that RAM.", capacity);
+    scrape.gauge("decant_agent_memory_capacity_bytes", "The limit on that RAM.", capacity);
 
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
     scrape.count_by_kind("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
-    let each_leaving = |name, help, figure: fn(&Figures) -> Option<f64>| {
+    let each_leaving = |name, help, figure: fn(&Stats) -> Option<f64>| {
         let leaving = under_way().filter(|it| it.source == report.host);
-        let values = leaving.filter_map(|it| Some(([it.vm.clone()], figure(&it.figures)?)));
+        let values = leaving.filter_map(|it| Some(([it.vm.clone()], figure(&it.stats)?)));
         scrape.gauges(name, help, ["vm"], values);
     };
     each_leaving("decant_agent_remaining_bytes", "A leaving VM's RAM still to send.", |it| {

@@ -94,7 +94,7 @@ fn finish_step(host: &mut HostState, entry: &Entry, vm_dir: &VmDir, moving: Opti
         // The attempt was saved, but the engine never heard of it.
         (CopyState::Incoming, None, _) => host.discard(name),
         (CopyState::Leaving, None, Some(_)) => host.observe(name, CopyState::Running),
-        (CopyState::Arriving, None, Some(guest)) => {
+        (CopyState::Postcopy, None, Some(guest)) => {
             guest.vmm.kill();
             host.observe(name, CopyState::Failed(RECORD_LOST.into()));
         }

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Release, Report,
-    Stamp,
+    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve,
+    Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
 use decant_engine::Move;
@@ -35,10 +35,10 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::REPORT, report)
         .on(route::WATCH, watch)
         .on(route::DELTAS, deltas)
-        .on(route::STAMP, stamp)
+        .on(route::WATERMARK, watermark)
         .on(route::START_VM, start)
-        .on(route::STOP_VM, stop)
-        .on(route::RELEASE_VM, release)
+        .on(route::DESTROY_VM, stop)
+        .on(route::RESOLVE_VM, release)
         .on(route::CONSOLE, console)
         .on(route::INCOMING, incoming)
         .on(route::OUTGOING, outgoing)
@@ -132,10 +132,10 @@ async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
     }))
 }
 
-async fn stamp(ReadAccess(agent): ReadAccess) -> Json<Stamp> {
-    let stamp = agent.gate.stamp();
+async fn watermark(ReadAccess(agent): ReadAccess) -> Json<Watermark> {
+    let watermark = agent.gate.watermark();
     agent.changes.send_replace(());
-    Json(stamp)
+    Json(watermark)
 }
 
 fn reports(agent: Arc<Agent>) -> impl Stream<Item = Report> {
@@ -172,7 +172,7 @@ async fn stop(access: CommandAccess, Path(name): Path<String>) -> Result<(), Err
 async fn release(
     access: CommandAccess,
     Path(name): Path<String>,
-    Json(release): Json<Release>,
+    Json(release): Json<Resolve>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.release(&name, release)).await.map(drop)
 }

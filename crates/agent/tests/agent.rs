@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, Outgoing, Report};
-use decant_api::{Goals, MigrationId, Phase, ProblemKind, Vm, VmSpec, VmState};
+use decant_api::{MigrationId, Parameters, Phase, ProblemKind, Vm, VmSpec, VmState};
 use decant_http::Error;
 use decant_trust::Principal;
 use support::{Host, until};
@@ -35,7 +35,7 @@ fn plan(id: u64, vm: &Vm, from: &Host, to: &Host) -> Outgoing {
         epoch: vm.epoch + 1,
         source: from.name.into(),
         destination: to.name.into(),
-        goals: Goals { streams: 2, ..Goals::default() },
+        parameters: Parameters { streams: 2, ..Parameters::default() },
     };
     Outgoing { attempt, address: to.streams() }
 }
@@ -91,7 +91,7 @@ async fn a_vm_moves_and_every_command_can_be_repeated() {
     let stale = Attempt { epoch: vm.epoch, ..plan(2, &vm, &b, &a).attempt };
     assert_eq!(refusal(a.api.incoming(&stale).await), ProblemKind::Conflict);
     for _ in 0..2 {
-        b.api.stop_vm("vm").await.unwrap();
+        b.api.destroy_vm("vm").await.unwrap();
     }
     b.until_bare().await;
 }
@@ -106,11 +106,11 @@ async fn only_what_fits_and_is_allowed_is_admitted() {
     assert_eq!(refusal(host.api.start_vm(&shell).await), ProblemKind::Invalid);
 
     let operator = host.api_as(&Principal::Operator("o".into()));
-    assert_eq!(refusal(operator.stop_vm("sparse").await), ProblemKind::Forbidden);
+    assert_eq!(refusal(operator.destroy_vm("sparse").await), ProblemKind::Forbidden);
     assert_eq!(states(&operator.report().await.unwrap()), [VmState::Running]);
 
     ram(&host).write_all_at(&vec![1; 40 << 20], 0).unwrap();
-    host.api.stop_vm("sparse").await.unwrap();
+    host.api.destroy_vm("sparse").await.unwrap();
     host.api.start_vm(&spec("more", 70)).await.unwrap();
 }
 
@@ -200,7 +200,7 @@ async fn a_restart_keeps_running_vms_and_clears_away_half_made_ones() {
     let vmms = until(async || Some(host.vmms()).filter(|vmms| vmms.len() == 2)).await;
 
     let after = host.restart().await;
-    assert_eq!((after.boot, after.vms), (before.boot, before.vms));
+    assert_eq!((after.boot_id, after.vms), (before.boot_id, before.vms));
     until(async || (host.files("state/vms").len() == 1).then_some(())).await;
     assert_eq!(vmms.iter().filter(|vmm| vmm.is_alive()).count(), 1);
     assert_eq!(host.files("memory").len(), 1);
@@ -219,7 +219,7 @@ async fn a_host_passes_for_empty_only_if_it_is() {
     assert!(String::from_utf8_lossy(&refusal.unwrap().stdout).contains("Unrecorded"));
 
     let after = host.restart().await;
-    assert!(after.vms.is_empty() && after.boot != before.boot);
+    assert!(after.vms.is_empty() && after.boot_id != before.boot_id);
     host.until_bare().await;
 }
 

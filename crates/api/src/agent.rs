@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use crate::delta::Delta;
-use crate::{Figures, Goals, Migration, MigrationId, Phase, Vm, VmSpec};
+use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
 
 /// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
 pub const MAX_CLOCK_SKEW_MS: u64 = 1 << 44;
@@ -39,9 +39,11 @@ pub struct Report {
     /// The host's name.
     pub host: String,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
-    pub boot: String,
+    #[serde(alias = "boot")]
+    pub boot_id: String,
     /// Taken before anything else in the report was read.
-    pub stamp: Stamp,
+    #[serde(alias = "stamp")]
+    pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// The port, at the API's address, on which it takes migration streams.
@@ -50,8 +52,8 @@ pub struct Report {
     pub features: Vec<String>,
     /// Which goals it knows. It refuses any other. The first release is 0; 1 adds `max_brownout_ms`
     /// and `max_throttle_percent`.
-    #[serde(default)]
-    pub goals_version: u8,
+    #[serde(default, alias = "goals_version")]
+    pub parameters_version: u8,
     /// The VMMs that it can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that it remembers, of any VM. An attempt above that is never stale here.
@@ -77,14 +79,14 @@ pub struct MemoryStats {
 
 /// Places a report among the host's other reports and its commands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Stamp {
+pub struct Watermark {
     /// The host's monotonic clock. The report shows all that happened before.
     pub clock_us: u64,
-    /// The highest [`Fence::term`] that the agent has seen.
+    /// The highest [`FencingToken::term`] that the agent has seen.
     pub term: u64,
-    /// The highest [`Fence::saves`] that it has seen in that term.
-    #[serde(default)]
-    pub saves: u64,
+    /// The highest [`FencingToken::store_revision`] that it has seen in that term.
+    #[serde(default, alias = "saves")]
+    pub store_revision: u64,
     /// Commands being carried out, whose effects the report may not show yet.
     pub busy: usize,
 }
@@ -95,16 +97,17 @@ pub struct Stamp {
 /// started has seen none, so a fence also expires, by the agent's own clock, before the leader's
 /// lease does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Fence {
+pub struct FencingToken {
     /// Raised by each new leader.
     pub term: u64,
     /// How often the leader has saved to its store in this term. A store that shows fewer was put
     /// back.
-    #[serde(default)]
-    pub saves: u64,
+    #[serde(default, alias = "saves")]
+    pub store_revision: u64,
     /// The host's [`Report::boot`].
-    pub boot: String,
-    /// The last [`Stamp::clock_us`] at which the command may be accepted.
+    #[serde(alias = "boot")]
+    pub boot_id: String,
+    /// The last [`Watermark::clock_us`] at which the command may be accepted.
     pub until_us: u64,
 }
 
@@ -124,27 +127,28 @@ pub struct Attempt {
     /// The host that it goes to.
     pub destination: String,
     /// What is asked of it.
-    pub goals: Goals,
+    #[serde(alias = "goals")]
+    pub parameters: Parameters,
 }
 
 impl Attempt {
     /// Its story before anything has happened.
-    pub fn unstarted(&self, figures: Figures) -> Migration {
+    pub fn unstarted(&self, stats: Stats) -> Migration {
         Migration {
             id: self.id,
             vm: self.vm.name.clone(),
             epoch: self.epoch,
             source: self.source.clone(),
             destination: self.destination.clone(),
-            goals: self.goals,
+            parameters: self.parameters,
             phase: Phase::Setup,
             failure: None,
-            hindrance: None,
+            resume_error: None,
             stalled_s: None,
             stall_cause: None,
             timeline: Vec::new(),
-            figures,
-            streams: Vec::new(),
+            stats,
+            stream_addresses: Vec::new(),
             channels: Default::default(),
         }
     }
@@ -162,7 +166,7 @@ pub struct Outgoing {
 
 /// Settles a `held` copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Release {
+pub struct Resolve {
     /// The epoch of the copy meant, so that a late request cannot touch another.
     pub epoch: u64,
     /// True runs it again: the caller vouches that it never ran elsewhere. False discards it.

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Goals, VmSpec};
+use crate::{Parameters, VmSpec};
 
 /// A host, as the controller sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -22,7 +22,8 @@ pub struct Host {
     /// Whether its agent answers.
     pub reachable: bool,
     /// If not, why not.
-    pub silence: Option<String>,
+    #[serde(alias = "silence")]
+    pub unreachable_reason: Option<String>,
     /// Whether it is closed to further VMs.
     pub cordoned: bool,
     /// The limit on the sum of its VMs' memory.
@@ -44,7 +45,8 @@ pub enum Drain {
     /// Nothing is moving and nothing can. The drain goes on by itself when that changes.
     Blocked {
         /// Each VM that is left, and why.
-        obstacles: Vec<Obstacle>,
+        #[serde(alias = "obstacles")]
+        blockers: Vec<Blocker>,
     },
     /// No VM runs here or needs a page from here. The host may be rebooted.
     Drained,
@@ -64,7 +66,8 @@ pub struct DrainPlan {
     /// The moves still to start, those that only make room on other hosts included.
     pub moves: Vec<ProposedMove>,
     /// What would be left.
-    pub obstacles: Vec<Obstacle>,
+    #[serde(alias = "obstacles")]
+    pub blockers: Vec<Blocker>,
 }
 
 /// A move that a dry run would have made.
@@ -82,7 +85,7 @@ pub struct ProposedMove {
 
 /// Why a VM cannot leave.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Obstacle {
+pub struct Blocker {
     /// The VM; none if the trouble is with the host itself.
     pub vm: Option<String>,
     /// The cause and the remedy.
@@ -114,12 +117,13 @@ pub struct MigrateVm {
     /// Where; the controller chooses if this is left out.
     pub destination: Option<String>,
     /// Replaces the VM's own goals.
-    pub goals: Option<Goals>,
+    #[serde(alias = "goals")]
+    pub parameters: Option<Parameters>,
 }
 
 /// Settles a VM's `held` copy, when the controller cannot tell what became of its last move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ReleaseVm {
+pub struct ResolveVm {
     /// True runs it again: the operator vouches that it never ran elsewhere. False discards it.
     pub resume: bool,
 }

@@ -25,7 +25,7 @@ impl Delta {
         let (migrations, migrations_gone) = compare(&old.migrations, &new.migrations, |it| &it.id);
         let report = Report {
             host: new.host.clone(),
-            boot: new.boot.clone(),
+            boot_id: new.boot_id.clone(),
             features: new.features.clone(),
             vmms: new.vmms.clone(),
             vms,

@@ -21,7 +21,6 @@ pub struct Event {
 /// What can happen. A state that lasts less than a tenth of a second may go untold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "event", rename_all = "kebab-case")]
-#[schema(as = News)]
 pub enum EventKind {
     /// This controller took the lead. It goes on to tell of all that is not at rest.
     Leading {

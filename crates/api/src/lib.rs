@@ -10,13 +10,15 @@ pub mod overview;
 mod problem;
 mod revocation;
 pub mod rollout;
+pub mod stored;
+pub mod v1;
 mod vm;
 
 pub use bandwidth::Bandwidth;
 pub use migration::{
-    BrownoutMiss, Channels, Failure, FailureKind, Fate, Latency, Round, StallCause,
+    BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome,
 };
-pub use migration::{Figures, Goals, Mark, Migration, MigrationId, Milestone, Phase, Postcopy};
+pub use migration::{Mark, Migration, MigrationId, Milestone, Parameters, Phase, Postcopy, Stats};
 pub use problem::{Problem, ProblemKind};
 pub use revocation::RevocationList;
 pub use vm::{Console, Vm, VmSpec, VmState};

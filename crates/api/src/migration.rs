@@ -49,12 +49,13 @@ pub enum Postcopy {
 /// What an operator wants of a migration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
-pub struct Goals {
+pub struct Parameters {
     /// Whether postcopy is allowed.
     pub postcopy: Postcopy,
     /// With postcopy forbidden, the pause starts only once what is left fits in this. In any mode, a
     /// paused guest waits this long for a silent destination, but from 1 to 10 s.
-    pub max_pause_ms: u64,
+    #[serde(alias = "max_pause_ms")]
+    pub max_downtime_ms: u64,
     /// With postcopy forbidden, the most of its time for which a guest that outruns the link may be
     /// stopped, in slices of a few milliseconds. From 0, which is never, to the default of 99.
     /// The default is left out, since the first release refuses goals that it does not know.
@@ -67,7 +68,8 @@ pub struct Goals {
     #[serde(skip_serializing_if = "is_default_brownout")]
     pub max_brownout_ms: u64,
     /// How long a host waits for a silent peer after the commit. `null` is for ever.
-    pub grace_ms: Option<u64>,
+    #[serde(alias = "grace_ms")]
+    pub postcopy_timeout_ms: Option<u64>,
     /// Bulk streams, from 1 to 64.
     pub streams: u8,
     /// A cap on the bytes a second that it puts on the wire. It is lifted at the pause.
@@ -75,22 +77,22 @@ pub struct Goals {
     pub bandwidth: Option<u64>,
 }
 
-impl Default for Goals {
+impl Default for Parameters {
     fn default() -> Self {
         Self {
             postcopy: Postcopy::Auto,
-            max_pause_ms: 50,
+            max_downtime_ms: 50,
             max_throttle_percent: Self::MAX_THROTTLE_PERCENT,
             max_brownout_ms: 100,
-            grace_ms: Some(30_000),
+            postcopy_timeout_ms: Some(30_000),
             streams: 16,
             bandwidth: None,
         }
     }
 }
 
-impl Goals {
-    /// Rises with each release that adds a goal. See [`crate::agent::Report::goals_version`].
+impl Parameters {
+    /// Rises with each release that adds a goal. See [`crate::agent::Report::parameters_version`].
     pub const VERSION: u8 = 1;
 
     /// A guest always gets some time to run.
@@ -108,17 +110,17 @@ impl Goals {
 
 fn throttle_percent<'de, D: Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
     match u8::deserialize(from)? {
-        percent @ ..=Goals::MAX_THROTTLE_PERCENT => Ok(percent),
+        percent @ ..=Parameters::MAX_THROTTLE_PERCENT => Ok(percent),
         _ => Err(de::Error::custom("`max_throttle_percent` is from 0 to 99")),
     }
 }
 
-fn is_default_throttle(max_throttle_percent: &u8) -> bool {
-    *max_throttle_percent == Goals::default().max_throttle_percent
+pub(crate) fn is_default_throttle(max_throttle_percent: &u8) -> bool {
+    *max_throttle_percent == Parameters::default().max_throttle_percent
 }
 
-fn is_default_brownout(max_brownout_ms: &u64) -> bool {
-    *max_brownout_ms == Goals::default().max_brownout_ms
+pub(crate) fn is_default_brownout(max_brownout_ms: &u64) -> bool {
+    *max_brownout_ms == Parameters::default().max_brownout_ms
 }
 
 /// One attempt, as one of its two agents sees it, or as the controller does from both.
@@ -135,15 +137,16 @@ pub struct Migration {
     /// The host that it goes to.
     pub destination: String,
     /// What was asked of it.
-    pub goals: Goals,
+    #[serde(alias = "goals")]
+    pub parameters: Parameters,
     /// How far it has come.
     pub phase: Phase,
     /// Why it is `failed` or `cancelled`.
     pub failure: Option<Failure>,
     /// What keeps its guest paused, and is being tried again: a disk that another program has
     /// locked, say.
-    #[serde(default)]
-    pub hindrance: Option<String>,
+    #[serde(default, alias = "hindrance")]
+    pub resume_error: Option<String>,
     /// For how many seconds it has made no progress, once that is 2 or more.
     #[serde(default)]
     pub stalled_s: Option<u64>,
@@ -153,10 +156,12 @@ pub struct Migration {
     /// What happened when, in order, by the reporting host's clock.
     pub timeline: Vec<Mark>,
     /// What it measured.
-    pub figures: Figures,
+    #[serde(alias = "figures")]
+    pub stats: Stats,
     /// The source's end of every bulk stream that it opened, in order of connection.
     #[schema(value_type = Vec<String>)]
-    pub streams: Vec<SocketAddr>,
+    #[serde(alias = "streams")]
+    pub stream_addresses: Vec<SocketAddr>,
     /// The source's end of its latest control and urgent connections.
     #[serde(default)]
     pub channels: Channels,
@@ -230,7 +235,8 @@ pub struct Failure {
     /// The cause, for programs.
     pub kind: FailureKind,
     /// What became of the VM, as far as the reporting host can vouch.
-    pub fate: Fate,
+    #[serde(alias = "fate")]
+    pub vm_outcome: VmOutcome,
     /// The cause, for people.
     pub message: String,
 }
@@ -256,7 +262,7 @@ pub enum FailureKind {
 /// What became of a VM whose migration did not complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum Fate {
+pub enum VmOutcome {
     /// It never ran on the destination and never will. The source's copy is the VM.
     Stayed,
     /// This host cannot tell whether it ran on the destination. The only fate that is not final.
@@ -296,7 +302,7 @@ pub enum Milestone {
 
 /// What a migration measured. Each host fills in what it knows and leaves the rest zero.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Figures {
+pub struct Stats {
     /// The size of the guest's RAM.
     pub total_bytes: u64,
     /// Bytes of frames sent.
@@ -336,20 +342,18 @@ pub struct Figures {
     pub longest_disk_wait_us: u64,
     /// Each round of precopy.
     pub rounds: Vec<Round>,
-    /// Always 0. It is sent only because the first release cannot read figures without it.
-    #[serde(default, rename = "fences")]
-    #[schema(deprecated)]
-    pub retired_fences: u64,
     /// Bulk streams that were lost or stalled, and replaced.
     pub streams_replaced: u64,
     /// How many times it made no progress for 2 s.
     #[serde(default)]
     pub stalls: u64,
     /// Why precopy ended.
-    pub switchover: Option<String>,
+    #[serde(alias = "switchover")]
+    pub switchover_reason: Option<String>,
     /// The downtime: from the pause until the source heard that the guest runs. If the source did not
     /// measure it, the controller works it out from both timelines.
-    pub pause_us: Option<u64>,
+    #[serde(alias = "pause_us")]
+    pub downtime_us: Option<u64>,
     /// The brownout that a switchover would bring, as last forecast.
     #[serde(default)]
     pub brownout_forecast_us: Option<u64>,
@@ -417,10 +421,10 @@ mod tests {
     fn a_limit_on_throttling_is_below_100_and_never_reaches_the_first_release() {
         let read =
             |percent| serde_json::from_str(&format!(r#"{{"max_throttle_percent": {percent}}}"#));
-        let goals: Goals = read(50).unwrap();
+        let parameters: Parameters = read(50).unwrap();
         assert!(read(100).is_err_and(|error| error.to_string().contains("0 to 99")));
-        let is_sent = |goals| serde_json::to_string(&goals).unwrap().contains("throttle");
-        assert!(is_sent(goals.known_to(Goals::VERSION)));
-        assert!(!is_sent(goals.known_to(0)) && !is_sent(Goals::default()));
+        let is_sent = |parameters| serde_json::to_string(&parameters).unwrap().contains("throttle");
+        assert!(is_sent(parameters.known_to(Parameters::VERSION)));
+        assert!(!is_sent(parameters.known_to(0)) && !is_sent(Parameters::default()));
     }
 }

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::controller::Obstacle;
+use crate::controller::Blocker;
 use crate::rollout::Rollout;
-use crate::{Failure, Fate, Migration, MigrationId, Phase, VmState};
+use crate::{Failure, Migration, MigrationId, Phase, VmOutcome, VmState};
 
 /// The whole fleet at one moment, small enough to ask for every second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -15,7 +15,8 @@ pub struct Overview {
     /// Every host, by name.
     pub hosts: Vec<HostSummary>,
     /// The VMs that are `held` or `failed`.
-    pub troubled_vms: Vec<VmSummary>,
+    #[serde(alias = "troubled_vms")]
+    pub unhealthy_vms: Vec<VmSummary>,
     /// Those under way, and the latest that this controller saw start. Newest first.
     pub migrations: Vec<MigrationSummary>,
     /// The latest rollout.
@@ -32,7 +33,8 @@ pub struct HostSummary {
     /// How it stands.
     pub condition: Condition,
     /// Why it is `blocked`, `failed` or `unreachable`.
-    pub obstacles: Vec<Obstacle>,
+    #[serde(alias = "obstacles")]
+    pub blockers: Vec<Blocker>,
     /// How many VMs it holds a copy of.
     pub vms: usize,
     /// What its VMs take, and those on their way to it.
@@ -73,7 +75,7 @@ impl Condition {
     };
 
     /// Whether an operator should look at it.
-    pub fn is_trouble(self) -> bool {
+    pub fn is_unhealthy(self) -> bool {
         matches!(self, Self::Blocked | Self::Failed | Self::Unreachable)
     }
 }
@@ -117,21 +119,21 @@ impl MigrationSummary {
     /// How it ended, if it has. A failure is named for what became of the VM.
     pub fn outcome(&self) -> Option<&'static str> {
         let [completed, cancelled, stayed, in_doubt, lost] = Self::OUTCOMES;
-        match (self.phase, self.failure.as_ref().map(|failure| failure.fate)) {
+        match (self.phase, self.failure.as_ref().map(|failure| failure.vm_outcome)) {
             (Phase::Completed, _) => Some(completed),
             (_, None) => None,
-            (Phase::Cancelled, Some(Fate::Stayed)) => Some(cancelled),
-            (_, Some(Fate::Stayed)) => Some(stayed),
-            (_, Some(Fate::InDoubt)) => Some(in_doubt),
-            (_, Some(Fate::Lost)) => Some(lost),
+            (Phase::Cancelled, Some(VmOutcome::Stayed)) => Some(cancelled),
+            (_, Some(VmOutcome::Stayed)) => Some(stayed),
+            (_, Some(VmOutcome::InDoubt)) => Some(in_doubt),
+            (_, Some(VmOutcome::Lost)) => Some(lost),
         }
     }
 }
 
 impl From<Migration> for MigrationSummary {
     fn from(whole: Migration) -> Self {
-        let Migration { id, vm, source, destination, phase, failure, figures, .. } = whole;
-        let total_bytes = figures.total_bytes;
+        let Migration { id, vm, source, destination, phase, failure, stats, .. } = whole;
+        let total_bytes = stats.total_bytes;
         Self { migration: id, vm, source, destination, phase, failure, total_bytes }
     }
 }

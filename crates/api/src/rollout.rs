@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::controller::Obstacle;
+use crate::controller::Blocker;
 
 /// Starts a rollout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,9 +24,11 @@ pub struct StartRollout {
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// Hosts out at once. With `null`, as many as spare capacity allows.
-    pub max_out: Option<usize>,
+    #[serde(alias = "max_out")]
+    pub max_unavailable: Option<usize>,
     /// Hosts of one rack out at once.
-    pub max_out_per_rack: Option<usize>,
+    #[serde(alias = "max_out_per_rack")]
+    pub max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any
     /// drain.
     pub moves_per_host: Option<usize>,
@@ -47,8 +49,8 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            max_out: None,
-            max_out_per_rack: None,
+            max_unavailable: None,
+            max_unavailable_per_rack: None,
             moves_per_host: None,
             max_failures: None,
             patch_timeout_ms: 30 * 60_000,
@@ -114,7 +116,8 @@ pub enum Stage {
     /// It is in service, unpatched.
     Waiting {
         /// What holds it back. Mere lack of room is listed only when the whole rollout is blocked.
-        obstacles: Vec<Obstacle>,
+        #[serde(alias = "obstacles")]
+        blockers: Vec<Blocker>,
     },
     /// It is cordoned, and its VMs are leaving.
     Draining,
@@ -149,9 +152,11 @@ pub struct Forecast {
     /// From the start until the last host that can be patched is back.
     pub duration_ms: u64,
     /// The most hosts out at once.
-    pub most_out: usize,
+    #[serde(alias = "most_out")]
+    pub peak_unavailable: usize,
     /// The hosts, in the order of their turns.
-    pub turns: Vec<Turn>,
+    #[serde(alias = "turns")]
+    pub patches: Vec<PlannedPatch>,
     /// The moves, in the order of their starts.
     pub moves: Vec<PlannedMove>,
     /// Hosts that could not be emptied.
@@ -160,7 +165,7 @@ pub struct Forecast {
 
 /// One host's turn. Times count from the rollout's start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Turn {
+pub struct PlannedPatch {
     /// The host.
     pub host: String,
     /// When it is handed over for patching.

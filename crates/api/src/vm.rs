@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Goals;
+use crate::Parameters;
 
 /// All that a host needs to launch a VM. It travels with the VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -16,21 +16,28 @@ pub struct VmSpec {
     /// One of the VMMs that hosts name in their configuration.
     pub vmm: String,
     /// VMs of one anti-affinity group are never placed on the same host.
-    #[serde(default)]
-    pub group: Option<String>,
+    #[serde(default, alias = "group")]
+    pub anti_affinity_group: Option<String>,
     /// Settings for that VMM.
     #[serde(default)]
     pub settings: serde_json::Value,
     /// How it wants to be moved, unless a request says otherwise.
-    #[serde(default)]
-    pub goals: Goals,
+    #[serde(default, alias = "goals")]
+    pub parameters: Parameters,
 }
 
 impl VmSpec {
     /// With no group or settings, and the default goals.
     pub fn new(name: &str, memory_mib: u64, vmm: &str) -> Self {
-        let (group, settings, goals) = (None, serde_json::Value::Null, Goals::default());
-        Self { name: name.into(), memory_mib, vmm: vmm.into(), group, settings, goals }
+        let (group, settings, parameters) = (None, serde_json::Value::Null, Parameters::default());
+        Self {
+            name: name.into(),
+            memory_mib,
+            vmm: vmm.into(),
+            anti_affinity_group: group,
+            settings,
+            parameters,
+        }
     }
 }
 
@@ -66,7 +73,8 @@ pub enum VmState {
     /// It is being moved here and has not run here yet.
     Incoming,
     /// It runs here, but is still fetching pages or tidying up, so it may not move yet.
-    Arriving,
+    #[serde(alias = "arriving")]
+    Postcopy,
     /// It was handed over and the move then failed. It stays paused until it is released.
     Held,
     /// This copy died. From the controller, it means that the VM is dead. The entry stays until
@@ -81,7 +89,7 @@ impl VmState {
     /// Every state.
     pub const ALL: [Self; 9] = {
         use VmState::*;
-        [Starting, Running, Paused, Leaving, Incoming, Arriving, Held, Failed, Unknown]
+        [Starting, Running, Paused, Leaving, Incoming, Postcopy, Held, Failed, Unknown]
     };
 }
 

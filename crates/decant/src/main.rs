@@ -47,7 +47,7 @@ enum Command {
     /// Add, cordon and drain hosts
     #[command(subcommand)]
     Host(host::Command),
-    /// Start, move and stop VMs
+    /// Start, move and destroy VMs
     #[command(subcommand)]
     Vm(vm::Command),
     /// Follow and steer migrations

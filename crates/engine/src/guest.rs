@@ -29,10 +29,10 @@ impl Guest {
         loop {
             match self.vmm.resume() {
                 Err(error @ decant_vmm::Error::Failed { .. }) => {
-                    this.set_hindrance(Some(error.to_string()))
+                    this.set_resume_error(Some(error.to_string()))
                 }
                 outcome => {
-                    this.set_hindrance(None);
+                    this.set_resume_error(None);
                     return Ok(outcome?);
                 }
             }

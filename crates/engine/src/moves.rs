@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use decant_api::agent::Attempt;
 use decant_api::{
-    Failure, FailureKind, Fate, Figures, Mark, Migration, MigrationId, Milestone, Phase, StallCause,
+    Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, StallCause, Stats,
+    VmOutcome,
 };
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
@@ -150,7 +151,7 @@ impl Move {
     }
 
     pub(crate) fn pages(&self) -> u32 {
-        let bytes = self.0.state.lock().record.migration.figures.total_bytes;
+        let bytes = self.0.state.lock().record.migration.stats.total_bytes;
         (bytes / decant_protocol::PAGE_BYTES as u64) as u32
     }
 
@@ -194,26 +195,26 @@ impl Move {
         (state.step, reason)
     }
 
-    pub(crate) fn figures<T>(&self, update: impl FnOnce(&mut Figures) -> T) -> T {
-        update(&mut self.0.state.lock().record.migration.figures)
+    pub(crate) fn stats<T>(&self, update: impl FnOnce(&mut Stats) -> T) -> T {
+        update(&mut self.0.state.lock().record.migration.stats)
     }
 
     /// Counts a frame. The figures of a migration that has ended are final.
     pub(crate) fn count_sent(&self, bytes: usize) {
-        let Migration { phase, figures, .. } = &mut self.0.state.lock().record.migration;
+        let Migration { phase, stats, .. } = &mut self.0.state.lock().record.migration;
         if !phase.is_over() {
-            figures.sent_bytes += bytes as u64;
+            stats.sent_bytes += bytes as u64;
         }
     }
 
     /// Counts the pages of a frame that were not sent whole.
     pub(crate) fn count_pages(&self, body: &Builder) {
         let saved_bytes: usize = body.deltas().iter().map(Delta::saved_bytes).sum();
-        let Migration { phase, figures, .. } = &mut self.0.state.lock().record.migration;
+        let Migration { phase, stats, .. } = &mut self.0.state.lock().record.migration;
         if !phase.is_over() {
-            figures.zero_pages += u64::from(body.zero_pages());
-            figures.delta_pages += body.deltas().len() as u64;
-            figures.delta_saved_bytes += saved_bytes as u64;
+            stats.zero_pages += u64::from(body.zero_pages());
+            stats.delta_pages += body.deltas().len() as u64;
+            stats.delta_saved_bytes += saved_bytes as u64;
         }
     }
 
@@ -224,7 +225,7 @@ impl Move {
             Lane::Control => self.change(|it| it.record.migration.channels.control = Some(local)),
             Lane::Urgent => self.change(|it| it.record.migration.channels.urgent = Some(local)),
             Lane::Bulk(_) => {
-                let streams = &mut self.0.state.lock().record.migration.streams;
+                let streams = &mut self.0.state.lock().record.migration.stream_addresses;
                 streams.extend((streams.len() < MOST_LISTED).then_some(local));
             }
         }
@@ -241,10 +242,10 @@ impl Move {
         }
     }
 
-    pub(crate) fn set_hindrance(&self, hindrance: Option<String>) {
-        if self.0.state.lock().record.migration.hindrance != hindrance {
-            hindrance.iter().for_each(|cause| tracing::warn!(cause, "trying again"));
-            self.change(|state| state.record.migration.hindrance = hindrance);
+    pub(crate) fn set_resume_error(&self, resume_error: Option<String>) {
+        if self.0.state.lock().record.migration.resume_error != resume_error {
+            resume_error.iter().for_each(|cause| tracing::warn!(cause, "trying again"));
+            self.change(|state| state.record.migration.resume_error = resume_error);
         }
     }
 
@@ -268,7 +269,7 @@ impl Move {
                         cause = cause.map(decant_api::word),
                         "the migration has stalled"
                     );
-                    migration.figures.stalls += 1;
+                    migration.stats.stalls += 1;
                 }
             });
         }
@@ -280,7 +281,7 @@ impl Move {
     }
 
     /// Ends the story, unless an earlier agent has. `None` is success.
-    pub(crate) fn end(&self, failure: Option<(Fate, &Error)>, custody: Custody) {
+    pub(crate) fn end(&self, failure: Option<(VmOutcome, &Error)>, custody: Custody) {
         self.0.files.seal();
         self.change(|state| {
             state.custody = custody;
@@ -291,24 +292,32 @@ impl Move {
             (migration.stalled_s, migration.stall_cause) = (None, None);
             migration.phase = match failure {
                 None => Phase::Completed,
-                Some((Fate::Stayed, error)) if error.kind() == FailureKind::Cancelled => {
+                Some((VmOutcome::Stayed, error)) if error.kind() == FailureKind::Cancelled => {
                     Phase::Cancelled
                 }
                 Some(_) => Phase::Failed,
             };
-            migration.failure = failure.map(|(fate, error)| Failure {
+            migration.failure = failure.map(|(vm_outcome, error)| Failure {
                 kind: error.kind(),
-                fate,
+                vm_outcome,
                 message: error.to_string(),
             });
             mark(migration, Milestone::Ended);
             match failure {
                 None => {
-                    migration.figures.remaining_bytes = 0;
-                    let Figures { pause_us, postcopy_us, ref switchover, .. } = migration.figures;
-                    tracing::info!(pause_us, postcopy_us, switchover, "the migration completed");
+                    migration.stats.remaining_bytes = 0;
+                    let Stats { downtime_us, postcopy_us, ref switchover_reason, .. } =
+                        migration.stats;
+                    tracing::info!(
+                        downtime_us,
+                        postcopy_us,
+                        switchover_reason,
+                        "the migration completed"
+                    );
                 }
-                Some((fate, error)) => tracing::warn!(?fate, %error, "the migration failed"),
+                Some((vm_outcome, error)) => {
+                    tracing::warn!(?vm_outcome, %error, "the migration failed")
+                }
             }
         });
     }

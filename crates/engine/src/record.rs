@@ -12,7 +12,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_api::agent::Attempt;
-use decant_api::{Figures, Migration};
+use decant_api::{Migration, Stats};
 use decant_protocol::handover::{destination, source};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,11 +44,13 @@ impl Step {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "decant_api::stored")]
     pub attempt: Attempt,
     /// Where the destination takes streams, if this host is the source.
     pub address: Option<SocketAddr>,
     /// The copy's RAM file, which is there for as long as the attempt goes on.
     pub ram: Option<PathBuf>,
+    #[serde(with = "decant_api::stored")]
     pub migration: Migration,
     /// Whether the source has said that it knows the outcome.
     pub acknowledged: bool,
@@ -56,8 +58,8 @@ pub struct Record {
 
 impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
-        let figures = Figures { total_bytes, remaining_bytes: total_bytes, ..Figures::default() };
-        let migration = attempt.unstarted(figures);
+        let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
+        let migration = attempt.unstarted(stats);
         Self { attempt, address, ram: None, migration, acknowledged: false }
     }
 }
@@ -132,4 +134,49 @@ pub fn load_all(directory: &Path) -> io::Result<Vec<(Record, Step, Files)>> {
 /// Only for the agent's eyes, since the story holds the ticket.
 fn private(path: &Path, truncate: bool) -> io::Result<File> {
     File::options().write(true).create(true).truncate(truncate).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_api::{Phase, VmOutcome};
+    use serde_json::Value;
+
+    use super::*;
+
+    const FROM_C4D8218: &str = r#"{
+        "attempt": {
+            "id": "961b9ada98194efe", "ticket": "879ccff8aa63afbe5555a9a9607a4903",
+            "vm": {"name": "web", "memory_mib": 128, "vmm": "lab", "group": "front", "settings": null,
+                   "goals": {"postcopy": "auto", "max_pause_ms": 50, "grace_ms": null, "streams": 16}},
+            "epoch": 1799116213220, "source": "a", "destination": "b",
+            "goals": {"postcopy": "force", "max_pause_ms": 70, "grace_ms": 9000, "streams": 8}},
+        "address": "192.0.2.2:7402", "ram": "/run/decant/memory/5f2c93ac5cc2915f.ram",
+        "migration": {
+            "id": "961b9ada98194efe", "vm": "web", "epoch": 1799116213220, "source": "a", "destination": "b",
+            "goals": {"postcopy": "force", "max_pause_ms": 70, "grace_ms": 9000, "streams": 8},
+            "phase": "failed", "failure": {"kind": "peer-lost", "fate": "in-doubt", "message": "silent"},
+            "hindrance": "a disk is locked", "timeline": [{"milestone": "started", "at_us": 1799116214500814}],
+            "figures": {
+                "total_bytes": 134217728, "sent_bytes": 1, "remaining_bytes": 2, "zero_pages": 3,
+                "transfer_rate": 4, "dirty_rate": 5, "rounds": [{"pages": 6, "duration_us": 7}], "fences": 0,
+                "streams_replaced": 8, "switchover": "forced", "pause_us": 3200, "postcopy_us": 454547,
+                "remote_faults": 1657, "fault_latency": {"p50_us": 75, "p99_us": 2847, "max_us": 5055},
+                "stale_pages": 27},
+            "streams": ["192.0.2.1:40000"]},
+        "acknowledged": true
+    }"#;
+
+    #[test]
+    fn a_record_of_the_first_release_loads_and_is_written_back_as_that_release_reads_it() {
+        let record: Record = serde_json::from_str(FROM_C4D8218).unwrap();
+        let Migration { phase, failure, .. } = record.migration.clone();
+        assert_eq!((phase, failure.unwrap().vm_outcome), (Phase::Failed, VmOutcome::InDoubt));
+        assert_eq!(record.attempt.parameters.postcopy_timeout_ms, Some(9000));
+
+        let old: Value = serde_json::from_str(FROM_C4D8218).unwrap();
+        let written = serde_json::to_value(record).unwrap();
+        // That release refuses unknown keys here, and ignores them elsewhere.
+        assert_eq!(written["attempt"], old["attempt"]);
+        assert_json_diff::assert_json_include!(actual: written, expected: old);
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use decant_api::Goals;
+use decant_api::Parameters;
 
 /// How often a driver looks at its clocks, its guest and the requests made of it.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -20,12 +20,12 @@ pub const CONNECTION: Duration = Duration::from_secs(3);
 pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 
 /// The longest silence that an attempt bears. `None` is for ever.
-pub fn limit(goals: &Goals, committed: bool) -> Option<Duration> {
-    let grace = goals.grace_ms.map(Duration::from_millis);
+pub fn limit(parameters: &Parameters, committed: bool) -> Option<Duration> {
+    let postcopy_timeout = parameters.postcopy_timeout_ms.map(Duration::from_millis);
     if committed {
-        grace
+        postcopy_timeout
     } else {
-        Some(grace.unwrap_or(BEFORE_COMMIT).clamp(CONNECTION, BEFORE_COMMIT))
+        Some(postcopy_timeout.unwrap_or(BEFORE_COMMIT).clamp(CONNECTION, BEFORE_COMMIT))
     }
 }
 

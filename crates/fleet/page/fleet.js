@@ -16,7 +16,7 @@ const sum = (hosts, key) => hosts.reduce((total, host) => total + host[key], 0);
 let descriptions = new Map();
 let pointedAt;
 
-export function showFleet({ hosts, troubled_vms }) {
+export function showFleet({ hosts, unhealthy_vms }) {
   hosts.sort((a, b) => naturally(a.rack ?? "", b.rack ?? "") || naturally(a.host, b.host));
   const memory = `${mebibytes(sum(hosts, "used_mib"))} of ${mebibytes(sum(hosts, "capacity_mib"))}`;
   show("totals", `${count(hosts.length, "host")}, ${memory} in use`);
@@ -24,7 +24,7 @@ export function showFleet({ hosts, troubled_vms }) {
   showLegend(hosts);
   showGrid(hosts);
   showHost();
-  showTrouble(hosts, troubled_vms);
+  showTrouble(hosts, unhealthy_vms);
 }
 
 function describe({ host, condition, vms, used_mib, capacity_mib }) {
@@ -62,8 +62,8 @@ function showTrouble(hosts, vms) {
   const rows = [
     ...vms.map((it) => row({}, it.state === "unknown" ? `VM ${it.vm}` : `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? "")),
     ...hosts
-      .filter((it) => it.obstacles.length)
-      .map((it) => row({}, `host ${it.host}`, word(it.condition), make("div", {}, ...it.obstacles.map(why)))),
+      .filter((it) => it.blockers.length)
+      .map((it) => row({}, `host ${it.host}`, word(it.condition), make("div", {}, ...it.blockers.map(why)))),
   ];
   show("trouble", rows.length ? make("table", {}, ...rows) : faint("Nothing."));
 }

@@ -8,7 +8,7 @@ const INTERVAL_MS = 500;
 const PATIENCE_MS = 5000;
 
 async function get(path) {
-  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(`v2/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.message), { kind: body.kind });
   return body;

@@ -11,7 +11,7 @@ const RATE_MS = 250;
 
 const PHASES = { setup: "setup", queued: "queued", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
 const STALLS = { disks: " The guest's disk I/O does not finish.", vmm: " Its VMM does not answer." };
-const FATES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
+const VM_OUTCOMES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
 
 const MISSES = {
   "dirty-rate": "the guest writes faster than the link can send",
@@ -33,37 +33,37 @@ export function showMigrations(migrations, chosen) {
 
 export function showMigration(migration, samples) {
   if (!migration) return show("migration", faint("None to show."));
-  const { id, vm, source, destination, phase, failure, hindrance, stalled_s, stall_cause, figures } = migration;
+  const { id, vm, source, destination, phase, failure, resume_error, stalled_s, stall_cause, stats } = migration;
   const facts = [
-    `${bytes(figures.sent_bytes)} sent`,
-    figures.rounds.length && count(figures.rounds.length, "round"),
-    figures.pause_us && `paused for ${time(figures.pause_us / 1000)}`,
-    figures.remote_faults && `${count(figures.remote_faults, "page")} fetched on demand`,
+    `${bytes(stats.sent_bytes)} sent`,
+    stats.rounds.length && count(stats.rounds.length, "round"),
+    stats.downtime_us && `downtime ${time(stats.downtime_us / 1000)}`,
+    stats.remote_faults && `${count(stats.remote_faults, "page")} fetched on demand`,
   ];
   show(
     "migration",
-    make("p", {}, make("b", {}, vm), `, ${bytes(figures.total_bytes)}, ${source} → ${destination}: `, word(phase)),
-    samples.length > 1 ? plot(samples, figures) : faint("There are too few samples to plot."),
+    make("p", {}, make("b", {}, vm), `, ${bytes(stats.total_bytes)}, ${source} → ${destination}: `, word(phase)),
+    samples.length > 1 ? plot(samples, stats) : faint("There are too few samples to plot."),
     make("p", {}, `${facts.filter(Boolean).join(", ")}.`),
-    figures.switchover ? make("p", {}, `Switched over: ${figures.switchover}.`) : "",
+    stats.switchover_reason ? make("p", {}, `Switched over: ${stats.switchover_reason}.`) : "",
     brownout(migration),
-    hindrance ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${hindrance}.`) : "",
+    resume_error ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${resume_error}.`) : "",
     stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.${STALLS[stall_cause] ?? ""}`) : "",
-    failure ? make("p", {}, word("failed", FATES[failure.fate]), ` Cause: ${failure.message}.`) : "",
-    throttle(figures),
+    failure ? make("p", {}, word("failed", VM_OUTCOMES[failure.vm_outcome]), ` Cause: ${failure.message}.`) : "",
+    throttle(stats),
     faint(`decant migration show ${id}`),
   );
 }
 
-// The API leaves out a goal that is the default.
-function brownout({ phase, goals: { postcopy, max_brownout_ms = 100 }, figures }) {
+// The API leaves out a parameter that is the default.
+function brownout({ phase, parameters: { postcopy, max_brownout_ms = 100 }, stats }) {
   if (postcopy === "never") return "";
   const facts = [
-    figures.postcopy_us && time(figures.postcopy_us / 1000),
-    figures.brownout_forecast_us && `forecast ${time(figures.brownout_forecast_us / 1000)}`,
+    stats.postcopy_us && time(stats.postcopy_us / 1000),
+    stats.brownout_forecast_us && `forecast ${time(stats.brownout_forecast_us / 1000)}`,
     max_brownout_ms ? `goal ${time(max_brownout_ms)}` : "no limit",
   ];
-  const cause = phase === "completed" && MISSES[figures.brownout_miss];
+  const cause = phase === "completed" && MISSES[stats.brownout_miss];
   const miss = cause ? [" ", word("blocked", "Goal missed:"), ` ${cause}.`] : [];
   return make("p", {}, `Brownout: ${facts.filter(Boolean).join(", ")}.`, ...miss);
 }
@@ -72,10 +72,10 @@ function throttle({ throttle_percent: now, peak_throttle_percent: peak }) {
   return peak ? make("p", {}, `Throttled by ${now ? `${now}% now, and ` : ""}${peak}% at most.`) : "";
 }
 
-function plot(samples, figures) {
+function plot(samples, stats) {
   const end = Math.max(1, samples.at(-1).at_ms);
   const x = (ms) => LEFT + ((RIGHT - LEFT) * ms) / end;
-  // Before the first measurement, these figures read 0.
+  // Before the first measurement, these stats read 0.
   const measured = samples.slice(Math.max(0, samples.findIndex((it) => it.remaining_bytes)));
   const remaining = measured.map((it) => [it.at_ms, it.remaining_bytes]);
   const dirty = measured.filter(isPrecopy).map((it) => [it.at_ms, it.dirty_rate]);
@@ -87,7 +87,7 @@ function plot(samples, figures) {
     ...bands(samples, x),
     ...panel(UPPER, x, bytes, [["remaining", "bytes remaining", remaining]]),
     ...panel(LOWER, x, rate, [["transfer", "transfer rate", transferRates(samples)], ["dirty", "dirty rate", dirty]]),
-    ...pause(samples, x, figures),
+    ...pause(samples, x, stats),
     ...[0, 0.25, 0.5, 0.75, 1].map(tick),
   );
 }
@@ -130,13 +130,13 @@ function bands(samples, x) {
 }
 
 // A pause is shorter than the time between samples, so it is a line at the first sample after precopy.
-function pause(samples, x, { pause_us }) {
+function pause(samples, x, { downtime_us }) {
   const after = samples.find((it) => !isPrecopy(it));
-  if (!after || !pause_us) return [];
+  if (!after || !downtime_us) return [];
   const [at, isLeft] = [x(after.at_ms), x(after.at_ms) < WIDTH / 2];
   const place = { x: at + (isLeft ? 4 : -4), y: UPPER[1] + 15, "text-anchor": isLeft ? "start" : "end" };
   return [
     make("line", { class: "handover", x1: at, x2: at, y1: 18, y2: LOWER[1] }),
-    make("text", { class: "handover", ...place }, `pause, ${time(pause_us / 1000)}`),
+    make("text", { class: "handover", ...place }, `downtime, ${time(downtime_us / 1000)}`),
   ];
 }

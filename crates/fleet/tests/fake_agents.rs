@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::EventKind;
-use decant_api::{Figures, Migration, Phase, ProblemKind, Vm, VmSpec, VmState};
+use decant_api::{Migration, Phase, ProblemKind, Stats, Vm, VmSpec, VmState};
 use decant_fleet::controller::Controller;
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
 use futures_util::stream::{repeat, unfold};
@@ -39,8 +39,8 @@ struct Agent {
 impl Agent {
     fn report(&self) -> Report {
         let mut report = self.report.lock();
-        report.stamp.clock_us += 1;
-        report.stamp.term = report.stamp.term.saturating_add(*self.term_step.lock());
+        report.watermark.clock_us += 1;
+        report.watermark.term = report.watermark.term.saturating_add(*self.term_step.lock());
         report.clone()
     }
 
@@ -48,7 +48,7 @@ impl Agent {
         if let Some(cause) = *self.refusal.lock() {
             return Err(ErrorResponse::new(ProblemKind::Internal, cause));
         }
-        let view = attempt.unstarted(Figures::default());
+        let view = attempt.unstarted(Stats::default());
         self.report.lock().migrations.push(view.clone());
         Ok(Json(view))
     }
@@ -72,7 +72,7 @@ impl Agent {
             async || ErrorResponse::new(ProblemKind::NotFound, "this host has no migration");
         let router = Router::new()
             .route("/v1/deltas", get(deltas))
-            .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().stamp)))
+            .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().watermark)))
             .route("/v1/incoming", post(incoming))
             .route("/v1/outgoing", post(outgoing))
             .route("/v1/migrations/{id}/postcopy", post(unknown))
@@ -120,13 +120,15 @@ async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
 }
 
 async fn migrate(api: &ControllerClient) -> Result<Migration, Error> {
-    api.migrate_vm("vm", &MigrateVm { destination: None, goals: None }).await
+    api.migrate_vm("vm", &MigrateVm { destination: None, parameters: None }).await
 }
 
 /// The terms that the controller has led in, once it has stopped listening to `b`.
 async fn terms_once_b_is_unreachable(api: &ControllerClient) -> Vec<u64> {
-    eventually(async || api.host("b").await.ok()?.silence.filter(|it| it.contains("claims term")))
-        .await;
+    eventually(async || {
+        api.host("b").await.ok()?.unreachable_reason.filter(|it| it.contains("claims term"))
+    })
+    .await;
     assert!(api.host("a").await.unwrap().reachable);
     let events = api.events().await.unwrap().into_iter();
     let term = |kind| if let EventKind::Leading { term } = kind { Some(term) } else { None };
@@ -136,7 +138,7 @@ async fn terms_once_b_is_unreachable(api: &ControllerClient) -> Vec<u64> {
 #[tokio::test]
 async fn a_host_cannot_use_up_the_terms() {
     let (api, [_, b], _store) = start().await;
-    b.report.lock().stamp.term = u64::MAX;
+    b.report.lock().watermark.term = u64::MAX;
     assert_eq!(terms_once_b_is_unreachable(&api).await, [1]);
 }
 
@@ -175,7 +177,7 @@ async fn postcopy_during_setup_is_told_that_the_move_has_not_begun() {
 async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
     let (api, [a, b], _store) = start().await;
     let id = migrate(&api).await.unwrap().id;
-    a.report.lock().migrations[0].figures.pause_us = Some(3);
+    a.report.lock().migrations[0].stats.downtime_us = Some(3);
     a.report.lock().migrations[0].phase = Phase::Completed;
     eventually(async || api.migrations().await.ok()?[0].phase.is_over().then_some(())).await;
 
@@ -183,9 +185,9 @@ async fn a_watch_ends_with_the_postcopy_time_though_the_source_reports_first() {
     let late_report = async {
         sleep(TICK * 30).await;
         let view = &mut b.report.lock().migrations[0];
-        (view.phase, view.figures.postcopy_us) = (Phase::Completed, Some(7));
+        (view.phase, view.stats.postcopy_us) = (Phase::Completed, Some(7));
     };
-    assert_eq!(tokio::join!(watch, late_report).0.figures.postcopy_us, Some(7));
+    assert_eq!(tokio::join!(watch, late_report).0.stats.postcopy_us, Some(7));
 }
 
 #[tokio::test]
@@ -200,9 +202,9 @@ async fn a_watch_ends_with_the_downtime_though_the_destination_reports_first() {
     let late_report = async {
         sleep(TICK * 30).await;
         let view = &mut a.report.lock().migrations[0];
-        (view.phase, view.figures.pause_us) = (Phase::Completed, Some(7));
+        (view.phase, view.stats.downtime_us) = (Phase::Completed, Some(7));
     };
-    assert_eq!(tokio::join!(watch, late_report).0.figures.pause_us, Some(7));
+    assert_eq!(tokio::join!(watch, late_report).0.stats.downtime_us, Some(7));
 }
 
 /// The controller shares this test's one thread, so it can do nothing else while it reads reports.
@@ -237,7 +239,7 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
         copy.clone()
     };
     a.report.lock().migrations[0].phase = Phase::PostcopyActive;
-    b.report.lock().vms.push(Vm { host: "b".into(), state: VmState::Arriving, ..leaving });
+    b.report.lock().vms.push(Vm { host: "b".into(), state: VmState::Postcopy, ..leaving });
     b.report.lock().migrations[0].phase = Phase::Completed;
     eventually(async || api.migration(id).await.ok()?.phase.is_over().then_some(())).await;
 

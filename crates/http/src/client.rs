@@ -7,8 +7,8 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{FEATURES_HEADER, Fence, PAUSED_FEATURE, QUEUED_FEATURE};
-use decant_api::{Problem, ProblemKind};
+use decant_api::agent::{FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE};
+use decant_api::{Problem, ProblemKind, v1};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
@@ -19,7 +19,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::connect::Connector;
-use crate::fencing::FENCE_HEADER;
+use crate::fencing::TOKEN_HEADER;
 use crate::{PING_INTERVAL, PING_TIMEOUT};
 
 /// Ends a request to a server that answers pings but not the request.
@@ -63,7 +63,7 @@ impl From<Error> for Problem {
 pub(crate) struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
     connector: Connector,
-    fence: Option<String>,
+    token: Option<String>,
 }
 
 impl Client {
@@ -76,11 +76,11 @@ impl Client {
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
             .build(connector.clone());
-        Self { http, connector, fence: None }
+        Self { http, connector, token: None }
     }
 
-    pub fn fenced(self, fence: &Fence) -> Self {
-        Self { fence: Some(json(fence)), ..self }
+    pub fn fenced(self, token: &FencingToken) -> Self {
+        Self { token: Some(v1::to_string(token)), ..self }
     }
 
     /// In both directions, `()` stands for no body.
@@ -99,14 +99,14 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<Incoming, Error> {
-        let mut body = json(body);
+        let mut body = v1::to_string(body);
         if body == "null" {
             body.clear();
         }
         let features = [PAUSED_FEATURE, QUEUED_FEATURE].join(",");
         let mut request = Request::builder().header(FEATURES_HEADER, features);
-        if let Some(fence) = &self.fence {
-            request = request.header(FENCE_HEADER, fence);
+        if let Some(token) = &self.token {
+            request = request.header(TOKEN_HEADER, token);
         }
         let request = request
             .method(method)
@@ -199,10 +199,6 @@ pub fn innermost(error: &dyn std::error::Error) -> &dyn std::error::Error {
 
 fn shorten(message: &str) -> String {
     message.chars().take(MAX_MESSAGE_CHARS).collect()
-}
-
-fn json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("the API's types can be written as JSON")
 }
 
 /// A stream of states, each newer than the last.

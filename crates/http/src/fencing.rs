@@ -8,24 +8,24 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::ProblemKind;
-use decant_api::agent::{Fence, Stamp};
+use decant_api::agent::{FencingToken, Watermark};
 use decant_trust::Principal;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Caller, ErrorResponse};
 
-pub(crate) const FENCE_HEADER: &str = "decant-fence";
+pub(crate) const TOKEN_HEADER: &str = "decant-fence";
 
-/// Checks the [`Fence`] of each request to an agent, and counts the commands that it let in.
+/// Checks the [`FencingToken`] of each request to an agent, and counts the commands that it let in.
 ///
-/// A command is counted before its fence is checked, and a [`Stamp`] reads the count last. So once
+/// A command is counted before its fence is checked, and a [`Watermark`] reads the count last. So once
 /// a stamp shows a later term or time and nothing busy, an earlier command has either had its
 /// effect or never will.
 #[derive(Debug)]
 pub struct FenceGate {
     boot: String,
-    /// The highest term seen, and the highest store revision (`saves`) in it.
+    /// The highest term seen, and the highest store revision (`store_revision`) in it.
     latest: Mutex<(u64, u64)>,
     busy: AtomicUsize,
 }
@@ -42,21 +42,21 @@ impl FenceGate {
     }
 
     /// The stamp for a report. Take it before reading anything else for that report.
-    pub fn stamp(&self) -> Stamp {
-        let (clock_us, (term, saves)) = (clock_us(), *self.latest.lock());
-        Stamp { clock_us, term, saves, busy: self.busy.load(SeqCst) }
+    pub fn watermark(&self) -> Watermark {
+        let (clock_us, (term, store_revision)) = (clock_us(), *self.latest.lock());
+        Watermark { clock_us, term, store_revision, busy: self.busy.load(SeqCst) }
     }
 
-    fn check(&self, fence: &Fence) -> Result<(), ErrorResponse> {
+    fn check(&self, token: &FencingToken) -> Result<(), ErrorResponse> {
         let (latest, _) = *self.latest.lock();
-        let cause = if fence.term < latest {
+        let cause = if token.term < latest {
             format!(
                 "it is from term {}, and a controller of term {latest} has taken over",
-                fence.term
+                token.term
             )
-        } else if fence.boot != self.boot {
+        } else if token.boot_id != self.boot {
             "it was meant for this host before its reboot".into()
-        } else if clock_us() > fence.until_us {
+        } else if clock_us() > token.until_us {
             "it came too late to be sure that its controller still leads".into()
         } else {
             return Ok(());
@@ -74,17 +74,17 @@ async fn admit(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
-    let fence = fence_of(&request)?;
-    if let Some(fence) = &fence {
+    let token = token_of(&request)?;
+    if let Some(token) = &token {
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
         let mut latest = gate.latest.lock();
-        *latest = (fence.term, fence.saves).max(*latest);
+        *latest = (token.term, token.store_revision).max(*latest);
     }
     if request.method().is_safe() {
         return Ok(next.run(request).await);
     }
     gate.busy.fetch_add(1, SeqCst);
-    let response = match fence.map_or(Ok(()), |fence| gate.check(&fence)) {
+    let response = match token.map_or(Ok(()), |token| gate.check(&token)) {
         Ok(()) => Ok(next.run(request).await),
         Err(refusal) => Err(refusal),
     };
@@ -92,10 +92,10 @@ async fn admit(
     response
 }
 
-fn fence_of(request: &Request) -> Result<Option<Fence>, ErrorResponse> {
-    let header = request.headers().get(FENCE_HEADER);
+fn token_of(request: &Request) -> Result<Option<FencingToken>, ErrorResponse> {
+    let header = request.headers().get(TOKEN_HEADER);
     header.map(|value| serde_json::from_slice(value.as_bytes())).transpose().map_err(|error| {
-        ErrorResponse::new(ProblemKind::Invalid, format!("bad `{FENCE_HEADER}` header: {error}"))
+        ErrorResponse::new(ProblemKind::Invalid, format!("bad `{TOKEN_HEADER}` header: {error}"))
     })
 }
 

@@ -1,4 +1,4 @@
-//! `/v1/revocations`, by which every daemon shows its revocation list and takes a newer one.
+//! `/v2/revocations`, by which every daemon shows its revocation list and takes a newer one.
 
 use axum::Router;
 use axum::extract::{FromRequest, Request, State};

@@ -118,7 +118,7 @@ async fn a_host_or_monitor_cannot_flood_the_audit_trail_and_an_operator_is_alway
     ] {
         let client = ControllerClient::new(api.address, Some(&api.identity(caller.clone())));
         for _ in 0..200 {
-            assert_eq!(client.stop_vm("vm").await.is_ok(), caller.role() == "operator");
+            assert_eq!(client.destroy_vm("vm").await.is_ok(), caller.role() == "operator");
         }
         assert_eq!(api.recorded.swap(0, Relaxed), expected, "{caller}");
     }

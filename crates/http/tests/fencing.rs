@@ -2,7 +2,7 @@
 
 use axum::Router;
 use axum::routing::delete;
-use decant_api::agent::Fence;
+use decant_api::agent::FencingToken;
 use decant_http::{AgentClient, FenceGate, serve};
 use tokio::net::TcpListener;
 
@@ -10,22 +10,23 @@ use tokio::net::TcpListener;
 async fn only_a_current_fence_gets_through() {
     let gate = FenceGate::new("boot".into());
     let inside = gate.clone();
-    let stop_vm = move || async move { assert_eq!(inside.stamp().busy, 1) };
-    let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(stop_vm)));
+    let destroy_vm = move || async move { assert_eq!(inside.watermark().busy, 1) };
+    let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(destroy_vm)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = AgentClient::new("a", listener.local_addr().unwrap(), None);
     tokio::spawn(async { serve(listener, None, router).await });
 
     let command = async |term, boot: &str, until_us| {
-        let fence = Fence { term, saves: 10 - term, boot: boot.into(), until_us };
-        client.fenced(&fence).stop_vm("vm").await.map_err(|error| error.to_string())
+        let token =
+            FencingToken { term, store_revision: 10 - term, boot_id: boot.into(), until_us };
+        client.fenced(&token).destroy_vm("vm").await.map_err(|error| error.to_string())
     };
-    let past = gate.stamp().clock_us;
+    let past = gate.watermark().clock_us;
     assert!(command(1, "boot", past).await.unwrap_err().contains("too late"));
     assert!(command(1, "other", u64::MAX).await.unwrap_err().contains("reboot"));
     assert_eq!(command(1, "boot", u64::MAX).await, Ok(()));
     assert_eq!(command(2, "boot", u64::MAX).await, Ok(()));
     assert!(command(1, "boot", u64::MAX).await.unwrap_err().contains("taken over"));
-    let stamp = gate.stamp();
-    assert_eq!((stamp.term, stamp.saves, stamp.busy), (2, 8, 0));
+    let watermark = gate.watermark();
+    assert_eq!((watermark.term, watermark.store_revision, watermark.busy), (2, 8, 0));
 }

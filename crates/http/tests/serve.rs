@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::Router;
 use axum::routing::{delete, get};
 use decant_api::ProblemKind;
-use decant_api::controller::ReleaseVm;
+use decant_api::controller::ResolveVm;
 use decant_http::{Caller, ControllerClient, Error, ErrorResponse, Path, serve};
 use decant_trust::{Authority, Identity, Principal};
 use tempfile::{TempDir, tempdir};
@@ -19,14 +19,15 @@ fn identity(authority: &TempDir, principal: Principal) -> Identity {
 }
 
 async fn start(identity: Option<Identity>) -> SocketAddr {
-    async fn stop_vm(caller: Caller) -> Result<(), ErrorResponse> {
+    async fn destroy_vm(caller: Caller) -> Result<(), ErrorResponse> {
         caller.require(|principal| matches!(principal, Principal::Operator(_)))
     }
     async fn echo(Path(name): Path<String>) -> ErrorResponse {
         ErrorResponse::new(ProblemKind::Conflict, name)
     }
-    let router =
-        Router::new().route("/v1/vms/{name}", delete(stop_vm)).route("/v1/hosts/{name}", get(echo));
+    let router = Router::new()
+        .route("/v1/vms/{name}", delete(destroy_vm))
+        .route("/v1/hosts/{name}", get(echo));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async { serve(listener, identity, router).await });
@@ -45,7 +46,7 @@ async fn the_certificate_decides() {
     let ca = tempdir().unwrap();
     let address = start(Some(identity(&ca, Principal::controller()))).await;
     let stop = async |identity: Option<Identity>| {
-        ControllerClient::new(address, identity.as_ref()).stop_vm("vm").await
+        ControllerClient::new(address, identity.as_ref()).destroy_vm("vm").await
     };
     stop(Some(identity(&ca, Principal::Operator("ann".into())))).await.unwrap();
     let host = identity(&ca, Principal::Host("a".into()));
@@ -81,7 +82,7 @@ async fn a_servers_error_message_is_cut_short() {
 async fn odd_names_and_unknown_routes_get_problems() {
     let client = ControllerClient::new(start(None).await, None);
     assert_eq!(refusal(client.host("a/b ?").await), (ProblemKind::Conflict, "a/b ?".into()));
-    let release = client.release_vm("vm", &ReleaseVm { resume: true }).await;
+    let release = client.resolve_vm("vm", &ResolveVm { resume: true }).await;
     assert_eq!(refusal(release).0, ProblemKind::NotFound);
 }
 
@@ -92,7 +93,7 @@ async fn silent_connections_are_crowded_out_and_starve_nobody() {
     for _ in 0..300 {
         silent.push(TcpStream::connect(address).await.unwrap());
     }
-    ControllerClient::new(address, None).stop_vm("vm").await.unwrap();
+    ControllerClient::new(address, None).destroy_vm("vm").await.unwrap();
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
     let newest = silent[299].try_read(&mut [0]);
     assert_eq!(newest.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
@@ -137,6 +138,6 @@ async fn a_server_that_vanishes_is_explained_without_a_link_to_a_library() {
         socket.shutdown().await.unwrap();
         socket
     };
-    let message = tokio::join!(client.stop_vm("vm"), vanish).0.unwrap_err().to_string();
+    let message = tokio::join!(client.destroy_vm("vm"), vanish).0.unwrap_err().to_string();
     assert!(!message.contains("docs.rs"), "{message}");
 }

@@ -11,7 +11,7 @@ use crate::Principal;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertError {
     /// The certificate expired at this time.
-    #[error("expired at {}; make a new one with `decant certs DIR --renew`", date(*.0))]
+    #[error("expired at {}; make a new one with `decant certs renew --dir DIR`", date(*.0))]
     Expired(SystemTime),
     /// The certificate is not valid before this time.
     #[error("is not valid before {}; set the clocks right", date(*.0))]
@@ -20,7 +20,7 @@ pub enum CertError {
     #[error("is from another authority; make all of a fleet's in one `decant certs` directory")]
     Foreign,
     /// The certificate is on the revocation list.
-    #[error("was revoked; replace it with the fresh one that `decant certs DIR --revoke` made")]
+    #[error("was revoked; replace it with the fresh one that `decant certs revoke --dir DIR` made")]
     Revoked,
     /// The certificate names another principal.
     #[error("is that of {0}; check the address, and which directory was copied where")]

@@ -38,7 +38,7 @@ pub enum CrlError {
     /// The list would make a revoked certificate valid again.
     #[error(
         "lacks a certificate that list {0} revokes; \
-         `decant certs DIR --publish-revocations` merges the two"
+         `decant certs publish-revocations --dir DIR` merges the two"
     )]
     Incomplete(u64),
 }

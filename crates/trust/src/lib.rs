@@ -66,7 +66,7 @@ pub enum Error {
     /// An earlier authority is still needed.
     #[error(
         "the certificate in {0} is not a valid one of the newest authority; \
-         run `decant certs DIR --renew`, and copy the files out, before you retire the old"
+         run `decant certs renew --dir DIR`, and copy the files out, before you retire the old"
     )]
     NotRenewed(PathBuf),
     /// A revocation list that was offered is invalid.
@@ -81,7 +81,9 @@ pub enum Error {
         cause: CrlError,
     },
     /// There is no list to publish.
-    #[error("no certificate has been revoked; `decant certs DIR --revoke` makes the first list")]
+    #[error(
+        "no certificate has been revoked; `decant certs revoke --dir DIR` makes the first list"
+    )]
     NothingRevoked,
     /// A file could not be written.
     #[error("cannot write {path}: {cause}; choose a directory that this user may write to")]

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Booting ------------------.
-//! Incoming -> Arriving -> Running <-> Leaving -> (gone)
+//! Incoming -> Postcopy -> Running <-> Leaving -> (gone)
 //!                            ^           |
 //!                         Resuming <--- Held          any -> Failed, when its VMM dies
 //! ```
@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use decant_api::agent::{Attempt, Release};
+use decant_api::agent::{Attempt, Resolve};
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
 use decant_vmm::Kind;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ const MAX_NAME_BYTES: usize = 63;
 /// This host's copy of a VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
+    #[serde(with = "decant_api::stored")]
     pub spec: VmSpec,
     pub kind: Kind,
     pub epoch: u64,
@@ -40,7 +41,8 @@ pub enum CopyState {
     Running,
     Leaving,
     Incoming,
-    Arriving,
+    #[serde(rename = "arriving")]
+    Postcopy,
     Held(String),
     /// Told to run again, and perhaps running already, so it can no longer be discarded.
     Resuming,
@@ -49,7 +51,7 @@ pub enum CopyState {
 
 /// What to do about a request to release a held copy.
 #[derive(Debug, PartialEq, Eq)]
-pub enum ReleaseAction {
+pub enum Resolution {
     Resume,
     Discard,
     DoneAlready,
@@ -85,7 +87,7 @@ pub enum RequestError {
     Paused { vm: String, reason: String },
     #[error(
         "`{vm}` cannot be moved, because {cause}; its guest may have taken the VMM over, so end it \
-         with `decant vm stop {vm}`"
+         with `decant vm destroy {vm}`"
     )]
     Unmovable { vm: String, cause: String },
     #[error("`{0}` is not held on this host")]
@@ -184,16 +186,16 @@ impl Inventory {
         }
     }
 
-    pub fn settle(&self, name: &str, release: Release) -> Result<ReleaseAction, RequestError> {
+    pub fn settle(&self, name: &str, release: Resolve) -> Result<Resolution, RequestError> {
         let Some(entry) = self.entries.get(name) else {
             let unknown = RequestError::Unknown(name.into());
-            return if release.resume { Err(unknown) } else { Ok(ReleaseAction::DoneAlready) };
+            return if release.resume { Err(unknown) } else { Ok(Resolution::DoneAlready) };
         };
         match (&entry.state, release.resume) {
             _ if release.epoch != entry.epoch => Err(entry.stale(release.epoch)),
-            (CopyState::Held(_) | CopyState::Resuming, true) => Ok(ReleaseAction::Resume),
-            (CopyState::Running, true) => Ok(ReleaseAction::DoneAlready),
-            (CopyState::Held(_) | CopyState::Failed(_), false) => Ok(ReleaseAction::Discard),
+            (CopyState::Held(_) | CopyState::Resuming, true) => Ok(Resolution::Resume),
+            (CopyState::Running, true) => Ok(Resolution::DoneAlready),
+            (CopyState::Held(_) | CopyState::Failed(_), false) => Ok(Resolution::Discard),
             _ => Err(RequestError::NotHeld(name.into())),
         }
     }
@@ -236,7 +238,7 @@ pub fn footprint_mib(memory_mib: u64) -> u64 {
 impl CopyState {
     /// Whether the engine is migrating the copy, so that nobody else may pause, resume or move it.
     pub fn is_migrating(&self) -> bool {
-        matches!(self, Self::Leaving | Self::Incoming | Self::Arriving)
+        matches!(self, Self::Leaving | Self::Incoming | Self::Postcopy)
     }
 }
 
@@ -252,7 +254,7 @@ impl Entry {
             CopyState::Running => (VmState::Running, None),
             CopyState::Leaving => (VmState::Leaving, None),
             CopyState::Incoming => (VmState::Incoming, None),
-            CopyState::Arriving => (VmState::Arriving, None),
+            CopyState::Postcopy => (VmState::Postcopy, None),
             CopyState::Held(reason) => (VmState::Held, Some(reason.clone())),
             CopyState::Resuming => (VmState::Held, Some("it was released, and is resuming".into())),
             CopyState::Failed(reason) => (VmState::Failed, Some(reason.clone())),

@@ -1,17 +1,32 @@
-use decant_api::Goals;
+use decant_api::Parameters;
 
 use super::*;
 
 const PLENTY: u64 = 1 << 30;
 
 fn spec(name: &str, memory_mib: u64) -> VmSpec {
-    let (settings, goals) = (serde_json::Value::Null, Goals::default());
-    VmSpec { name: name.into(), memory_mib, vmm: "any".into(), group: None, settings, goals }
+    let (settings, parameters) = (serde_json::Value::Null, Parameters::default());
+    VmSpec {
+        name: name.into(),
+        memory_mib,
+        vmm: "any".into(),
+        anti_affinity_group: None,
+        settings,
+        parameters,
+    }
 }
 
 fn attempt(id: u64, epoch: u64) -> Attempt {
-    let (ticket, source, destination, goals) = Default::default();
-    Attempt { id: MigrationId(id), ticket, vm: spec("vm", 60), epoch, source, destination, goals }
+    let (ticket, source, destination, parameters) = Default::default();
+    Attempt {
+        id: MigrationId(id),
+        ticket,
+        vm: spec("vm", 60),
+        epoch,
+        source,
+        destination,
+        parameters,
+    }
 }
 
 fn empty() -> Inventory {
@@ -118,7 +133,7 @@ fn only_a_running_vm_leaves_and_only_with_a_higher_epoch() {
     assert_eq!(host.admit_outgoing(&other), Err(RequestError::Different("vm".into())));
     for state in [
         CopyState::Leaving,
-        CopyState::Arriving,
+        CopyState::Postcopy,
         CopyState::Held(String::new()),
         CopyState::Resuming,
     ] {
@@ -128,12 +143,12 @@ fn only_a_running_vm_leaves_and_only_with_a_higher_epoch() {
 
 #[test]
 fn a_release_touches_only_the_held_copy_that_it_names() {
-    let settle = |state, epoch, resume| holding(state).settle("vm", Release { epoch, resume }).ok();
+    let settle = |state, epoch, resume| holding(state).settle("vm", Resolve { epoch, resume }).ok();
     let held = || CopyState::Held(String::new());
-    assert_eq!(settle(held(), 5, true), Some(ReleaseAction::Resume));
-    assert_eq!(settle(held(), 5, false), Some(ReleaseAction::Discard));
+    assert_eq!(settle(held(), 5, true), Some(Resolution::Resume));
+    assert_eq!(settle(held(), 5, false), Some(Resolution::Discard));
     assert_eq!(settle(held(), 4, false), None);
-    assert_eq!(settle(CopyState::Running, 5, true), Some(ReleaseAction::DoneAlready));
+    assert_eq!(settle(CopyState::Running, 5, true), Some(Resolution::DoneAlready));
     assert_eq!(settle(CopyState::Leaving, 5, true), None);
     for state in [CopyState::Running, CopyState::Resuming, CopyState::Leaving] {
         assert_eq!(settle(state, 5, false), None);
@@ -141,8 +156,18 @@ fn a_release_touches_only_the_held_copy_that_it_names() {
 }
 
 #[test]
-fn an_entry_keeps_its_state_under_the_key_that_earlier_releases_wrote() {
-    let host = holding(CopyState::Held("why".into()));
-    let record = serde_json::to_value(&host.entries["vm"]).unwrap();
-    assert_eq!(record["stage"], serde_json::json!({ "held": "why" }));
+fn an_entry_of_the_first_release_loads_and_is_written_back_unchanged() {
+    let held = (serde_json::json!({ "held": "why" }), CopyState::Held("why".into()));
+    for (stage, state) in [held, ("arriving".into(), CopyState::Postcopy)] {
+        let old = serde_json::json!({
+            "spec": {
+                "name": "web", "memory_mib": 128, "vmm": "lab", "group": "front", "settings": null,
+                "goals": { "postcopy": "force", "max_pause_ms": 70, "grace_ms": 9000, "streams": 8 },
+            },
+            "kind": "process", "epoch": 7, "attempt": "961b9ada98194efe", "stage": stage,
+        });
+        let entry: Entry = serde_json::from_value(old.clone()).unwrap();
+        assert_eq!(entry.state, state);
+        assert_eq!(serde_json::to_value(entry).unwrap(), old);
+    }
 }

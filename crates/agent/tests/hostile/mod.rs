@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use decant_api::agent::{Outgoing, Release};
+use decant_api::agent::{Outgoing, Resolve};
 use decant_api::{Phase, ProblemKind, VmState};
 use decant_trust::Principal;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit, setrlimit};
@@ -35,7 +35,7 @@ async fn a_hosts_certificate_gives_no_command_and_reads_nothing() {
     let ([a, b], _certs) = hosts(["a", "b"]).await;
     let vm = a.api.start_vm(&spec("vm", 8)).await.unwrap();
     let outgoing = plan(1, &vm, &a, &b);
-    let (id, release) = (outgoing.attempt.id, Release { epoch: vm.epoch, resume: false });
+    let (id, release) = (outgoing.attempt.id, Resolve { epoch: vm.epoch, resume: false });
     b.api.incoming(&outgoing.attempt).await.unwrap();
 
     for (host, caller) in [(&a, "a"), (&a, "b"), (&b, "a")] {
@@ -45,8 +45,8 @@ async fn a_hosts_certificate_gives_no_command_and_reads_nothing() {
             refusal(api.watch().await.map(drop)),
             refusal(api.console("vm", 0).await),
             refusal(api.start_vm(&spec("mine", 8)).await),
-            refusal(api.stop_vm("vm").await),
-            refusal(api.release_vm("vm", &release).await),
+            refusal(api.destroy_vm("vm").await),
+            refusal(api.resolve_vm("vm", &release).await),
             refusal(api.incoming(&outgoing.attempt).await),
             refusal(api.outgoing(&outgoing).await),
             refusal(api.cancel(id).await),
@@ -147,8 +147,8 @@ async fn a_guests_bytes_reach_no_log_no_record_and_no_other_guest() {
     }
 
     // The next VM of that name inherits nothing, neither where it was nor where it is.
-    b.api.stop_vm("poor").await.unwrap();
-    b.api.stop_vm("rich").await.unwrap();
+    b.api.destroy_vm("poor").await.unwrap();
+    b.api.destroy_vm("rich").await.unwrap();
     for host in [&a, &b] {
         host.until_bare().await;
         host.api.start_vm(&spec("rich", 16)).await.unwrap();

@@ -51,7 +51,7 @@ async fn an_escaped_guest_is_bounded(parents: &[&str], cpu_limits: [(&str, &str)
     assert!(evil.reason.unwrap().contains("lack of memory"));
 
     site.migrate(&victim).await;
-    site.b.api.stop_vm("victim").await.unwrap();
+    site.b.api.destroy_vm("victim").await.unwrap();
     let is_clean = || parents.iter().all(|parent| children(parent.as_ref()).is_empty());
     until(async || is_clean().then_some(())).await;
     assert!(![&site.a, &site.b].map(log).concat().contains("WARN decant_vmm"));

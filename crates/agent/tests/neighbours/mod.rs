@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use decant_api::{Fate, VmState};
+use decant_api::{VmOutcome, VmState};
 use decant_vmm::Monitor;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -45,7 +45,7 @@ async fn the_agent_neither_waits_for_a_locked_log_nor_is_kept_from_exiting() {
         tokio::time::sleep(TRIM_TIME).await;
     }
     site.migrate(&victim).await;
-    site.a.api.stop_vm("stuck").await.unwrap();
+    site.a.api.destroy_vm("stuck").await.unwrap();
     site.a.until_bare().await;
 }
 
@@ -72,9 +72,12 @@ async fn the_agent_starts_beside_a_vmm_that_has_closed_its_userfaultfd() {
     assert!(listed.reason.unwrap().contains("it holds no userfaultfd"));
 
     let refusal = site.a.api.outgoing(&site.offer(&evil).await).await.unwrap_err().to_string();
-    assert!(refusal.contains("no userfaultfd") && refusal.contains("decant vm stop"), "{refusal}");
+    assert!(
+        refusal.contains("no userfaultfd") && refusal.contains("decant vm destroy"),
+        "{refusal}"
+    );
     site.migrate(&victim).await;
-    site.a.api.stop_vm(EVIL).await.unwrap();
+    site.a.api.destroy_vm(EVIL).await.unwrap();
     site.a.until_bare().await;
 }
 
@@ -88,7 +91,7 @@ async fn a_move_is_abandoned_if_the_next_agent_finds_no_userfaultfd() {
     site.a.api.outgoing(&outgoing).await.unwrap();
     site.a.restart().await;
     let report = site.a.report_when(|report| states(report) == [VmState::Running]).await;
-    assert_eq!(report.migrations[0].failure.as_ref().unwrap().fate, Fate::Stayed);
+    assert_eq!(report.migrations[0].failure.as_ref().unwrap().vm_outcome, VmOutcome::Stayed);
     assert!(report.vms[0].reason.as_ref().unwrap().contains("it holds no userfaultfd"));
 }
 
@@ -108,7 +111,7 @@ async fn the_agent_starts_beside_frozen_vmms_that_it_has_to_resume() {
         kill_process(site.a.pid_of(name), Signal::STOP).unwrap();
     }
     assert_eq!(states(&site.a.restart().await), [VmState::Held; 3]);
-    site.a.api.stop_vm("one").await.unwrap();
+    site.a.api.destroy_vm("one").await.unwrap();
     for name in &NAMES[1..] {
         kill_process(site.a.pid_of(name), Signal::CONT).unwrap();
     }
@@ -135,7 +138,7 @@ async fn an_escaped_guest_cannot_lock_others_out_of_the_images_that_they_share()
 
     // The victim's locks alone still keep a writer out.
     for name in [EVIL, "latecomer"] {
-        site.a.api.stop_vm(name).await.unwrap();
+        site.a.api.destroy_vm(name).await.unwrap();
     }
     site.a.until_bare().await;
     for image in ["base", "shared"].map(|name| site.path(name)) {

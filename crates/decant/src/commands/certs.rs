@@ -11,43 +11,122 @@ use crate::show::Output;
 use crate::{Error, units};
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
-  decant certs ./certs --host a --host b --operator ann
-  decant certs ./certs --renew
-  decant certs ./certs --revoke ./certs/hosts/a
-
+#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
+#[command(override_usage = "decant certs <COMMAND> --dir <DIR> [OPTIONS]")]
+#[command(after_help = "\
 To replace the authority, run these in turn. After each, copy the subdirectories to every machine.
-  decant certs ./certs --new-authority
-  decant certs ./certs --renew
-  decant certs ./certs --retire-old-authority")]
-#[command(group = clap::ArgGroup::new("change").conflicts_with_all(["hosts", "operators"]))]
+  decant certs rotate-ca --dir ./certs
+  decant certs renew --dir ./certs
+  decant certs retire-old-ca --dir ./certs")]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    old: OldFlags,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make an authority, and certificates for the controller, an operator and a monitor
+    #[command(after_help = "Example:\n  decant certs init --dir ./certs --host a --host b")]
+    Init(Issue),
+    /// Make certificates for more hosts or operators
+    #[command(after_help = "Example:\n  decant certs issue --dir ./certs --host c --operator ann")]
+    Issue(Issue),
+    /// Replace every certificate; agents and controllers take up their new files as they run
+    #[command(after_help = "Example:\n  decant certs renew --dir ./certs")]
+    Renew {
+        #[command(flatten)]
+        dir: CaDir,
+        #[command(flatten)]
+        validity: Validity,
+    },
+    /// Revoke every certificate of a holder, tell every daemon, and make the holder a fresh one
+    #[command(after_help = "Example:\n  decant certs revoke --dir ./certs ./certs/hosts/a")]
+    Revoke {
+        #[command(flatten)]
+        dir: CaDir,
+        /// The holder's directory, or its cert.pem
+        #[arg(required = true, value_name = "PATH")]
+        paths: Vec<PathBuf>,
+        #[command(flatten)]
+        validity: Validity,
+    },
+    /// Give the revocation list to every daemon again
+    #[command(after_help = "Example:\n  decant certs publish-revocations --dir ./certs")]
+    PublishRevocations(CaDir),
+    /// Sign with a new authority from now on, and have every subdirectory trust both
+    #[command(after_help = "Example:\n  decant certs rotate-ca --dir ./certs")]
+    RotateCa(CaDir),
+    /// Have every subdirectory trust only the newest authority
+    #[command(after_help = "Example:\n  decant certs retire-old-ca --dir ./certs")]
+    RetireOldCa(CaDir),
+}
+
+#[derive(clap::Args)]
+struct CaDir {
     /// The authority's directory; keep it away from the hosts, and give each only its own subdirectory
+    #[arg(long)]
     dir: PathBuf,
+}
+
+#[derive(clap::Args, Default)]
+struct Validity {
+    /// How long the certificates last, such as 90d [default: 730d]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_time)]
+    valid_for: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+struct Issue {
+    #[command(flatten)]
+    dir: CaDir,
     /// A host to make DIR/hosts/NAME for
     #[arg(long = "host", value_name = "NAME")]
     hosts: Vec<String>,
     /// A person or script to make DIR/operators/NAME for
     #[arg(long = "operator", value_name = "NAME")]
     operators: Vec<String>,
-    /// Replace every certificate in DIR; agents and controllers take up their new files as they run
-    #[arg(long, group = "change")]
+    #[command(flatten)]
+    validity: Validity,
+}
+
+/// The older form, `decant certs DIR --renew` and the like. It works, but the help does not show it.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").conflicts_with_all(["host", "operator"]))]
+struct OldFlags {
+    #[arg(hide = true)]
+    dir: Option<PathBuf>,
+    #[arg(hide = true, long)]
+    host: Vec<String>,
+    #[arg(hide = true, long)]
+    operator: Vec<String>,
+    #[arg(hide = true, long, group = "change")]
     renew: bool,
-    /// Revoke every certificate of the holder of this directory or cert.pem, tell every daemon, and make the holder a fresh one in DIR
-    #[arg(long, group = "change", value_name = "PATH", num_args = 1..)]
+    #[arg(hide = true, long, group = "change", num_args = 1..)]
     revoke: Vec<PathBuf>,
-    /// Give the revocation list to every daemon again
-    #[arg(long, group = "change", conflicts_with = "valid_for")]
+    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
     publish_revocations: bool,
-    /// Sign with a new authority from now on, and have every subdirectory trust both
-    #[arg(long, group = "change", conflicts_with = "valid_for")]
+    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
     new_authority: bool,
-    /// Have every subdirectory trust only the newest authority
-    #[arg(long, group = "change", conflicts_with = "valid_for")]
+    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
     retire_old_authority: bool,
-    /// How long the certificates last, such as 90d [default: 730d]
-    #[arg(long, value_name = "TIME", value_parser = units::parse_time)]
+    #[arg(hide = true, long, value_parser = units::parse_time)]
     valid_for: Option<Duration>,
+}
+
+impl OldFlags {
+    fn into_command(self) -> Option<Command> {
+        let (dir, validity) = (CaDir { dir: self.dir? }, Validity { valid_for: self.valid_for });
+        Some(match self.revoke {
+            paths if !paths.is_empty() => Command::Revoke { dir, paths, validity },
+            _ if self.renew => Command::Renew { dir, validity },
+            _ if self.publish_revocations => Command::PublishRevocations(dir),
+            _ if self.new_authority => Command::RotateCa(dir),
+            _ if self.retire_old_authority => Command::RetireOldCa(dir),
+            _ => Command::Init(Issue { dir, hosts: self.host, operators: self.operator, validity }),
+        })
+    }
 }
 
 type Holders = Vec<(PathBuf, Principal)>;
@@ -55,18 +134,53 @@ type Holders = Vec<(PathBuf, Principal)>;
 impl Args {
     pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
         let output = session.output();
-        if self.publish_revocations || !self.revoke.is_empty() {
-            self.revoke(session).await
-        } else if self.new_authority || self.retire_old_authority {
-            self.change_trust(output)
-        } else {
-            self.issue(output)
+        let command = self.command.or(self.old.into_command());
+        match command.ok_or(Error::Usage("give a command; see `decant certs --help`"))? {
+            Command::Init(issue) => issue.run(output),
+            Command::Issue(issue) => issue.dir.require_authority().and_then(|()| issue.run(output)),
+            Command::Renew { dir, validity } => dir.issue(dir.holders()?, validity, output),
+            Command::Revoke { dir, paths, validity } => dir.revoke(&paths, validity, session).await,
+            Command::PublishRevocations(dir) => dir.revoke(&[], Validity::default(), session).await,
+            Command::RotateCa(dir) => {
+                let next = "and only then go on with `decant certs renew`";
+                dir.change_trust(|dir, _| Authority::replace(dir), next, output)
+            }
+            Command::RetireOldCa(dir) => {
+                let next = "and the old authority's certificates are refused";
+                dir.change_trust(Authority::retire_predecessors, next, output)
+            }
         }
     }
+}
 
-    async fn revoke(&self, session: &SessionArgs) -> Result<(), Error> {
-        let (holders, authority) = (self.existing()?, self.authority()?);
-        let revoked = self.revoke.iter().map(|path| authority.record(path));
+impl Issue {
+    /// Makes those of the standard and the named certificates that do not exist yet.
+    fn run(self, output: Output) -> Result<(), Error> {
+        let dir = &self.dir.dir;
+        let mut wanted = vec![
+            (dir.join("operator"), Principal::Operator("operator".into())),
+            (dir.join("controller"), Principal::controller()),
+            (dir.join("monitor"), Principal::Monitor("monitor".into())),
+        ];
+        let under = |role, it: Principal| (dir.join(role).join(it.name()), it);
+        let (hosts, operators) = (self.hosts.into_iter(), self.operators.into_iter());
+        wanted.extend(hosts.map(|name| under("hosts", Principal::Host(name))));
+        wanted.extend(operators.map(|name| under("operators", Principal::Operator(name))));
+        wanted.iter().try_for_each(|(_, principal)| principal.check())?;
+        wanted.retain(|(dir, _)| !has_certificate(dir));
+        self.dir.issue(wanted, self.validity, output)
+    }
+}
+
+impl CaDir {
+    async fn revoke(
+        &self,
+        paths: &[PathBuf],
+        validity: Validity,
+        session: &SessionArgs,
+    ) -> Result<(), Error> {
+        let (holders, authority) = (self.holders()?, self.authority(validity)?);
+        let revoked = paths.iter().map(|path| authority.record(path));
         let revoked = revoked.collect::<Result<Vec<_>, _>>()?;
         let (replaced, kept): (Holders, Holders) =
             holders.into_iter().partition(|(_, holder)| revoked.contains(holder));
@@ -86,23 +200,23 @@ impl Args {
         publication.check()
     }
 
-    fn authority(&self) -> Result<Authority, Error> {
+    fn authority(&self, validity: Validity) -> Result<Authority, Error> {
         let authority = Authority::open_or_create(&self.dir)?;
-        Ok(match self.valid_for {
+        Ok(match validity.valid_for {
             Some(life) => authority.with_validity(life),
             None => authority,
         })
     }
 
-    fn change_trust(&self, output: Output) -> Result<(), Error> {
-        let holders = self.existing()?;
+    fn change_trust(
+        &self,
+        change: impl FnOnce(&Path, &[&Path]) -> Result<Authority, decant_trust::Error>,
+        next: &str,
+        output: Output,
+    ) -> Result<(), Error> {
+        let holders = self.holders()?;
         let dirs: Vec<_> = holders.iter().map(|(dir, _)| dir.as_path()).collect();
-        let (authority, next) = if self.new_authority {
-            (Authority::replace(&self.dir)?, "and only then go on with `--renew`")
-        } else {
-            let authority = Authority::retire_predecessors(&self.dir, &dirs)?;
-            (authority, "and the old authority's certificates are refused")
-        };
+        let authority = change(&self.dir, &dirs)?;
         dirs.iter().try_for_each(|dir| authority.write_trust_files(dir))?;
         output.result(&dirs, |dirs| {
             format!(
@@ -113,43 +227,33 @@ impl Args {
         Ok(())
     }
 
-    fn issue(&self, output: Output) -> Result<(), Error> {
-        let holders = if self.renew { self.existing()? } else { self.missing()? };
-        let authority = self.authority()?;
+    fn issue(&self, holders: Holders, validity: Validity, output: Output) -> Result<(), Error> {
+        let authority = self.authority(validity)?;
         let mut made = Vec::new();
         for (dir, principal) in holders {
             authority.issue(&principal, &dir)?;
             made.push(dir.display().to_string());
         }
         output.result(&made, |made| match &made[..] {
-            [] => "every certificate is there already; `--renew` replaces them".into(),
+            [] => "every certificate is there already; `decant certs renew` replaces them".into(),
             _ => format!("made {}", made.join("\nmade ")),
         });
         Ok(())
     }
 
-    fn missing(&self) -> Result<Holders, Error> {
-        let mut wanted = vec![
-            (self.dir.join("operator"), Principal::Operator("operator".into())),
-            (self.dir.join("controller"), Principal::controller()),
-            (self.dir.join("monitor"), Principal::Monitor("monitor".into())),
-        ];
-        let under = |role, it: Principal| (self.dir.join(role).join(it.name()), it);
-        let (hosts, operators) = (self.hosts.iter().cloned(), self.operators.iter().cloned());
-        wanted.extend(hosts.map(|name| under("hosts", Principal::Host(name))));
-        wanted.extend(operators.map(|name| under("operators", Principal::Operator(name))));
-        wanted.iter().try_for_each(|(_, principal)| principal.check())?;
-        wanted.retain(|(dir, _)| !has_certificate(dir));
-        Ok(wanted)
-    }
-
-    fn existing(&self) -> Result<Holders, Error> {
+    fn require_authority(&self) -> Result<(), Error> {
         // Otherwise a mistyped directory would get a new authority, which nobody trusts.
         if !self.dir.join("ca-key.pem").exists() {
             return Err(Error::Usage(
                 "there is no authority in that directory; give the one that holds `ca-key.pem`",
             ));
         }
+        Ok(())
+    }
+
+    /// Every subdirectory that has a certificate, and whose it is.
+    fn holders(&self) -> Result<Holders, Error> {
+        self.require_authority()?;
         let holder = |dir: PathBuf| Ok((dir.clone(), Identity::load(dir)?.principal().clone()));
         let dirs =
             entries(&self.dir).into_iter().flat_map(|dir| [entries(&dir), vec![dir]].concat());

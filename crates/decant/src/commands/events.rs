@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::Error;
 use crate::session::Session;
-use crate::show::obstacles;
+use crate::show::blockers;
 
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -71,7 +71,7 @@ fn line(event: &Event) -> String {
         }
         EventKind::Host(it) => (
             format!("host {} is {}", it.host, word(it.condition)),
-            Some(obstacles(&it.obstacles, "; ")).filter(|why| !why.is_empty()),
+            Some(blockers(&it.blockers, "; ")).filter(|why| !why.is_empty()),
         ),
         EventKind::Vm(it) if it.state == decant_api::VmState::Unknown => {
             (format!("VM {} is unknown", it.vm), it.reason.clone())

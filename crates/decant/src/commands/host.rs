@@ -56,13 +56,13 @@ pub enum Command {
         /// The host
         name: String,
         /// Wait on while the drain is blocked, instead of exiting with code 3
-        #[arg(long, conflicts_with = "no_wait")]
-        patient: bool,
+        #[arg(long, alias = "patient", conflicts_with = "no_wait")]
+        wait_blocked: bool,
         /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
         #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
         max_brownout: Option<u64>,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
-        #[arg(long, conflicts_with_all = ["patient", "wait", "no_wait", "timeout"])]
+        #[arg(long, conflicts_with_all = ["wait_blocked", "wait", "no_wait", "timeout"])]
         dry_run: bool,
         #[command(flatten)]
         wait: Wait,
@@ -76,9 +76,9 @@ impl Command {
             Self::Add { name, address, rack } => {
                 let host = controller.add_host(&name, &AddHost { address, rack }).await?;
                 if !host.reachable {
-                    let silence = show::unreachable_reason(&host);
+                    let reason = show::unreachable_reason(&host);
                     return Err(Error::Unreachable(format!(
-                        "host {name} was added, but: {silence}"
+                        "host {name} was added, but: {reason}"
                     )));
                 }
                 host
@@ -98,9 +98,9 @@ impl Command {
             Self::Drain { name, max_brownout, wait, .. } if wait.no_wait => {
                 controller.drain_with(&name, &StartDrain { max_brownout_ms: max_brownout }).await?
             }
-            Self::Drain { name, max_brownout, patient, wait, .. } => {
+            Self::Drain { name, max_brownout, wait_blocked, wait, .. } => {
                 let request = StartDrain { max_brownout_ms: max_brownout };
-                return drain(session, &name, request, patient, wait).await;
+                return drain(session, &name, request, wait_blocked, wait).await;
             }
         };
         output.result(&host, |host| format!("host {}: {}", host.name, state(host)));
@@ -110,10 +110,10 @@ impl Command {
 
 async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
-    session.output.result(&plan, |DrainPlan { moves, obstacles }| {
-        format!("{}\n{}", show::planned(moves), show::obstacles(obstacles, "\n")).trim_end().into()
+    session.output.result(&plan, |DrainPlan { moves, blockers }| {
+        format!("{}\n{}", show::planned(moves), show::blockers(blockers, "\n")).trim_end().into()
     });
-    match plan.obstacles[..] {
+    match plan.blockers[..] {
         [] => Ok(()),
         _ => Err(Error::Blocked(format!("a drain of host {name} would be blocked"))),
     }
@@ -123,7 +123,7 @@ async fn drain(
     session: &Session,
     name: &str,
     request: StartDrain,
-    patient: bool,
+    wait_blocked: bool,
     wait: Wait,
 ) -> Result<(), Error> {
     let earlier = session.controller.host_migrations(name).await?;
@@ -131,13 +131,13 @@ async fn drain(
     let started = Instant::now();
     session.controller.drain_with(name, &request).await?;
     let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
-    let host = wait.on(follow(session, name, patient, stale), goes_on.clone()).await?;
+    let host = wait.on(follow(session, name, wait_blocked, stale), goes_on.clone()).await?;
 
     session.output.result(&host, |host| match &host.drain {
         Some(Drain::Drained) => {
             format!("host {name} drained in {}; it may be rebooted", units::time(started.elapsed()))
         }
-        Some(Drain::Blocked { obstacles }) => show::obstacles(obstacles, "\n"),
+        Some(Drain::Blocked { blockers }) => show::blockers(blockers, "\n"),
         _ => format!("host {name}: {}", state(host)),
     });
     match host.drain {
@@ -153,7 +153,7 @@ async fn drain(
 async fn follow(
     Session { controller, .. }: &Session,
     name: &str,
-    patient: bool,
+    wait_blocked: bool,
     stale: HashSet<MigrationId>,
 ) -> Result<Host, Error> {
     let mut progress = Progress::default();
@@ -166,7 +166,7 @@ async fn follow(
         }
         match host.drain {
             Some(Drain::Draining) => {}
-            Some(Drain::Blocked { .. }) if patient => {}
+            Some(Drain::Blocked { .. }) if wait_blocked => {}
             _ => return Ok(host),
         }
         if let Ok(next) = tokio::time::timeout(REDRAW, watch.next()).await {
@@ -176,11 +176,11 @@ async fn follow(
                 continue;
             };
             let earlier = std::mem::replace(&mut host, next);
-            if let Some(Drain::Blocked { obstacles }) = &host.drain
-                && patient
+            if let Some(Drain::Blocked { blockers }) = &host.drain
+                && wait_blocked
                 && host.drain != earlier.drain
             {
-                progress.say(&show::obstacles(obstacles, "\n"));
+                progress.say(&show::blockers(blockers, "\n"));
             }
         }
     }
@@ -196,7 +196,7 @@ fn list(hosts: &[Host]) -> String {
             units::mib(host.capacity_mib),
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
-            host.silence.clone().unwrap_or_default(),
+            host.unreachable_reason.clone().unwrap_or_default(),
         ]
     };
     let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "NOTE"];

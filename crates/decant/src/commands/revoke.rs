@@ -1,4 +1,4 @@
-//! `decant certs --revoke` and `--publish-revocations`: brings the revocation list to every daemon.
+//! `decant certs revoke` and `publish-revocations`: brings the revocation list to every daemon.
 
 use decant_api::RevocationList;
 use decant_http::{AgentClient, ControllerClient};
@@ -112,7 +112,7 @@ impl CrlDelivery {
         Err(Error::Unreachable(format!(
             "the list has not reached\n  {}\n\
              A leader that has it passes it to each host that comes back. \
-             `decant certs DIR --publish-revocations` tries again, and `decant doctor` checks.",
+             `decant certs publish-revocations --dir DIR` tries again, and `decant doctor` checks.",
             self.missed.join("\n  ")
         )))
     }

@@ -16,7 +16,7 @@ The controller's `patch_hook` patches and reboots each drained host. Without one
 when a host is handed over, and then say `decant rollout done HOST`.
 
 Example:
-  decant rollout start --max-out 40 --max-out-per-rack 4 --dry-run")]
+  decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run")]
     Start(Start),
     /// Show how far the rollout has come, and what holds it up
     Status,
@@ -39,11 +39,11 @@ pub struct Start {
     /// The hosts to patch; by default all
     hosts: Vec<String>,
     /// Hosts out of service at once; by default as many as spare capacity allows
-    #[arg(long, value_name = "N")]
-    max_out: Option<usize>,
+    #[arg(long, alias = "max-out", value_name = "N")]
+    max_unavailable: Option<usize>,
     /// Hosts of one rack out of service at once
-    #[arg(long, value_name = "N")]
-    max_out_per_rack: Option<usize>,
+    #[arg(long, alias = "max-out-per-rack", value_name = "N")]
+    max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once [default: 4, or up to 12 on slow paths]
     #[arg(long, value_name = "N")]
     moves_per_host: Option<usize>,
@@ -120,8 +120,8 @@ impl Start {
 
     fn policy(&self) -> Policy {
         Policy {
-            max_out: self.max_out,
-            max_out_per_rack: self.max_out_per_rack,
+            max_unavailable: self.max_unavailable,
+            max_unavailable_per_rack: self.max_unavailable_per_rack,
             moves_per_host: self.moves_per_host,
             max_failures: self.max_failures,
             patch_timeout_ms: self.patch_timeout.unwrap_or(Policy::default().patch_timeout_ms),

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use decant_api::controller::{MigrateVm, ReleaseVm, StartVm};
-use decant_api::{Goals, Postcopy, Vm, VmSpec};
+use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
+use decant_api::{Parameters, Postcopy, Vm, VmSpec};
 
 use super::migration::watch_to_end;
 use crate::session::{Session, Wait};
@@ -34,7 +34,7 @@ pub enum Command {
     #[command(after_help = "Examples:
   decant vm migrate web --dry-run
   decant vm migrate web --bandwidth 10gbit
-  decant vm migrate web --to b --postcopy never --max-pause 50ms")]
+  decant vm migrate web --to b --postcopy never --max-downtime 50ms")]
     #[command(override_usage = "decant vm migrate [OPTIONS] <NAME> [--to <HOST>]")]
     Migrate {
         /// The VM
@@ -46,30 +46,34 @@ pub enum Command {
         #[arg(long, conflicts_with_all = ["wait", "no_wait", "timeout"])]
         dry_run: bool,
         #[command(flatten)]
-        goals: GoalArgs,
+        parameters: ParameterArgs,
         #[command(flatten)]
         wait: Wait,
     },
     /// Kill a VM at once, with no shutdown of its guest; or clear away a failed one
-    #[command(after_help = "Examples:\n  decant vm stop web\n  decant vm stop web --if-failed")]
-    Stop {
+    #[command(
+        after_help = "Examples:\n  decant vm destroy web\n  decant vm destroy web --if-failed"
+    )]
+    #[command(alias = "stop")]
+    Destroy {
         /// The VM
         name: String,
         /// Act only if it is dead, as a script should; exit code 3 if it lives, 4 if that is unknown
         #[arg(long)]
         if_failed: bool,
     },
-    /// Settle a held copy, which may or may not have run on its last destination
-    #[command(group = clap::ArgGroup::new("verdict").required(true))]
-    #[command(after_help = "Example:\n  decant vm release web --discard")]
-    Release {
+    /// Resolve a held copy, which may or may not have run on its last destination
+    #[command(group = clap::ArgGroup::new("resolution").required(true))]
+    #[command(after_help = "Example:\n  decant vm resolve web --discard")]
+    #[command(alias = "release")]
+    Resolve {
         /// The VM
         name: String,
         /// Run it again: you vouch that it never ran elsewhere, and never will
-        #[arg(long, group = "verdict")]
+        #[arg(long, group = "resolution")]
         resume: bool,
         /// Throw it away
-        #[arg(long, group = "verdict")]
+        #[arg(long, group = "resolution")]
         discard: bool,
     },
 }
@@ -91,22 +95,22 @@ pub struct Start {
     #[arg(long)]
     host: Option<String>,
     /// Keep it on another host than any other VM of this anti-affinity group
-    #[arg(long)]
-    group: Option<String>,
+    #[arg(long, alias = "group", value_name = "NAME")]
+    anti_affinity_group: Option<String>,
     #[command(flatten)]
-    goals: GoalArgs,
+    parameters: ParameterArgs,
 }
 
-/// Each replaces one of a VM's goals.
+/// Each replaces one of a VM's migration parameters.
 #[derive(clap::Args)]
-pub struct GoalArgs {
+pub struct ParameterArgs {
     /// Whether the guest may resume before all its pages have arrived [a new VM's: auto]
     #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
     postcopy: Option<Postcopy>,
-    /// With `--postcopy never`, the longest pause to aim for. In any mode, a paused guest
+    /// With `--postcopy never`, the longest downtime to aim for. In any mode, a paused guest
     /// waits this long for a silent destination, but from 1 to 10 s [a new VM's: 50ms]
-    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
-    max_pause: Option<u64>,
+    #[arg(long, alias = "max-pause", value_name = "TIME", value_parser = units::parse_ms)]
+    max_downtime: Option<u64>,
     /// With `--postcopy never`, the most that a guest that outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
     #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
     max_throttle: Option<u8>,
@@ -114,8 +118,8 @@ pub struct GoalArgs {
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
     max_brownout: Option<u64>,
     /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
-    #[arg(long, value_name = "TIME", value_parser = parse_grace)]
-    grace: Option<Grace>,
+    #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
+    postcopy_timeout: Option<PostcopyTimeout>,
     /// How many connections carry its pages [a new VM's: 16]
     #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
@@ -125,18 +129,20 @@ pub struct GoalArgs {
 }
 
 #[derive(Clone, Copy)]
-struct Grace(Option<u64>);
+struct PostcopyTimeout(Option<u64>);
 
-impl GoalArgs {
-    fn over(&self, goals: Goals) -> Goals {
-        Goals {
-            postcopy: self.postcopy.unwrap_or(goals.postcopy),
-            max_pause_ms: self.max_pause.unwrap_or(goals.max_pause_ms),
-            max_throttle_percent: self.max_throttle.unwrap_or(goals.max_throttle_percent),
-            max_brownout_ms: self.max_brownout.unwrap_or(goals.max_brownout_ms),
-            grace_ms: self.grace.map_or(goals.grace_ms, |grace| grace.0),
-            streams: self.streams.unwrap_or(goals.streams),
-            bandwidth: self.bandwidth.or(goals.bandwidth),
+impl ParameterArgs {
+    fn over(&self, parameters: Parameters) -> Parameters {
+        Parameters {
+            postcopy: self.postcopy.unwrap_or(parameters.postcopy),
+            max_downtime_ms: self.max_downtime.unwrap_or(parameters.max_downtime_ms),
+            max_throttle_percent: self.max_throttle.unwrap_or(parameters.max_throttle_percent),
+            max_brownout_ms: self.max_brownout.unwrap_or(parameters.max_brownout_ms),
+            postcopy_timeout_ms: self
+                .postcopy_timeout
+                .map_or(parameters.postcopy_timeout_ms, |postcopy_timeout| postcopy_timeout.0),
+            streams: self.streams.unwrap_or(parameters.streams),
+            bandwidth: self.bandwidth.or(parameters.bandwidth),
         }
     }
 }
@@ -156,26 +162,27 @@ impl Command {
             }
             Self::Console { name, follow: true } => follow_console(session, &name).await?,
             Self::Migrate { name, to, dry_run: true, .. } => {
-                let request = MigrateVm { destination: to, goals: None };
+                let request = MigrateVm { destination: to, parameters: None };
                 let plan = controller.plan_move(&name, &request).await?;
                 output.result(&plan, |plan| planned(std::slice::from_ref(plan)));
             }
-            Self::Migrate { name, to, goals, wait, .. } => {
+            Self::Migrate { name, to, parameters, wait, .. } => {
                 let own = controller.vms().await?.into_iter().find(|vm| vm.spec.name == name);
-                let goals = own.map(|vm| goals.over(vm.spec.goals));
-                let migration =
-                    controller.migrate_vm(&name, &MigrateVm { destination: to, goals }).await?;
+                let parameters = own.map(|vm| parameters.over(vm.spec.parameters));
+                let migration = controller
+                    .migrate_vm(&name, &MigrateVm { destination: to, parameters })
+                    .await?;
                 watch_to_end(session, migration, wait).await?;
             }
-            Self::Stop { name, if_failed } => {
+            Self::Destroy { name, if_failed } => {
                 match if_failed {
-                    true => controller.stop_vm_if_failed(&name).await?,
-                    false => controller.stop_vm(&name).await?,
+                    true => controller.destroy_vm_if_failed(&name).await?,
+                    false => controller.destroy_vm(&name).await?,
                 }
-                output.done(format!("{name} stopped"));
+                output.done(format!("{name} destroyed"));
             }
-            Self::Release { name, resume, discard: _ } => {
-                controller.release_vm(&name, &ReleaseVm { resume }).await?;
+            Self::Resolve { name, resume, discard: _ } => {
+                controller.resolve_vm(&name, &ResolveVm { resume }).await?;
                 output.done(format!("{name} {}", if resume { "resumed" } else { "discarded" }));
             }
         }
@@ -184,9 +191,22 @@ impl Command {
 }
 
 impl From<Start> for StartVm {
-    fn from(Start { name, memory, vmm, settings, host, group, goals }: Start) -> Self {
-        let (settings, goals) = (settings.unwrap_or_default(), goals.over(Goals::default()));
-        Self { spec: VmSpec { name, memory_mib: memory, vmm, group, settings, goals }, host }
+    fn from(
+        Start { name, memory, vmm, settings, host, anti_affinity_group, parameters }: Start,
+    ) -> Self {
+        let (settings, parameters) =
+            (settings.unwrap_or_default(), parameters.over(Parameters::default()));
+        Self {
+            spec: VmSpec {
+                name,
+                memory_mib: memory,
+                vmm,
+                anti_affinity_group,
+                settings,
+                parameters,
+            },
+            host,
+        }
     }
 }
 
@@ -224,12 +244,12 @@ fn postcopy_parser() -> impl TypedValueParser<Value = Postcopy> {
 
 fn parse_throttle(text: &str) -> Result<u8, String> {
     let percent = text.strip_suffix('%').unwrap_or(text).parse().ok();
-    (percent.filter(|&percent| percent <= Goals::MAX_THROTTLE_PERCENT))
-        .ok_or(format!("give a whole percentage from 0% to {}%", Goals::MAX_THROTTLE_PERCENT))
+    (percent.filter(|&percent| percent <= Parameters::MAX_THROTTLE_PERCENT))
+        .ok_or(format!("give a whole percentage from 0% to {}%", Parameters::MAX_THROTTLE_PERCENT))
 }
 
-fn parse_grace(text: &str) -> Result<Grace, String> {
-    (text != "forever").then(|| units::parse_ms(text)).transpose().map(Grace)
+fn parse_postcopy_timeout(text: &str) -> Result<PostcopyTimeout, String> {
+    (text != "forever").then(|| units::parse_ms(text)).transpose().map(PostcopyTimeout)
 }
 
 fn parse_settings(text: &str) -> Result<serde_json::Value, String> {

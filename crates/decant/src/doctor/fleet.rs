@@ -107,7 +107,7 @@ async fn revocations(
     }
     let outcome = match (behind.join(", "), silent.join(", ")) {
         (behind, _) if !behind.is_empty() => failed(format!(
-            "list {newest} has not reached {behind}; run `decant certs DIR --publish-revocations`, which says why"
+            "list {newest} has not reached {behind}; run `decant certs publish-revocations --dir DIR`, which says why"
         )),
         (_, silent) if !silent.is_empty() => {
             warning(format!("cannot tell whether list {newest} has reached {silent}"))

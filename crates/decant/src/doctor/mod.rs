@@ -110,7 +110,7 @@ fn check_expiry(expiry: SystemTime) -> Outcome {
     match days {
         RENEWAL_DAYS.. => ok(format!("the certificate lasts {days} more days")),
         _ => warning(format!(
-            "the certificate lasts {days} more days; run `decant certs DIR --renew`"
+            "the certificate lasts {days} more days; run `decant certs renew --dir DIR`"
         )),
     }
 }

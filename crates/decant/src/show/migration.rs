@@ -1,8 +1,8 @@
 //! Migrations, in words.
 
 use decant_api::{
-    BrownoutMiss, FailureKind, Fate, Latency, Migration, Milestone, Phase, Postcopy, StallCause,
-    Vm, VmState,
+    BrownoutMiss, FailureKind, Latency, Migration, Milestone, Phase, Postcopy, StallCause, Vm,
+    VmOutcome, VmState,
 };
 
 use super::{table, word};
@@ -18,27 +18,30 @@ pub fn list(migrations: &[Migration]) -> String {
             migration.source.clone(),
             migration.destination.clone(),
             word(migration.phase),
-            bytes(migration.figures.sent_bytes),
+            bytes(migration.stats.sent_bytes),
             duration_us(migration).map_or("-".into(), micros),
-            migration.figures.pause_us.map_or("-".into(), micros),
+            migration.stats.downtime_us.map_or("-".into(), micros),
         ]
     };
-    table(["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "PAUSE"], migrations.iter().map(row))
+    table(
+        ["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "DOWNTIME"],
+        migrations.iter().map(row),
+    )
 }
 
 /// One line on how a migration stands or ended.
 pub fn headline(migration: &Migration) -> String {
-    let Migration { vm, source, destination, phase, figures, .. } = migration;
+    let Migration { vm, source, destination, phase, stats, .. } = migration;
     let mut line = format!("{vm}: {source} -> {destination} {}", word(phase));
     if let Some(failure) = &migration.failure {
-        let fate = match failure.fate {
-            Fate::Stayed => format!("the VM stays on {source}"),
-            Fate::InDoubt => format!("it may have run on {destination}; see `decant vm list`"),
-            Fate::Lost => "the VM is dead; stop it and start it again".into(),
+        let vm_outcome = match failure.vm_outcome {
+            VmOutcome::Stayed => format!("the VM stays on {source}"),
+            VmOutcome::InDoubt => format!("it may have run on {destination}; see `decant vm list`"),
+            VmOutcome::Lost => "the VM is dead; destroy it and start it again".into(),
         };
-        line += &format!(": {}; {fate}", failure.message);
-    } else if let Some(hindrance) = &migration.hindrance {
-        line += &format!(": {hindrance}; the VM stays paused, and it is tried again");
+        line += &format!(": {}; {vm_outcome}", failure.message);
+    } else if let Some(resume_error) = &migration.resume_error {
+        line += &format!(": {resume_error}; the VM stays paused, and it is tried again");
     } else if let Some(stalled_s) = migration.stalled_s {
         let advice = match migration.stall_cause {
             Some(StallCause::Disks) => {
@@ -48,9 +51,9 @@ pub fn headline(migration: &Migration) -> String {
             None => format!("check the link to {destination}, its MTU and its agent"),
         };
         line += &format!(": no progress for {stalled_s} s; {advice}");
-    } else if let (Some(took_us), Some(pause_us)) = (duration_us(migration), figures.pause_us) {
-        line += &format!(" in {}, paused for {}", micros(took_us), micros(pause_us));
-        if let (Some(_), Some(brownout_us)) = (figures.brownout_miss, figures.postcopy_us) {
+    } else if let (Some(took_us), Some(downtime_us)) = (duration_us(migration), stats.downtime_us) {
+        line += &format!(" in {}, downtime {}", micros(took_us), micros(downtime_us));
+        if let (Some(_), Some(brownout_us)) = (stats.brownout_miss, stats.postcopy_us) {
             line += &format!("; its brownout of {} missed the goal", micros(brownout_us));
         }
     }
@@ -59,40 +62,43 @@ pub fn headline(migration: &Migration) -> String {
 
 /// The text of `migration show`. `vm` is its VM as it stands now.
 pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
-    let figures = &migration.figures;
+    let stats = &migration.stats;
     let mut facts = vec![
         ("id", format!("{}, epoch {}", migration.id, migration.epoch)),
-        ("memory", bytes(figures.total_bytes)),
-        ("sent", format!("{}, and {} zero pages", bytes(figures.sent_bytes), figures.zero_pages)),
+        ("memory", bytes(stats.total_bytes)),
+        ("sent", format!("{}, and {} zero pages", bytes(stats.sent_bytes), stats.zero_pages)),
         (
             "deltas",
             format!(
                 "{} pages, which saved {}; {} refused",
-                figures.delta_pages,
-                bytes(figures.delta_saved_bytes),
-                figures.refused_deltas
+                stats.delta_pages,
+                bytes(stats.delta_saved_bytes),
+                stats.refused_deltas
             ),
         ),
-        ("remaining", bytes(figures.remaining_bytes)),
-        ("transfer rate", rate(figures.transfer_rate)),
-        ("dirty rate", rate(figures.dirty_rate)),
-        ("streams", format!("{}, {} replaced", migration.goals.streams, figures.streams_replaced)),
+        ("remaining", bytes(stats.remaining_bytes)),
+        ("transfer rate", rate(stats.transfer_rate)),
+        ("dirty rate", rate(stats.dirty_rate)),
+        (
+            "streams",
+            format!("{}, {} replaced", migration.parameters.streams, stats.streams_replaced),
+        ),
     ];
     facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
-    facts.extend(figures.throttle_refusal.clone().map(|why| ("not throttled", why)));
-    if figures.disk_wait_us > 0 {
-        let [total, longest] = [figures.disk_wait_us, figures.longest_disk_wait_us].map(micros);
+    facts.extend(stats.throttle_refusal.clone().map(|why| ("not throttled", why)));
+    if stats.disk_wait_us > 0 {
+        let [total, longest] = [stats.disk_wait_us, stats.longest_disk_wait_us].map(micros);
         facts.push(("disk waits", format!("{total} in all, longest {longest}")));
     }
-    facts.extend(figures.switchover.clone().map(|why| ("switchover", why)));
-    facts.extend(figures.pause_us.map(|time| ("pause", micros(time))));
-    facts.extend(figures.postcopy_us.map(|time| {
-        ("postcopy", format!("{}, {} pages fetched on demand", micros(time), figures.remote_faults))
+    facts.extend(stats.switchover_reason.clone().map(|why| ("switchover", why)));
+    facts.extend(stats.downtime_us.map(|time| ("downtime", micros(time))));
+    facts.extend(stats.postcopy_us.map(|time| {
+        ("postcopy", format!("{}, {} pages fetched on demand", micros(time), stats.remote_faults))
     }));
     facts.extend(brownout(migration).map(|brownout| ("brownout", brownout)));
-    let miss = figures.brownout_miss.filter(|_| migration.phase == Phase::Completed);
+    let miss = stats.brownout_miss.filter(|_| migration.phase == Phase::Completed);
     facts.extend(miss.map(|cause| ("goal missed", explain(cause).into())));
-    facts.extend(figures.fault_latency.map(|Latency { p50_us, p99_us, max_us }| {
+    facts.extend(stats.fault_latency.map(|Latency { p50_us, p99_us, max_us }| {
         let [p50, p99, max] = [p50_us, p99_us, max_us].map(micros);
         ("fault latency", format!("median {p50}, p99 {p99}, longest {max}"))
     }));
@@ -103,7 +109,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
     let start_us = migration.timeline.first().map_or(0, |mark| mark.at_us);
     let marks = (migration.timeline.iter())
         .map(|mark| [word(mark.milestone), micros(mark.at_us.saturating_sub(start_us))]);
-    let rounds = (1..).zip(&figures.rounds).map(|(number, round): (u32, _)| {
+    let rounds = (1..).zip(&stats.rounds).map(|(number, round): (u32, _)| {
         [
             number.to_string(),
             bytes(round.pages.saturating_mul(PAGE_BYTES)),
@@ -119,22 +125,23 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
 }
 
 /// The throttle: its current value, its peak and its limit.
-fn throttle(Migration { goals, figures, phase, .. }: &Migration) -> Option<String> {
-    let now = format!("{}% now, ", figures.throttle_percent);
+fn throttle(Migration { parameters, stats, phase, .. }: &Migration) -> Option<String> {
+    let now = format!("{}% now, ", stats.throttle_percent);
     let now = if phase.is_over() { "" } else { &now };
-    let (peak, limit) = (figures.peak_throttle_percent, goals.max_throttle_percent);
-    (goals.postcopy == Postcopy::Never).then(|| format!("{now}{peak}% at most, limit {limit}%"))
+    let (peak, limit) = (stats.peak_throttle_percent, parameters.max_throttle_percent);
+    (parameters.postcopy == Postcopy::Never)
+        .then(|| format!("{now}{peak}% at most, limit {limit}%"))
 }
 
 /// The brownout: as measured, as forecast and its goal, as far as each is known.
-fn brownout(Migration { goals, figures, .. }: &Migration) -> Option<String> {
-    let forecast = figures.brownout_forecast_us.map(|time| format!("forecast {}", micros(time)));
-    let goal = match goals.max_brownout_ms {
+fn brownout(Migration { parameters, stats, .. }: &Migration) -> Option<String> {
+    let forecast = stats.brownout_forecast_us.map(|time| format!("forecast {}", micros(time)));
+    let goal = match parameters.max_brownout_ms {
         0 => "no limit".into(),
         ms => format!("goal {}", micros(ms.saturating_mul(1000))),
     };
-    let known = [figures.postcopy_us.map(micros), forecast, Some(goal)].into_iter().flatten();
-    (goals.postcopy != Postcopy::Never).then(|| known.collect::<Vec<_>>().join(", "))
+    let known = [stats.postcopy_us.map(micros), forecast, Some(goal)].into_iter().flatten();
+    (parameters.postcopy != Postcopy::Never).then(|| known.collect::<Vec<_>>().join(", "))
 }
 
 fn explain(cause: BrownoutMiss) -> &'static str {
@@ -153,7 +160,7 @@ fn explain(cause: BrownoutMiss) -> &'static str {
 }
 
 fn vm_location(vm: Option<&Vm>) -> String {
-    let Some(Vm { state, host, reason, .. }) = vm else { return "stopped".into() };
+    let Some(Vm { state, host, reason, .. }) = vm else { return "destroyed".into() };
     let reason = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     match state {
         VmState::Unknown => format!("unknown{reason}"),
@@ -168,11 +175,13 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);
     let again = format!("`decant vm migrate {name}`");
     Some(match (vm.state, kind) {
-        (VmState::Failed, _) => format!("`decant vm stop {name} --if-failed`, and boot it afresh"),
+        (VmState::Failed, _) => {
+            format!("`decant vm destroy {name} --if-failed`, and boot it afresh")
+        }
         (VmState::Unknown, _) => "do not stop it; bring back the hosts that may have it".into(),
-        (VmState::Paused, _) => format!("remove the cause, or `decant vm stop {name}`"),
+        (VmState::Paused, _) => format!("remove the cause, or `decant vm destroy {name}`"),
         (VmState::Held, _) => format!(
-            "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm release \
+            "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm resolve \
              {name}`, with --resume only if it surely never ran there, and otherwise --discard"
         ),
         _ if vm.host != *source || vm.state != VmState::Running => {
@@ -180,7 +189,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
         }
         (_, FailureKind::Cancelled) => format!("nothing, or {again} to try again"),
         (_, FailureKind::NotConverging) => {
-            format!("{again}, with --postcopy auto, or a higher --max-pause or --max-throttle")
+            format!("{again}, with --postcopy auto, or a higher --max-downtime or --max-throttle")
         }
         (_, FailureKind::Incompatible) => {
             format!("{again}, --to a host that is set up like {source}")

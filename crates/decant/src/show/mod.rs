@@ -7,7 +7,7 @@ pub mod rollout;
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
-use decant_api::controller::{Host, Obstacle, ProposedMove};
+use decant_api::controller::{Blocker, Host, ProposedMove};
 pub use decant_api::word;
 use serde::Serialize;
 
@@ -55,16 +55,16 @@ pub fn planned(moves: &[ProposedMove]) -> String {
     table(["VM", "MEMORY", "FROM", "TO"], moves.iter().map(row))
 }
 
-pub fn obstacles(obstacles: &[Obstacle], separator: &str) -> String {
-    let line = |Obstacle { vm, reason }: &Obstacle| match vm {
+pub fn blockers(blockers: &[Blocker], separator: &str) -> String {
+    let line = |Blocker { vm, reason }: &Blocker| match vm {
         Some(vm) => format!("{vm} cannot leave: {reason}"),
         None => reason.clone(),
     };
-    obstacles.iter().map(line).collect::<Vec<_>>().join(separator)
+    blockers.iter().map(line).collect::<Vec<_>>().join(separator)
 }
 
 /// Why a host is unreachable, and where to look next.
-pub fn unreachable_reason(Host { name, silence, .. }: &Host) -> String {
-    let cause = silence.as_deref().unwrap_or("its agent does not answer");
+pub fn unreachable_reason(Host { name, unreachable_reason, .. }: &Host) -> String {
+    let cause = unreachable_reason.as_deref().unwrap_or("its agent does not answer");
     format!("{cause}; `sudo decant doctor` on {name} checks its agent")
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use decant_api::{Figures, Goals, Migration, MigrationId, Phase, Postcopy};
+use decant_api::{Migration, MigrationId, Parameters, Phase, Postcopy, Stats};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::{migration::headline, word};
@@ -32,7 +32,7 @@ impl Progress {
     }
 
     pub fn update(&mut self, migration: &Migration) {
-        let Migration { id, vm, source, destination, phase, figures, goals, .. } = migration;
+        let Migration { id, vm, source, destination, phase, stats, parameters, .. } = migration;
         let Shown { bar, mut told } = self
             .shown
             .remove(id)
@@ -48,18 +48,18 @@ impl Progress {
             if is_news {
                 self.say(&headline(migration));
             }
-        } else if (migration.hindrance.is_some() || migration.stalled_s.is_some()) && is_news {
+        } else if (migration.resume_error.is_some() || migration.stalled_s.is_some()) && is_news {
             self.say(&headline(migration));
         } else if self.screen.is_hidden() && is_news {
             self.say(&format!(
                 "{vm}: {source} -> {destination} {}",
-                status_line(*phase, figures, goals)
+                status_line(*phase, stats, parameters)
             ));
         } else {
-            bar.set_length(figures.total_bytes.max(1));
-            let done = figures.total_bytes.saturating_sub(figures.remaining_bytes);
-            bar.set_position(if figures.sent_bytes > 0 { done } else { 0 });
-            bar.set_message(status_line(*phase, figures, goals));
+            bar.set_length(stats.total_bytes.max(1));
+            let done = stats.total_bytes.saturating_sub(stats.remaining_bytes);
+            bar.set_position(if stats.sent_bytes > 0 { done } else { 0 });
+            bar.set_message(status_line(*phase, stats, parameters));
         }
         self.shown.insert(*id, Shown { bar, told });
     }
@@ -75,29 +75,29 @@ impl Progress {
 }
 
 /// The phase and what is left; and the rate and the time that implies, once the source has measured it.
-fn status_line(phase: Phase, figures: &Figures, goals: &Goals) -> String {
-    let (left, rate) = (figures.remaining_bytes, figures.transfer_rate);
+fn status_line(phase: Phase, stats: &Stats, parameters: &Parameters) -> String {
+    let (left, rate) = (stats.remaining_bytes, stats.transfer_rate);
     let mut text = format!("{}, {} left", word(phase), units::bytes(left));
     // The rate is that of precopy, which says nothing of later phases if it was capped.
     let holds = match phase {
         Phase::Active => true,
-        Phase::PostcopyActive => goals.bandwidth.is_none(),
+        Phase::PostcopyActive => parameters.bandwidth.is_none(),
         _ => false,
     };
     if let Some(ms) = left.saturating_mul(1000).checked_div(rate).filter(|_| holds) {
         // Without postcopy, what such a guest rewrites takes longer to send than what is left now.
-        let is_outrun = goals.postcopy == Postcopy::Never && figures.dirty_rate > rate / 2;
+        let is_outrun = parameters.postcopy == Postcopy::Never && stats.dirty_rate > rate / 2;
         let time = match ms {
             _ if is_outrun && phase == Phase::Active => {
-                format!("but the guest writes {}", units::rate(figures.dirty_rate))
+                format!("but the guest writes {}", units::rate(stats.dirty_rate))
             }
             ..1000 => "under a second".into(),
             _ => format!("about {}", units::time(Duration::from_millis(ms))),
         };
         text += &format!(" at {}, {time}", units::rate(rate));
     }
-    if figures.throttle_percent > 0 {
-        text += &format!(", throttled by {}%", figures.throttle_percent);
+    if stats.throttle_percent > 0 {
+        text += &format!(", throttled by {}%", stats.throttle_percent);
     }
     text
 }
@@ -108,18 +108,17 @@ mod tests {
 
     #[test]
     fn time_left_is_told_only_while_the_rate_holds() {
-        let figures =
-            Figures { remaining_bytes: 3 << 30, transfer_rate: 1 << 30, ..Figures::default() };
-        let capped = Goals { bandwidth: Some(1 << 30), ..Goals::default() };
-        let told = |phase| status_line(phase, &figures, &capped);
+        let stats = Stats { remaining_bytes: 3 << 30, transfer_rate: 1 << 30, ..Stats::default() };
+        let capped = Parameters { bandwidth: Some(1 << 30), ..Parameters::default() };
+        let told = |phase| status_line(phase, &stats, &capped);
         assert_eq!(told(Phase::Active), "active, 3.0 GiB left at 8.6 Gbit/s, about 3.0 s");
         assert_eq!(told(Phase::PostcopyActive), "postcopy-active, 3.0 GiB left");
     }
 
     #[test]
     fn no_time_is_promised_for_a_precopy_that_may_never_end() {
-        let figures = Figures { transfer_rate: 1 << 30, dirty_rate: 1 << 30, ..Figures::default() };
-        let never = Goals { postcopy: Postcopy::Never, ..Goals::default() };
-        assert!(status_line(Phase::Active, &figures, &never).ends_with("guest writes 8.6 Gbit/s"));
+        let stats = Stats { transfer_rate: 1 << 30, dirty_rate: 1 << 30, ..Stats::default() };
+        let never = Parameters { postcopy: Postcopy::Never, ..Parameters::default() };
+        assert!(status_line(Phase::Active, &stats, &never).ends_with("guest writes 8.6 Gbit/s"));
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use decant_api::rollout::{DryRun, Forecast, Member, Rollout, Stage, State, Turn};
+use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
 
-use super::{obstacles, table};
+use super::{blockers, table};
 use crate::units;
 
 pub fn headline(rollout: &Rollout) -> String {
@@ -30,7 +30,7 @@ pub fn headline(rollout: &Rollout) -> String {
 /// The headline, and the hosts of which there is something to tell.
 pub fn status(rollout: &Rollout) -> String {
     let notable = rollout.hosts.iter().filter(|host| match &host.stage {
-        Stage::Waiting { obstacles } => !obstacles.is_empty(),
+        Stage::Waiting { blockers } => !blockers.is_empty(),
         stage => *stage != Stage::Patched,
     });
     headline(rollout) + &members(notable)
@@ -38,8 +38,8 @@ pub fn status(rollout: &Rollout) -> String {
 
 pub fn stage(stage: &Stage) -> String {
     match stage {
-        Stage::Waiting { obstacles: none } if none.is_empty() => "waiting".into(),
-        Stage::Waiting { obstacles: some } => format!("blocked: {}", obstacles(some, "\n    ")),
+        Stage::Waiting { blockers: none } if none.is_empty() => "waiting".into(),
+        Stage::Waiting { blockers: some } => format!("blocked: {}", blockers(some, "\n    ")),
         Stage::Draining => "draining".into(),
         Stage::Patching => "drained, and handed over to be patched".into(),
         Stage::Returning => "awaited back from its patching".into(),
@@ -50,7 +50,7 @@ pub fn stage(stage: &Stage) -> String {
 
 pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     let time = |ms| units::time(Duration::from_millis(ms));
-    let row = |Turn { host, drained_ms, back_ms }: &Turn| {
+    let row = |PlannedPatch { host, drained_ms, back_ms }: &PlannedPatch| {
         let moves: Vec<_> = forecast.moves.iter().filter(|it| it.source == *host).collect();
         let destinations: BTreeSet<_> = moves.iter().map(|it| &*it.destination).collect();
         let destinations = Vec::from_iter(destinations).join(" ");
@@ -59,11 +59,11 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     format!(
         "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.\n\
          This assumes {} links, {} to patch, and that each VM's memory crosses once.{}",
-        table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.turns.iter().map(row)),
+        table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.patches.iter().map(row)),
         time(forecast.duration_ms),
-        forecast.turns.len(),
+        forecast.patches.len(),
         forecast.moves.len(),
-        forecast.most_out,
+        forecast.peak_unavailable,
         units::rate(request.link_rate),
         time(request.patch_ms),
         members(forecast.blocked.iter()),

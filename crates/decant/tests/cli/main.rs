@@ -12,7 +12,7 @@ fn only_an_operators_certificate_gives_commands() {
     for holder in ["hosts/a", "controller"] {
         site.expect(&format!("host add a IP:1 --certs certs/{holder}"), 2, "does not allow");
     }
-    site.expect("certs certs --operator ann", 0, "made certs/operators/ann");
+    site.expect("certs issue --dir certs --operator ann", 0, "made certs/operators/ann");
     site.expect("host list --json --certs certs/operators/ann", 0, "[]");
 }
 
@@ -20,7 +20,7 @@ fn only_an_operators_certificate_gives_commands() {
 fn a_silent_host_is_never_drained_and_its_drain_outlives_the_controller() {
     let mut site = Site::start();
     site.expect("host add a IP:1", 4, "was added, but");
-    site.expect("host drain a --patient --timeout 100ms", 124, "goes on by itself");
+    site.expect("host drain a --wait-blocked --timeout 100ms", 124, "goes on by itself");
     site.expect("host drain a", 3, "bring its agent back");
     site.kill("controller");
     site.launch("controller");
@@ -34,7 +34,7 @@ fn an_agent_whose_certificate_has_expired_starts_and_takes_up_a_new_one_as_it_ru
     site.mistype("agent.toml", "certs/hosts", "old/hosts");
     site.launch("agent");
     site.expect("host add a IP:7401", 4, "its certificate expired at");
-    site.expect("certs old --renew --valid-for 250h", 0, "made old/hosts/a");
+    site.expect("certs renew --dir old --valid-for 250h", 0, "made old/hosts/a");
     site.expect_soon("host list --json", r#""reachable": true"#);
     site.expect("doctor --agent-config agent.toml", 0, "lasts 10 more days; run `decant certs");
 }
@@ -46,8 +46,8 @@ fn the_authority_is_replaced_under_running_daemons_one_machine_at_a_time() {
     site.expect("host add a IP:7401", 0, "open");
     site.copy("certs", "authority");
     site.copy("certs/operator", "stolen");
-    let step = |flag| {
-        site.expect(&format!("certs authority {flag}"), 0, "");
+    let step = |command| {
+        site.expect(&format!("certs {command} --dir authority"), 0, "");
         for holder in ["hosts/a", "operator", "controller"] {
             site.copy(&format!("authority/{holder}"), &format!("certs/{holder}"));
             // So that the controller connects anew, as the doctor does to both.
@@ -56,14 +56,32 @@ fn the_authority_is_replaced_under_running_daemons_one_machine_at_a_time() {
             site.expect("doctor", 0, "1 of 1 passed");
         }
     };
-    step("--new-authority");
-    site.expect("certs authority --retire-old-authority", 2, "run `decant certs DIR --renew`");
-    step("--renew");
+    step("rotate-ca");
+    site.expect("certs retire-old-ca --dir authority", 2, "run `decant certs renew --dir DIR`");
+    step("renew");
     site.copy("authority/ca.pem", "stolen/ca.pem");
     site.expect("host list --certs stolen", 0, "open");
-    step("--retire-old-authority");
+    step("retire-old-ca");
     site.expect("host list --certs stolen", 4, "`decant doctor`");
     site.expect("doctor --certs stolen", 1, "does not trust our certificate");
+}
+
+#[test]
+fn the_first_releases_commands_and_flags_still_work() {
+    let site = Site::start();
+    site.expect("certs old --host c --operator ann", 0, "made old/hosts/c");
+    site.expect("certs old --new-authority", 0, "changed ca.pem");
+    site.expect("certs old --renew --valid-for 90d", 0, "made old/operators/ann");
+    site.expect("certs old --retire-old-authority", 0, "are refused");
+    site.expect("certs old --publish-revocations", 2, "no certificate has been revoked");
+    site.expect("certs old --revoke old/nobody", 2, "cannot use old/nobody");
+    // Each of these is understood, and reaches the controller.
+    site.expect("vm stop ghost --if-failed", 2, "`ghost`");
+    site.expect("vm release ghost --discard", 2, "`ghost`");
+    site.expect("vm migrate ghost --max-pause 9ms --grace 9s", 2, "`ghost`");
+    site.expect("vm start vm --memory 1GiB --vmm mine --group g --host ghost", 2, "`ghost`");
+    site.expect("host drain ghost --patient", 2, "`ghost`");
+    site.expect("rollout start ghost --max-out 1 --max-out-per-rack 1", 2, "`ghost`");
 }
 
 #[test]

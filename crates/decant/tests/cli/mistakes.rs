@@ -32,7 +32,7 @@ fn in_typing() {
         ("host add a/b IP:7401", 2, "cannot be a name", "use letters"),
         ("host add a IP", 2, "invalid value", "with its port"),
         ("vm start web --memory 4 --vmm mine", 2, "'4' for '--memory", "such as 512MiB"),
-        ("vm migrate web --max-pause 50", 2, "'50' for '--max-pause", "such as 50ms"),
+        ("vm migrate web --max-downtime 50", 2, "'50' for '--max-downtime", "such as 50ms"),
         ("vm migrate web --max-throttle 100%", 2, "'100%' for '--max-throttle", "from 0% to 99%"),
         ("vm migrate web --bandwidth 10GB", 2, "`10GB` is no rate", "like `10gbit`"),
         ("host drain a --timeout 30", 2, "'30' for '--timeout", "with its unit"),
@@ -47,12 +47,12 @@ fn with_certificates() {
     site.expect("certs other", 0, "made");
     #[rustfmt::skip]
     check(&site, &[
-        ("host list --certs old/operator", 2, "expired at", "decant certs DIR --renew"),
+        ("host list --certs old/operator", 2, "expired at", "decant certs renew --dir DIR"),
         ("host list --certs other/operator", 4, "from another authority", "one `decant certs` directory"),
         ("host list --certs certs", 2, "certs/cert.pem", "a directory that `decant certs` made"),
         ("host list --certs certs/hosts/a", 2, "host `a` does not allow", "operators command"),
         ("host list --plaintext", 2, "exactly one", "DECANT_CERTS"),
-        ("certs cetrs --renew", 2, "no authority", "holds `ca-key.pem`"),
+        ("certs renew --dir cetrs", 2, "no authority", "holds `ca-key.pem`"),
     ]);
 }
 

@@ -26,7 +26,7 @@ fn a_revoked_operator_is_cut_off_at_once_and_for_good() {
     assert!(events.read_line(&mut String::new()).unwrap() > 0);
 
     // With the very certificate that it revokes.
-    let revoke = "certs authority --revoke authority/operator --certs authority/operator";
+    let revoke = "certs revoke --dir authority authority/operator --certs authority/operator";
     site.expect(revoke, 0, "certificates revoked: 1; daemons reached: 2");
     // An open connection ends within a second.
     sleep(Duration::from_secs(1));
@@ -48,8 +48,12 @@ fn a_revoked_operator_is_cut_off_at_once_and_for_good() {
 fn a_revoked_host_is_unreachable_until_it_has_its_fresh_certificate() {
     let site = site();
     // A renewal leaves the stolen certificate valid, and no longer in the authority's directory.
-    site.expect("certs authority --renew", 0, "made");
-    site.expect("certs authority --revoke authority/hosts/a", 0, "made a fresh authority/hosts/a");
+    site.expect("certs renew --dir authority", 0, "made");
+    site.expect(
+        "certs revoke --dir authority authority/hosts/a",
+        0,
+        "made a fresh authority/hosts/a",
+    );
     site.expect_soon("host list", "its certificate was revoked");
     site.expect("doctor --agent-config agent.toml", 1, "certs/hosts/a was revoked");
     site.copy("authority/hosts/a", "certs/hosts/a");
@@ -60,7 +64,7 @@ fn a_revoked_host_is_unreachable_until_it_has_its_fresh_certificate() {
 #[test]
 fn a_revoked_controller_commands_no_agent() {
     let site = site();
-    site.expect("certs authority --revoke authority/controller", 0, "daemons reached: 2");
+    site.expect("certs revoke --dir authority authority/controller", 0, "daemons reached: 2");
     site.expect_soon("host list --json", r#""reachable": false"#);
     site.expect("host list --certs authority/operator", 4, "its certificate was revoked");
     site.copy("authority/controller", "certs/controller");
@@ -71,13 +75,13 @@ fn a_revoked_controller_commands_no_agent() {
 fn a_daemon_that_was_down_gets_the_list_from_the_other() {
     let mut site = site();
     site.kill("agent");
-    site.expect("certs authority --revoke authority/monitor", 4, "has not reached\n  host `a`");
+    site.expect("certs revoke --dir authority authority/monitor", 4, "has not reached\n  host `a`");
     site.expect("doctor", 1, "cannot tell whether list 1 has reached host `a`");
     site.launch("agent");
     site.expect_soon("doctor", "every daemon enforces list 1");
 
     site.kill("controller");
-    site.expect("certs authority --revoke authority/hosts/b", 4, "has not reached\n  any host");
+    site.expect("certs revoke --dir authority authority/hosts/b", 4, "has not reached\n  any host");
     site.copy("authority/crl.pem", "certs/hosts/a/crl.pem");
     site.launch("controller");
     site.expect_soon("doctor", "every daemon enforces list 2");
@@ -86,16 +90,20 @@ fn a_daemon_that_was_down_gets_the_list_from_the_other() {
 #[test]
 fn the_doctor_finds_a_missing_or_bad_list_and_neither_stops_a_daemon() {
     let mut site = site();
-    site.expect("certs authority --publish-revocations", 2, "no certificate has been revoked");
-    site.expect("certs authority --revoke authority/nobody", 2, "cannot use authority/nobody");
-    site.expect("certs authority --revoke authority/monitor --controller IP:1", 4, "not reached");
+    site.expect("certs publish-revocations --dir authority", 2, "no certificate has been revoked");
+    site.expect("certs revoke --dir authority authority/nobody", 2, "cannot use authority/nobody");
+    site.expect(
+        "certs revoke --dir authority authority/monitor --controller IP:1",
+        4,
+        "not reached",
+    );
     let doctor = "doctor --certs authority/operator";
-    site.expect(doctor, 1, ":7400, host `a`; run `decant certs DIR --publish-revocations`");
-    site.expect("certs authority --publish-revocations", 0, "list 1: certificates revoked: 1");
+    site.expect(doctor, 1, ":7400, host `a`; run `decant certs publish-revocations --dir DIR`");
+    site.expect("certs publish-revocations --dir authority", 0, "list 1: certificates revoked: 1");
     site.expect(doctor, 0, "every daemon enforces list 1");
 
     site.expect("certs foreign", 0, "made");
-    site.expect("certs foreign --revoke foreign/monitor", 4, "not signed by an authority");
+    site.expect("certs revoke --dir foreign foreign/monitor", 4, "not signed by an authority");
     site.write("certs/hosts/a/crl.pem", "nonsense");
     site.kill("agent");
     site.launch("agent");

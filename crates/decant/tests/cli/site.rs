@@ -29,7 +29,7 @@ impl Site {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
         let mut site = Self { dir, ip, daemons: Vec::new() };
         fs::create_dir(site.path("memory")).unwrap();
-        site.expect("certs certs --host a --host b", 0, "made");
+        site.expect("certs init --dir certs --host a --host b", 0, "made");
         site.write(
             "controller.toml",
             "listen = 'IP:7400'\nstore = 'store'\ncerts = 'certs/controller'",
@@ -137,7 +137,7 @@ impl Site {
         for file in ["ca.pem", "ca-key.pem"] {
             self.copy(&format!("certs/{file}"), &format!("old/{file}"));
         }
-        self.expect("certs old --host a --valid-for 0s", 0, "made");
+        self.expect("certs init --dir old --host a --valid-for 0s", 0, "made");
         // Certificates count whole seconds.
         std::thread::sleep(Duration::from_millis(1100));
     }

@@ -145,9 +145,9 @@ impl Arrival {
             self.enqueue(queue, Job::Publish(spans[0].start));
         }
         if placed.stale > 0 || !placed.refused.is_empty() {
-            self.this.figures(|figures| {
-                figures.stale_pages += u64::from(placed.stale);
-                figures.refused_deltas += placed.refused.len() as u64;
+            self.this.stats(|stats| {
+                stats.stale_pages += u64::from(placed.stale);
+                stats.refused_deltas += placed.refused.len() as u64;
             });
         }
         Ok(placed.refused)
@@ -275,7 +275,7 @@ impl Arrival {
                 // Without a connection the thread waits, and faults again when there is one.
                 let session = self.session.lock().clone();
                 if session.is_some_and(|session| session.fetch(page)) {
-                    self.this.figures(|figures| figures.remote_faults += 1);
+                    self.this.stats(|stats| stats.remote_faults += 1);
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use decant_api::{Fate, Milestone, Phase};
+use decant_api::{Milestone, Phase, VmOutcome};
 use decant_protocol::handover::destination::{Action, Event, Found, Step};
 use decant_protocol::handover::source::Step as Peer;
 use decant_protocol::message::Reason;
@@ -155,7 +155,7 @@ impl Driver {
             // Giving up would now kill the VM, so room is waited for like a silent source.
             Input::Full(waited)
                 if self.step == Step::Running
-                    && silence::limit(&self.this.attempt().goals, true)
+                    && silence::limit(&self.this.attempt().parameters, true)
                         .is_none_or(|limit| waited < limit) => {}
             Input::Full(_) => self.suffer(Event::Failed, decant_memory::Error::Full.into()),
             Input::Failed(error) if self.is_guest_alive() => self.suffer(Event::Failed, error),
@@ -174,10 +174,10 @@ impl Driver {
             arrival.waits.lock().end_where(|_| true, Instant::now());
         }
         let latency = arrival.waits.lock().latency();
-        self.this.figures(|figures| figures.fault_latency = latency);
+        self.this.stats(|stats| stats.fault_latency = latency);
         if let Some(resumed_at) = self.resumed_at.filter(|_| self.released) {
             let postcopy = resumed_at.elapsed().as_micros() as u64;
-            self.this.figures(|figures| figures.postcopy_us = Some(postcopy));
+            self.this.stats(|stats| stats.postcopy_us = Some(postcopy));
             return self.apply(Event::Whole);
         }
         let connected = self.session().is_some_and(|session| session.is_connected());
@@ -211,7 +211,8 @@ impl Driver {
         if heard {
             self.heard_at = Some(Instant::now());
         }
-        if silence::limit(&self.this.attempt().goals, committed).is_some_and(|it| silence > it) {
+        if silence::limit(&self.this.attempt().parameters, committed).is_some_and(|it| silence > it)
+        {
             let cause = match self.heard_at.is_some_and(|at| at.elapsed() < silence / 2) {
                 true if self.step == Step::Loaded => Error::NotCommitted(silence),
                 true => Error::Stalled(silence),
@@ -301,15 +302,15 @@ impl Driver {
 
     /// Makes the outcome known.
     fn conclude(&self) {
-        let (fate, custody) = match self.step {
+        let (vm_outcome, custody) = match self.step {
             Step::Completed if self.guest.is_some() => (None, Custody::Arriving),
             Step::Completed => (None, Custody::Dead),
-            Step::Renounced => (Some(Fate::Stayed), Custody::Gone),
-            Step::Unknown => (Some(Fate::InDoubt), Custody::Gone),
-            Step::Lost => (Some(Fate::Lost), Custody::Dead),
+            Step::Renounced => (Some(VmOutcome::Stayed), Custody::Gone),
+            Step::Unknown => (Some(VmOutcome::InDoubt), Custody::Gone),
+            Step::Lost => (Some(VmOutcome::Lost), Custody::Dead),
             Step::Receiving | Step::Loaded | Step::Running => unreachable!("it is over"),
         };
-        self.this.end(fate.map(|fate| (fate, &self.cause)), custody);
+        self.this.end(vm_outcome.map(|vm_outcome| (vm_outcome, &self.cause)), custody);
         self.tell();
         self.this.save();
     }

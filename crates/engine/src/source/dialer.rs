@@ -67,7 +67,7 @@ impl Dialer {
         let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let address = this.address().expect("a source has its destination's address");
         Self {
-            flow: host.link.flow(address.ip(), this.attempt().goals.bandwidth),
+            flow: host.link.flow(address.ip(), this.attempt().parameters.bandwidth),
             deltas: Encoder::new(this.pages()),
             this,
             host,

@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use decant_api::{BrownoutMiss, Fate, Milestone, Phase, Postcopy, StallCause};
+use decant_api::{BrownoutMiss, Milestone, Phase, Postcopy, StallCause, VmOutcome};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step};
 use decant_protocol::handshake::Refusal;
@@ -168,13 +168,13 @@ impl Driver {
                 self.running |= matches!(peer, Peer::Running | Peer::Completed);
                 if let Some(paused_at) = self.paused_at.filter(|_| self.running) {
                     let pause = paused_at.elapsed().as_micros() as u64;
-                    self.this.figures(|figures| *figures.pause_us.get_or_insert(pause));
+                    self.this.stats(|stats| *stats.downtime_us.get_or_insert(pause));
                 }
                 self.suffer(Event::Heard(peer), Error::from_peer(reason));
             }
             Input::Precopied(Ok(reason)) => {
                 self.precopied = true;
-                self.this.figures(|figures| figures.switchover = Some(reason));
+                self.this.stats(|stats| stats.switchover_reason = Some(reason));
             }
             Input::Precopied(Err(error)) => self.fail(error),
             Input::Settled => {}
@@ -207,14 +207,14 @@ impl Driver {
         if let Some(rate) =
             self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now())
         {
-            self.this.figures(|figures| figures.transfer_rate = rate);
+            self.this.stats(|stats| stats.transfer_rate = rate);
         }
         let (flow, path_rate) = (&self.dialer.flow, self.dialer.flow.rate().unwrap_or(0.0) as u64);
-        flow.set_remaining(self.this.figures(|figures| {
-            figures.path_rate = path_rate;
-            figures.remaining_bytes
+        flow.set_remaining(self.this.stats(|stats| {
+            stats.path_rate = path_rate;
+            stats.remaining_bytes
         }));
-        let downtime_goal = Duration::from_millis(self.this.attempt().goals.max_pause_ms);
+        let downtime_goal = Duration::from_millis(self.this.attempt().parameters.max_downtime_ms);
         if self.paused_at.is_some_and(|at| at.elapsed() >= downtime_goal)
             && !(self.loaded && self.control.is_some())
             && let Some(error) = self.pause_trouble.take()
@@ -223,7 +223,7 @@ impl Driver {
         }
         let limit = match self.step {
             Step::Pausing => Some(downtime_goal),
-            step => silence::limit(&self.this.attempt().goals, step == Step::Committed),
+            step => silence::limit(&self.this.attempt().parameters, step == Step::Committed),
         };
         if limit.is_some_and(|limit| silence > limit.max(SILENT_PAUSE)) {
             let error = match self.dialer.was_heard_within(silence / 2) {
@@ -258,9 +258,9 @@ impl Driver {
                 return Duration::ZERO;
             }
         };
-        self.this.figures(|figures| {
-            figures.disk_wait_us = total.as_micros() as u64;
-            figures.longest_disk_wait_us = longest.as_micros() as u64;
+        self.this.stats(|stats| {
+            stats.disk_wait_us = total.as_micros() as u64;
+            stats.longest_disk_wait_us = longest.as_micros() as u64;
         });
         if current > DISK_TIMEOUT {
             let hung = self.vmm_stop_reason().map(|reason| Error::VmmHung(current, reason));
@@ -319,7 +319,7 @@ impl Driver {
                 outbox.push_missing();
             }
             let remaining = outbox.owed_bytes();
-            self.this.figures(|figures| figures.remaining_bytes = remaining);
+            self.this.stats(|stats| stats.remaining_bytes = remaining);
         }
     }
 
@@ -343,7 +343,8 @@ impl Driver {
     }
 
     fn is_postcopy_allowed(&self) -> bool {
-        self.this.attempt().goals.postcopy != Postcopy::Never || self.this.is_postcopy_requested()
+        self.this.attempt().parameters.postcopy != Postcopy::Never
+            || self.this.is_postcopy_requested()
     }
 
     fn start_precopy(&mut self, control: net::WeakSender, has_deltas: bool) {
@@ -487,16 +488,16 @@ impl Driver {
     /// Makes the outcome known.
     fn conclude(&self) {
         let ours = if self.guest.is_some() { Custody::Leaving } else { Custody::Dead };
-        let (fate, custody) = match self.step {
+        let (vm_outcome, custody) = match self.step {
             Step::Completed => (None, Custody::Gone),
-            Step::Stayed => (Some(Fate::Stayed), ours),
-            Step::InDoubt => (Some(Fate::InDoubt), ours),
-            Step::Lost => (Some(Fate::Lost), Custody::Dead),
+            Step::Stayed => (Some(VmOutcome::Stayed), ours),
+            Step::InDoubt => (Some(VmOutcome::InDoubt), ours),
+            Step::Lost => (Some(VmOutcome::Lost), Custody::Dead),
             Step::Precopy | Step::Pausing | Step::Committed => unreachable!("it is over"),
         };
         self.judge_brownout();
         self.this.publish(record::Step::Source(self.step));
-        self.this.end(fate.map(|fate| (fate, &self.cause)), custody);
+        self.this.end(vm_outcome.map(|vm_outcome| (vm_outcome, &self.cause)), custody);
         self.this.save();
     }
 
@@ -505,14 +506,14 @@ impl Driver {
         let Some(paused_at) = self.paused_at.filter(|_| self.step == Step::Completed) else {
             return;
         };
-        let goal_ms = Some(self.this.attempt().goals.max_brownout_ms)
+        let goal_ms = Some(self.this.attempt().parameters.max_brownout_ms)
             .filter(|&ms| ms > 0 && self.is_postcopy_allowed());
-        self.this.figures(|figures| {
+        self.this.stats(|stats| {
             let since_pause = paused_at.elapsed().as_micros() as u64;
-            let brownout = since_pause.saturating_sub(figures.pause_us.unwrap_or(0));
-            let cause = figures.brownout_miss.unwrap_or(BrownoutMiss::SlowPostcopy);
-            figures.postcopy_us = Some(brownout);
-            figures.brownout_miss = goal_ms.filter(|&goal| brownout / 1000 > goal).map(|_| cause);
+            let brownout = since_pause.saturating_sub(stats.downtime_us.unwrap_or(0));
+            let cause = stats.brownout_miss.unwrap_or(BrownoutMiss::SlowPostcopy);
+            stats.postcopy_us = Some(brownout);
+            stats.brownout_miss = goal_ms.filter(|&goal| brownout / 1000 > goal).map(|_| cause);
         });
     }
 

@@ -87,7 +87,7 @@ pub fn run(
         flow,
         throttle,
         deltas,
-        policy: Policy::new(this.attempt().goals, data_pages),
+        policy: Policy::new(this.attempt().parameters, data_pages),
         sampler: Sampler::new(&data, block_bytes, began, |page, into| {
             outbox.reader.copy(page, into)
         }),
@@ -121,7 +121,7 @@ impl Precopy<'_> {
                 self.round = progress.round;
             }
             if self.this.is_postcopy_requested() {
-                self.this.figures(|figures| figures.brownout_miss = Some(BrownoutMiss::Forced));
+                self.this.stats(|stats| stats.brownout_miss = Some(BrownoutMiss::Forced));
                 return Ok("an operator asked for postcopy".into());
             }
             let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
@@ -147,8 +147,8 @@ impl Precopy<'_> {
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
     fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
-        let goals = self.this.attempt().goals;
-        let postcopy = goals.postcopy;
+        let parameters = self.this.attempt().parameters;
+        let postcopy = parameters.postcopy;
         let is_promised = postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_acks();
         let (elapsed, round) = (self.began.elapsed(), self.round);
@@ -184,7 +184,11 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             rtt: self.flow.min_rtt(),
-            path_rate: self.flow.rate_alone().filter(|_| goals.bandwidth.is_none()).unwrap_or(0.0),
+            path_rate: self
+                .flow
+                .rate_alone()
+                .filter(|_| parameters.bandwidth.is_none())
+                .unwrap_or(0.0),
             round_over,
             cold_left,
             link_bound: self.flow.is_link_bound(),
@@ -195,11 +199,11 @@ impl Precopy<'_> {
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
         }
-        self.this.figures(|figures| {
-            figures.remaining_bytes = missing * PAGE_BYTES as u64;
-            figures.dirty_rate = self.policy.dirty_rate() as u64 * PAGE_BYTES as u64;
-            figures.brownout_forecast_us = self.policy.forecast().map(|it| it.as_micros() as u64);
-            figures.brownout_miss = self.policy.miss();
+        self.this.stats(|stats| {
+            stats.remaining_bytes = missing * PAGE_BYTES as u64;
+            stats.dirty_rate = self.policy.dirty_rate() as u64 * PAGE_BYTES as u64;
+            stats.brownout_forecast_us = self.policy.forecast().map(|it| it.as_micros() as u64);
+            stats.brownout_miss = self.policy.miss();
         });
         match decision {
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
@@ -244,7 +248,7 @@ impl Precopy<'_> {
             pages: sent - before,
             duration_us: began.elapsed().as_micros() as u64,
         };
-        self.this.figures(|figures| figures.rounds.push(round));
+        self.this.stats(|stats| stats.rounds.push(round));
     }
 }
 

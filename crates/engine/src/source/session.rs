@@ -67,7 +67,7 @@ fn run(dialer: &Dialer, outbox: &Outbox, opening: Opening) -> Result<Option<Open
         return Ok(None);
     }
     let (streams, can_fail_over) =
-        (dialer.this.attempt().goals.streams, features.contains(FAILOVER));
+        (dialer.this.attempt().parameters.streams, features.contains(FAILOVER));
     let pool = Pool::new(FIRST_CONTROL, streams, can_fail_over, setup, Instant::now());
     let (has_deltas, first_control) =
         (features.contains(delta::FEATURE), control.sender.downgrade());
@@ -272,7 +272,7 @@ impl Session<'_, '_> {
                 self.add(id, lane, connection);
                 if is_replacement {
                     tracing::info!(?lane, "opened a replacement connection");
-                    dialer.this.figures(|figures| figures.streams_replaced += 1);
+                    dialer.this.stats(|stats| stats.streams_replaced += 1);
                 }
             }
             Err(error) => {

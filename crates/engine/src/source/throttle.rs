@@ -35,7 +35,7 @@ impl Throttle {
             state.vmm.clone().filter(|_| percent > 0 && state.active.is_none())
         };
         let started = unstarted.map(|vmm| vmm.throttle(0)).transpose().inspect_err(|error| {
-            self.this.figures(|figures| figures.throttle_refusal = Some(error.to_string()));
+            self.this.stats(|stats| stats.throttle_refusal = Some(error.to_string()));
         })?;
         self.change(|state| {
             if state.vmm.is_some() {
@@ -60,9 +60,9 @@ impl Throttle {
         change(&mut state);
         let percent = if state.is_lifted { 0 } else { state.percent };
         state.active.iter().for_each(|active| active.set(percent));
-        self.this.figures(|figures| {
-            figures.throttle_percent = percent;
-            figures.peak_throttle_percent = figures.peak_throttle_percent.max(percent);
+        self.this.stats(|stats| {
+            stats.throttle_percent = percent;
+            stats.peak_throttle_percent = stats.peak_throttle_percent.max(percent);
         });
     }
 }

@@ -11,7 +11,7 @@ use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Page, Round, Span};
 
 use crate::old_peers::hand_over;
-use crate::pair::{Flag, Pair, SHORT_GRACE_MS, until};
+use crate::pair::{Flag, Pair, SHORT_POSTCOPY_TIMEOUT_MS, until};
 use crate::peer::{POISON, Peer, poison};
 use crate::progress::{LAST, start_in_postcopy, with_every_page_missing};
 use crate::wiretap::Fate;
@@ -21,14 +21,14 @@ const PAGE: Page = 7;
 /// The guest's fetch is never answered, and `push` makes its page final. Other pages stay missing.
 fn a_wait_ends_with(push: impl FnOnce(&mut Peer)) {
     let mut pair = Pair::new(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     let (into, mut control, mut urgent) = hand_over(&pair);
     let (guest, began) = (pair.new.clone(), Instant::now());
     let read = thread::spawn(move || guest.read(PAGE));
     assert_eq!(urgent.listen().unwrap().1, message::encode(&Fetch(PAGE)));
     push(&mut control);
     assert_eq!(read.join().unwrap(), POISON);
-    let latency = || into.migration().figures.fault_latency;
+    let latency = || into.migration().stats.fault_latency;
     until("the wait is counted", || latency().is_some() || into.migration().phase.is_over());
     let latency = latency().expect("the wait was still open when the move ended");
     // The histogram rounds up by as much as 1%.

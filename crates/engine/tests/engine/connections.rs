@@ -12,7 +12,7 @@ use decant_protocol::message::ToDestination;
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
 
-use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_GRACE_MS, loopback, until};
+use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback, until};
 use crate::progress::{
     LAST, assert_guest_gets, in_postcopy, start_in_postcopy, with_every_page_missing,
 };
@@ -91,7 +91,7 @@ fn a_new_connection_that_never_works_does_not_close_the_old_ones() {
 #[test]
 fn a_new_session_starts_though_large_packets_to_the_source_are_dropped() {
     let mut pair = Pair::with_pages(Postcopy::Force, 32_768);
-    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         (0..FILLED).for_each(|page| guest.write(page, 1));
         Ok(())
@@ -120,7 +120,7 @@ fn a_new_session_starts_though_large_packets_to_the_source_are_dropped() {
 #[test]
 fn a_blip_closes_no_connection_that_cannot_be_replaced() {
     let (mut pair, blip) = (with_every_page_missing(), OnceLock::new());
-    pair.attempt.goals.streams = 1;
+    pair.attempt.parameters.streams = 1;
     let moves = start_in_postcopy(&pair, move |frame| {
         if frame.is_greeting() {
             return Fate::Reset;
@@ -151,7 +151,7 @@ fn a_cut_within_the_grace_is_survived_with_no_new_connection() {
     run("ip link set lo up");
     run("nft 'table ip faults { chain in { type filter hook input priority 0; }; }'");
     let mut pair = Pair::new(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(12_500);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(12_500);
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         (0..FILLED).for_each(|page| guest.write_noise(page));
         Ok(())
@@ -181,7 +181,7 @@ fn a_cut_within_the_grace_is_survived_with_no_new_connection() {
 #[test]
 fn pages_go_to_the_connections_that_deliver() {
     let mut pair = Pair::with_pages(Postcopy::Force, 32_768);
-    pair.attempt.goals.streams = 16;
+    pair.attempt.parameters.streams = 16;
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         (0..guest.pages).for_each(|page| guest.write_noise(page));
         Ok(())
@@ -205,7 +205,7 @@ fn all_silent_but_one(survives: fn(Lane) -> bool) -> impl Fn(&Frame) -> Fate + u
 
 fn an_idle_guest_arrives_on(survives: fn(Lane) -> bool) {
     let mut pair = with_every_page_missing();
-    pair.attempt.goals.streams = 16;
+    pair.attempt.parameters.streams = 16;
     pair.moved(&start_in_postcopy(&pair, all_silent_but_one(survives)));
     pair.assert_differs_in(&[]);
 }
@@ -228,7 +228,7 @@ fn an_idle_guest_arrives_on_one_stream_of_sixteen() {
 #[test]
 fn precopy_finishes_on_the_control_connection_alone() {
     let (mut pair, begun) = (Pair::new(Postcopy::Auto), Flag::default());
-    pair.attempt.goals.streams = 16;
+    pair.attempt.parameters.streams = 16;
     let fault = all_silent_but_one(|lane| lane == Lane::Control);
     pair.moved(&pair.start(move |frame| {
         if frame.has_data() {
@@ -243,7 +243,7 @@ fn precopy_finishes_on_the_control_connection_alone() {
 fn a_late_pong_ends_the_pause_only_if_the_downtime_goal_has_run_out() {
     for goal_ms in [50, 8000] {
         let mut pair = Pair::new(Postcopy::Force);
-        pair.attempt.goals.max_pause_ms = goal_ms;
+        pair.attempt.parameters.max_downtime_ms = goal_ms;
         let (is_paused, is_late) = (Flag::default(), Flag::default());
         let may_load = is_late.clone();
         *pair.new.on_load.lock() = Some(Box::new(move |_| {

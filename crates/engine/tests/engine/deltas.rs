@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use decant_api::{Figures, Postcopy};
+use decant_api::{Postcopy, Stats};
 use decant_engine::Custody;
 use decant_protocol::delta;
 use decant_protocol::handshake::{self, Hello};
@@ -24,7 +24,7 @@ pub const PAGE: Page = 700;
 /// A pair whose rounds go on for as long as its guest writes.
 pub fn with_rounds() -> Pair {
     let mut pair = Pair::new(Postcopy::Never);
-    pair.attempt.goals.max_pause_ms = 0;
+    pair.attempt.parameters.max_downtime_ms = 0;
     pair
 }
 
@@ -80,11 +80,11 @@ impl Rewriter {
 }
 
 /// Waits for the move, compares every page, and gives the source's figures and the destination's.
-fn assert_moved_intact(pair: &Pair, moves: &Moves) -> (Figures, Figures) {
+fn assert_moved_intact(pair: &Pair, moves: &Moves) -> (Stats, Stats) {
     let (out, into) = pair.moved(moves);
     let differs = |&page: &Page| pair.old.contents(page) != pair.new.contents(page);
     assert_eq!((0..PAGES).find(differs), None);
-    (out.figures, into.figures)
+    (out.stats, into.stats)
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn a_page_that_changes_and_changes_back_ends_as_it_began() {
 #[test]
 fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
     let mut pair = with_rounds();
-    pair.attempt.goals.streams = 16;
+    pair.attempt.parameters.streams = 16;
     let rewriter = Rewriter::new(&pair, 2, |guest, version| {
         guest.poke(PAGE, 300 * usize::from(version), version);
     });
@@ -131,7 +131,7 @@ fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
     let (seen, destination) = (rewriter.clone(), into.clone());
     let address = pair.tapped(move |frame| {
         if seen.note(frame).is_some_and(|(version, _)| version == 2) {
-            until("a delta is refused", || destination.migration().figures.refused_deltas > 0);
+            until("a delta is refused", || destination.migration().stats.refused_deltas > 0);
         }
         Fate::Pass
     });

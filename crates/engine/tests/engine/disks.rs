@@ -39,7 +39,7 @@ fn a_hung_disk_is_shown_as_the_stall_and_ends_the_move_with_no_call_to_resume() 
     assert_eq!(moves.out.migration().stall_cause, Some(StallCause::Disks));
     let failure = pair.stayed(&moves);
     assert!(failure.kind == FailureKind::Host && failure.message.contains("disk"), "{failure:?}");
-    assert!(moves.out.migration().figures.longest_disk_wait_us >= 10_000_000);
+    assert!(moves.out.migration().stats.longest_disk_wait_us >= 10_000_000);
     assert!(pair.old.on_resume.lock().is_some());
     repaired.raise();
 }
@@ -62,7 +62,7 @@ fn a_page_is_read_only_after_a_drain_that_began_after_it_was_protected() {
     const PAGE: u32 = 700;
     const READS: u8 = 4;
     let mut pair = Pair::new(Postcopy::Never);
-    pair.attempt.goals.max_pause_ms = 0;
+    pair.attempt.parameters.max_downtime_ms = 0;
     let drains = Arc::new(AtomicU8::new(0));
     let count = drains.clone();
     *pair.old.on_protect.lock() = Some(Box::new(move |guest| {
@@ -80,8 +80,8 @@ fn a_page_is_read_only_after_a_drain_that_began_after_it_was_protected() {
     let (out, _) = pair.moved(&pair.start(|_| Fate::Pass));
     assert_eq!(pair.new.read(PAGE), READS);
     pair.assert_differs_in(&[]);
-    assert!(out.figures.longest_disk_wait_us >= 100_000, "{:?}", out.figures);
-    assert!(out.figures.disk_wait_us >= u64::from(READS) * 100_000, "{:?}", out.figures);
+    assert!(out.stats.longest_disk_wait_us >= 100_000, "{:?}", out.stats);
+    assert!(out.stats.disk_wait_us >= u64::from(READS) * 100_000, "{:?}", out.stats);
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_vmm_that_stops_answering_at_the_pause_is_shown_as_the_stall_and_the_move_en
 #[test]
 fn a_guest_that_cannot_be_throttled_stays_and_the_status_says_why() {
     let mut pair = Pair::new(Postcopy::Never);
-    pair.attempt.goals.max_pause_ms = 50;
+    pair.attempt.parameters.max_downtime_ms = 50;
     *pair.old.on_protect.lock() = Some(Box::new(|guest| {
         std::thread::sleep(Duration::from_millis(200));
         (0..FILLED).for_each(|page| guest.write(page, 1));
@@ -120,7 +120,7 @@ fn a_guest_that_cannot_be_throttled_stays_and_the_status_says_why() {
     }));
     let moves = pair.start(|_| Fate::Pass);
     assert_eq!(pair.stayed(&moves).kind, FailureKind::NotConverging);
-    let figures = moves.out.migration().figures;
-    assert_eq!(figures.peak_throttle_percent, 0);
-    assert!(figures.throttle_refusal.unwrap().contains("it is the test's own process"));
+    let stats = moves.out.migration().stats;
+    assert_eq!(stats.peak_throttle_percent, 0);
+    assert!(stats.throttle_refusal.unwrap().contains("it is the test's own process"));
 }

@@ -94,7 +94,7 @@ fn a_source_cannot_fill_memory_with_pages_that_have_arrived_already() {
 fn a_destination_cannot_fill_memory_with_steps() {
     let pair = with_stuck_drivers();
     let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
-    let session = 2 + usize::from(pair.attempt.goals.streams);
+    let session = 2 + usize::from(pair.attempt.parameters.streams);
     let mut peers: Vec<_> = connections.iter().take(session).collect();
     let (_, control) = peers.remove(0);
     let step = message::encode(&ToSource::Step(destination::Step::Receiving, None));
@@ -107,7 +107,7 @@ fn a_destination_cannot_fill_memory_with_steps() {
 fn a_destination_cannot_fill_memory_with_the_pings_that_it_provokes() {
     let pair = with_stuck_drivers();
     let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
-    let session = 2 + usize::from(pair.attempt.goals.streams);
+    let session = 2 + usize::from(pair.attempt.parameters.streams);
     let mut peers: Vec<_> = connections.iter().take(session).collect();
     let (_, urgent) = peers.remove(peers.iter().position(|it| it.0 == Lane::Urgent).unwrap());
     let frames = [ToSource::UrgentStalled, ToSource::Pong { has_arrivals: false }]

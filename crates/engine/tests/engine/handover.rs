@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use decant_api::{FailureKind, Fate as Outcome, Phase, Postcopy};
+use decant_api::{FailureKind, Phase, Postcopy, VmOutcome};
 use decant_engine::Custody;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::source::Step;
@@ -15,7 +15,7 @@ use decant_vmm::{Error, Vmm};
 use parking_lot::Mutex;
 
 use crate::guest::Puppet;
-use crate::pair::{Flag, Pair, SHORT_GRACE_MS, loopback, until};
+use crate::pair::{Flag, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback, until};
 use crate::wiretap::{Fate, Frame};
 
 const PAGE: Page = 700;
@@ -52,7 +52,7 @@ fn loading_device_state_may_read_a_missing_page() {
         Ok(())
     }));
     let (_, into) = pair.moved(&pair.start(|_| Fate::Pass));
-    assert!(into.figures.remote_faults >= 1 && into.figures.fault_latency.is_some());
+    assert!(into.stats.remote_faults >= 1 && into.stats.fault_latency.is_some());
 }
 
 /// The source gives up while the destination is loading, and its guest runs on and writes.
@@ -103,7 +103,7 @@ fn with_postcopy_forbidden_every_page_comes_before_the_commit() {
     });
     let (_, into) = pair.moved(&moves);
     assert!(!early.is_raised(), "the commit overtook a page");
-    assert_eq!((*sessions.lock(), into.figures.remote_faults), (1, 0));
+    assert_eq!((*sessions.lock(), into.stats.remote_faults), (1, 0));
     pair.assert_differs_in(&[]);
 }
 
@@ -122,10 +122,11 @@ fn a_guest_that_cannot_resume_after_the_commit_says_why_until_it_can() {
     let pair = Pair::new(Postcopy::Auto);
     pair.new.disk_locked.store(true, SeqCst);
     let moves = pair.start(|_| Fate::Pass);
-    let says_why = || moves.into.migration().hindrance.is_some_and(|it| it.contains("is locked"));
+    let says_why =
+        || moves.into.migration().resume_error.is_some_and(|it| it.contains("is locked"));
     until("the destination says why", says_why);
     pair.new.disk_locked.store(false, SeqCst);
-    assert_eq!(pair.moved(&moves).1.hindrance, None);
+    assert_eq!(pair.moved(&moves).1.resume_error, None);
 }
 
 #[test]
@@ -169,7 +170,7 @@ fn a_source_in_doubt_resumes_on_the_word_that_the_guest_never_ran() {
 #[test]
 fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     let (new, cut) = (Arc::clone(&pair.new), Flag::default());
     let moves = pair.start(move |frame| {
         if frame.header.round == Round::FINAL
@@ -185,14 +186,15 @@ fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
     assert!(!pair.new.is_alive());
     until("the source gives up", || moves.out.custody() == Custody::Held);
     assert!(pair.old.is_alive() && !pair.old.is_running());
-    let fates = [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().fate);
-    assert_eq!(fates, [Outcome::InDoubt, Outcome::Lost]);
+    let vm_outcomes =
+        [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().vm_outcome);
+    assert_eq!(vm_outcomes, [VmOutcome::InDoubt, VmOutcome::Lost]);
 }
 
 #[test]
 fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     let held = pair.start(cut_at(is_commit, &Flag::default())).out;
     until("the source gives up", || held.custody() == Custody::Held);
     for id in 2..70 {
@@ -221,7 +223,7 @@ fn a_source_that_restarts_without_its_guest_does_not_claim_to_cancel() {
 #[test]
 fn a_guest_that_outruns_the_link_stays_if_postcopy_is_forbidden() {
     let mut pair = Pair::new(Postcopy::Never);
-    pair.attempt.goals.max_pause_ms = 1;
+    pair.attempt.parameters.max_downtime_ms = 1;
     let guest = pair.old.clone();
     let moves = pair.start(move |frame| {
         if frame.copy_of(PAGE).is_some() {

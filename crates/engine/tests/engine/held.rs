@@ -15,17 +15,17 @@ use crate::floods::zeros;
 use crate::guest::PAGES;
 use crate::handover::{cut_at, is_commit};
 use crate::old_peers::hand_over;
-use crate::pair::{Flag, Moves, Pair, SHORT_GRACE_MS, until};
+use crate::pair::{Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, until};
 use crate::peer::{Peer, hello, label};
 use crate::progress::with_every_page_missing;
 use crate::wiretap::{Fate, Frame, Tap};
 
 /// Starts a move whose source has that grace, and returns once it has given up. The destination's
 /// grace is for ever, like that of one whose agent is not running.
-pub fn held_after(grace_ms: u64, pair: &mut Pair, tap: impl Tap) -> Moves {
-    pair.attempt.goals.grace_ms = None;
+pub fn held_after(postcopy_timeout_ms: u64, pair: &mut Pair, tap: impl Tap) -> Moves {
+    pair.attempt.parameters.postcopy_timeout_ms = None;
     let into = pair.receive();
-    pair.attempt.goals.grace_ms = Some(grace_ms);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(postcopy_timeout_ms);
     let out = pair.send(pair.tapped(tap));
     until("the source gives up", || out.custody() == Custody::Held);
     Moves { out, into }
@@ -46,7 +46,7 @@ fn a_held_copy_serves_a_destination_that_is_still_resuming_its_guest() {
         }
     }));
     let is_healed = healed.clone();
-    let moves = held_after(SHORT_GRACE_MS, &mut pair, move |frame: &mut Frame| {
+    let moves = held_after(SHORT_POSTCOPY_TIMEOUT_MS, &mut pair, move |frame: &mut Frame| {
         if frame.header.round == Round::FINAL && frame.has_data() {
             resuming.wait("the destination has the commit");
         }

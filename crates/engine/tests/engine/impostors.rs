@@ -226,11 +226,11 @@ fn a_ticket_for_another_vm_or_an_earlier_attempt_changes_nothing() {
 fn gets_no_page(identity: impl FnOnce(&Fleet) -> Option<Identity>, complaint: &str) {
     let fleet = Fleet::new();
     let mut pair = fleet.pair(identity(&fleet));
-    pair.attempt.goals.grace_ms = Some(0);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(0);
     let moves = Moves { into: pair.receive(), out: pair.send(loopback(pair.destination.port())) };
     let failure = pair.stayed(&moves);
     assert!(failure.message.contains(complaint), "{failure:?}");
-    assert_eq!(moves.out.migration().figures.sent_bytes, 0);
+    assert_eq!(moves.out.migration().stats.sent_bytes, 0);
     assert_eq!(pair.new.path.metadata().unwrap().blocks(), 0);
 }
 

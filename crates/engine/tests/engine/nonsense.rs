@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::sync::mpsc;
 
-use decant_api::{Fate, Postcopy};
+use decant_api::{Postcopy, VmOutcome};
 use decant_engine::{Custody, Move};
 use decant_protocol::delta::{Hasher, Signature};
 use decant_protocol::frame::Kind;
@@ -162,7 +162,7 @@ fn assert_runs_on(pair: &Pair, out: &Move) -> String {
     until("the guest is handed back", || out.custody() == Custody::Running);
     assert!(pair.old.is_running() && (0..FILLED).all(|page| pair.old.read(page) == INITIAL));
     let failure = out.migration().failure.unwrap();
-    assert_eq!(failure.fate, Fate::Stayed);
+    assert_eq!(failure.vm_outcome, VmOutcome::Stayed);
     failure.message
 }
 
@@ -187,7 +187,7 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
     for (format, lane, body) in control.chain(fetches) {
         let pair = Pair::new(Postcopy::Auto);
         let (out, connections) = false_destination(&pair, Ok(format.clone()));
-        let session = 2 + usize::from(pair.attempt.goals.streams);
+        let session = 2 + usize::from(pair.attempt.parameters.streams);
         let mut peers: Vec<_> = connections.iter().take(session).collect();
         let (_, mut peer) = peers.remove(peers.iter().position(|it| it.0 == lane).unwrap());
         peer.send(Kind::Message, Round(0), &body);

@@ -59,7 +59,7 @@ fn an_old_source_that_takes_a_second_to_answer_a_fetch_keeps_its_session() {
 #[test]
 fn the_session_of_an_old_source_ends_with_its_urgent_connection() {
     let mut pair = Pair::new(Postcopy::Force);
-    pair.attempt.goals.grace_ms = None;
+    pair.attempt.parameters.postcopy_timeout_ms = None;
     let (into, mut control, mut urgent) = hand_over(&pair);
     urgent.write(&[0; 64]);
     until("the session is closed", || {
@@ -73,7 +73,7 @@ fn the_session_of_an_old_source_ends_with_its_urgent_connection() {
 #[test]
 fn a_move_ends_if_an_old_destination_takes_no_stream() {
     let mut pair = Pair::new(Postcopy::Auto);
-    pair.attempt.goals.grace_ms = Some(3000);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(3000);
     let listener = TcpListener::bind(loopback(0)).unwrap();
     let (out, label) = (pair.send(listener.local_addr().unwrap()), label(&pair.attempt));
     thread::spawn(move || {

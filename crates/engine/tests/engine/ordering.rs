@@ -18,7 +18,7 @@ use crate::wiretap::{Fate, Frame};
 #[test]
 fn a_round_5_copy_held_back_until_round_6_was_sent_does_not_win() {
     let mut pair = with_rounds();
-    pair.attempt.goals.streams = 16;
+    pair.attempt.parameters.streams = 16;
     // Each round's copy of the page is full of that round's number, until round 6.
     let rewriter = Rewriter::new(&pair, 5, |guest, round| {
         (PAGE..PAGE + 300).for_each(|page| guest.write(page, round + 1));
@@ -82,9 +82,9 @@ fn a_bulk_page_in_flight_does_not_undo_a_write_that_followed_its_fetch() {
     assert_eq!(pair.new.read(PAGE), 1);
     assert!(fetched.is_raised());
     pair.new.write(PAGE, 2);
-    let refused = moves.into.migration().figures.stale_pages;
+    let refused = moves.into.migration().stats.stale_pages;
     written.raise();
-    until("the bulk copy is refused", || moves.into.migration().figures.stale_pages > refused);
+    until("the bulk copy is refused", || moves.into.migration().stats.stale_pages > refused);
     landed.raise();
 
     pair.moved(&moves);
@@ -136,7 +136,7 @@ fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
     let is_victim = move |frame: &Frame| frame.copy_of(PAGE).is_some() && harmed.raise();
     let (out, _) = pair
         .moved(&pair.start(move |frame| if is_victim(frame) { harm(frame) } else { Fate::Pass }));
-    assert!(out.figures.streams_replaced >= 1, "{:?}", out.figures);
+    assert!(out.stats.streams_replaced >= 1, "{:?}", out.stats);
     pair.assert_differs_in(&[]);
 }
 

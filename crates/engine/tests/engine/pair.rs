@@ -7,7 +7,7 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{Goals, Migration, MigrationId, Phase, Postcopy};
+use decant_api::{Migration, MigrationId, Parameters, Phase, Postcopy};
 use decant_engine::{Custody, Engine, Move, Settings, ZeroPages};
 use decant_protocol::Page;
 use decant_vmm::Vmm;
@@ -21,7 +21,7 @@ pub const INITIAL: u8 = 0xaa;
 pub const FILLED: u32 = 3000;
 
 /// The shortest grace that leaves precopy its whole timeout, which a busy machine can need.
-pub const SHORT_GRACE_MS: u64 = 10_000;
+pub const SHORT_POSTCOPY_TIMEOUT_MS: u64 = 10_000;
 
 pub struct Pair {
     pub old: Arc<Puppet>,
@@ -94,7 +94,12 @@ impl Pair {
             source: "a".into(),
             destination: "b".into(),
             // A busy machine's scans and round trips alone can take more than the default pause.
-            goals: Goals { postcopy, streams: 4, max_pause_ms: 5000, ..Goals::default() },
+            parameters: Parameters {
+                postcopy,
+                streams: 4,
+                max_downtime_ms: 5000,
+                ..Parameters::default()
+            },
         };
         Self {
             old,
@@ -160,7 +165,7 @@ impl Pair {
         until("the guest is handed back", || moves.out.custody() == Custody::Running);
         assert!(self.old.is_running() && !self.new.has_run().unwrap());
         let failure = moves.out.migration().failure.unwrap();
-        assert_eq!(failure.fate, decant_api::Fate::Stayed);
+        assert_eq!(failure.vm_outcome, decant_api::VmOutcome::Stayed);
         failure
     }
 

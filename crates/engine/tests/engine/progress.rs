@@ -13,7 +13,7 @@ use decant_protocol::{Page, Round};
 use decant_vmm::Vmm;
 
 use crate::held::held_after;
-use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_GRACE_MS, until};
+use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, until};
 use crate::wiretap::{Fate, Frame, Tap};
 
 /// The last page that postcopy would push.
@@ -22,7 +22,7 @@ pub const LAST: Page = FILLED - 1;
 /// A move that leaves all of the guest's data to postcopy.
 pub fn with_every_page_missing() -> Pair {
     let mut pair = Pair::new(Postcopy::Force);
-    pair.attempt.goals.grace_ms = Some(SHORT_GRACE_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     *pair.old.on_pause.lock() = Some(Box::new(|guest| {
         (0..FILLED).for_each(|page| guest.write(page, 1));
         Ok(())
@@ -190,21 +190,22 @@ fn drop_data(frame: &Frame) -> Fate {
 fn a_precopy_that_makes_no_progress_says_so_and_ends_without_a_pause() {
     for (postcopy, streams) in [(Postcopy::Auto, 4), (Postcopy::Force, 1)] {
         let mut pair = Pair::new(postcopy);
-        (pair.attempt.goals.grace_ms, pair.attempt.goals.streams) = (Some(4000), streams);
+        (pair.attempt.parameters.postcopy_timeout_ms, pair.attempt.parameters.streams) =
+            (Some(4000), streams);
         let moves = pair.start(|frame| drop_data(frame));
         until("the status shows it", || moves.out.migration().stalled_s.is_some());
         _ = moves.out.start_postcopy();
         assert_eq!(pair.stayed(&moves).kind, FailureKind::PeerLost);
         let migration = moves.out.migration();
         assert!(migration.timeline.iter().all(|mark| mark.milestone != Milestone::Paused));
-        assert_eq!((migration.stalled_s, migration.figures.stalls), (None, 1));
+        assert_eq!((migration.stalled_s, migration.stats.stalls), (None, 1));
     }
 }
 
 #[test]
 fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
     let mut pair = with_every_page_missing();
-    pair.attempt.goals.grace_ms = Some(5000);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(5000);
     let moves = start_in_postcopy(&pair, drop_data);
     for side in [&moves.out, &moves.into] {
         until("the status shows it", || side.migration().stalled_s.is_some());
@@ -217,7 +218,7 @@ fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
 fn held_while_the_guest_waits(pair: &mut Pair, healed: &Flag) -> Moves {
     let healed = healed.clone();
     let cut = in_postcopy(pair, move |_| if healed.is_raised() { Fate::Pass } else { Fate::Reset });
-    held_after(SHORT_GRACE_MS, pair, cut)
+    held_after(SHORT_POSTCOPY_TIMEOUT_MS, pair, cut)
 }
 
 #[test]
@@ -240,7 +241,7 @@ fn a_held_copy_that_was_released_serves_no_page() {
     // Ample time to redial and finish, as the test above does.
     std::thread::sleep(Duration::from_secs(3));
     assert_ne!(moves.into.migration().phase, Phase::Completed);
-    assert_eq!(moves.into.migration().figures.postcopy_us, None);
+    assert_eq!(moves.into.migration().stats.postcopy_us, None);
 }
 
 #[test]
@@ -277,6 +278,6 @@ fn the_transfer_rate_counts_bytes_on_the_wire() {
         }
         Fate::Pass
     }));
-    let most = out.figures.sent_bytes * 100;
-    assert!((1..=most).contains(&out.figures.transfer_rate), "{:?}", out.figures);
+    let most = out.stats.sent_bytes * 100;
+    assert!((1..=most).contains(&out.stats.transfer_rate), "{:?}", out.stats);
 }

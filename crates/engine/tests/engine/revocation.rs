@@ -44,7 +44,7 @@ fn revoking_in_precopy_ends_the_migration(name: &str) {
     let hosts = Hosts::new();
     // The copy would take half a minute.
     let mut pair = hosts.pair(Postcopy::Never, Some(400_000));
-    pair.attempt.goals.grace_ms = Some(0);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(0);
     let moves = start(&pair);
     until("it is copying", || moves.out.migration().phase == Phase::Active);
     hosts.revoke(name);

@@ -82,7 +82,7 @@ fn a_page_is_read_only_after_the_disk_has_finished_writing_it() {
     let mut pair = Pair::with_pages(Postcopy::Never, 128 * CHUNK_PAGES);
     PAGES.for_each(|page| pair.old.write(page, INITIAL));
     // So the rounds go on for as long as the guest writes.
-    pair.attempt.goals.max_pause_ms = 0;
+    pair.attempt.parameters.max_downtime_ms = 0;
     let disk = Arc::new(Mutex::new(Disk::default()));
     disk.lock().start_read(&pair.old, PAGES.start);
     let drained = disk.clone();
@@ -164,7 +164,7 @@ fn shuffled(pages: u32) -> impl Iterator<Item = Page> {
 fn writes_before_during_and_after_the_first_read_of_a_chunk_all_arrive() {
     for postcopy in [Postcopy::Auto, Postcopy::Force] {
         let mut pair = with_data_and_holes(postcopy);
-        pair.attempt.goals.bandwidth = Some(32 << 20);
+        pair.attempt.parameters.bandwidth = Some(32 << 20);
         let (vcpus, moves) = (Vcpus::of(&pair), pair.start(|_| Fate::Pass));
         let gap = Duration::from_micros(100);
         assert!(sweep(&vcpus, shuffled(pair.old.pages), gap, &Flag::default()) > 0);
@@ -177,7 +177,7 @@ fn writes_before_during_and_after_the_first_read_of_a_chunk_all_arrive() {
 #[test]
 fn postcopy_brings_the_chunks_that_precopy_never_read() {
     let mut pair = with_data_and_holes(Postcopy::Auto);
-    pair.attempt.goals.bandwidth = Some(1 << 20);
+    pair.attempt.parameters.bandwidth = Some(1 << 20);
     let (vcpus, precopied) = (Vcpus::of(&pair), Arc::new(Mutex::new(Vec::new())));
     let seen = precopied.clone();
     let moves = pair.start(move |frame| {
@@ -211,14 +211,14 @@ fn rounds_that_follow_without_a_gap_lose_no_write() {
 
 fn move_a_guest_that_rewrites_what_was_sent(bandwidth: u64) {
     let mut pair = Pair::with_pages(Postcopy::Auto, 128 * CHUNK_PAGES);
-    (pair.attempt.goals.streams, pair.attempt.goals.max_brownout_ms) = (16, 1);
+    (pair.attempt.parameters.streams, pair.attempt.parameters.max_brownout_ms) = (16, 1);
     // The first byte of a page says how often it was written.
     let rewrite = |guest: &Puppet, page, times| {
         guest.write_noise(page);
         guest.poke(page, 0, times);
     };
     (0..pair.old.pages).for_each(|page| rewrite(&pair.old, page, 1));
-    pair.attempt.goals.bandwidth = Some(bandwidth);
+    pair.attempt.parameters.bandwidth = Some(bandwidth);
     *pair.old.on_protect.lock() = Some(Box::new(|_| {
         thread::sleep(Duration::from_millis(10));
         Ok(())

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Delta, Fence, counter_limit};
+use decant_api::agent::{Delta, FencingToken, counter_limit};
 use decant_http::AgentClient;
 use decant_trust::Identity;
 use parking_lot::Mutex;
@@ -78,15 +78,15 @@ impl AgentConnection {
     fn fenced(&self, leader: &Leader) -> AgentClient {
         // The agent's clock has run at least as long as ours since it was read, so this errs on the
         // early side.
-        let (boot, until_us) = match &*self.clock.lock() {
-            Some((boot, clock_us, heard)) => {
+        let (boot_id, until_us) = match &*self.clock.lock() {
+            Some((boot_id, clock_us, heard)) => {
                 let ahead = heard.elapsed() + leader.leadership.certain_for();
-                (boot.clone(), clock_us.saturating_add(ahead.as_micros() as u64))
+                (boot_id.clone(), clock_us.saturating_add(ahead.as_micros() as u64))
             }
             None => (String::new(), 0),
         };
-        let (term, saves) = (leader.leadership.term(), leader.leadership.saves());
-        self.client.fenced(&Fence { term, saves, boot, until_us })
+        let (term, store_revision) = (leader.leadership.term(), leader.leadership.store_revision());
+        self.client.fenced(&FencingToken { term, store_revision, boot_id, until_us })
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
@@ -130,9 +130,9 @@ impl AgentConnection {
     /// Ends the term if the agent has seen a later revision than the store has. The request carries
     /// no fencing token, since that would overwrite what the agent has seen.
     async fn check_store(&self, leader: &Leader) -> Result<(), Unreachable> {
-        let stamp = timeout(REPORT_TIMEOUT, self.client.stamp()).await??;
-        if leader.leadership.is_behind(&stamp) {
-            self.report_stale_term(leader, stamp.term)?;
+        let watermark = timeout(REPORT_TIMEOUT, self.client.watermark()).await??;
+        if leader.leadership.is_behind(&watermark) {
+            self.report_stale_term(leader, watermark.term)?;
             // While a host has neither reported nor failed to, a new leader plans nothing and
             // answers nobody.
             std::future::pending().await
@@ -155,7 +155,7 @@ impl AgentConnection {
     pub async fn refresh(&self, leader: &Leader) {
         let contact = self.contact.lock().clone();
         let catching_up = async {
-            let now_us = timeout(REPORT_TIMEOUT, self.client.stamp()).await??.clock_us;
+            let now_us = timeout(REPORT_TIMEOUT, self.client.watermark()).await??.clock_us;
             let mut known_us = self.known_us.subscribe();
             let _ =
                 timeout(REPORT_TIMEOUT, known_us.wait_for(|&known_us| known_us >= now_us)).await?;
@@ -178,12 +178,12 @@ impl AgentConnection {
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
         }
-        let stamp = report.stamp;
-        if stamp.term > leader.leadership.term() {
-            self.report_stale_term(leader, stamp.term)?;
+        let watermark = report.watermark;
+        if watermark.term > leader.leadership.term() {
+            self.report_stale_term(leader, watermark.term)?;
             return Err(Unreachable::StaleTerm);
         }
-        *self.clock.lock() = Some((report.boot.clone(), stamp.clock_us, Instant::now()));
+        *self.clock.lock() = Some((report.boot_id.clone(), watermark.clock_us, Instant::now()));
         leader.update(|fleet| {
             if !contact.is_cancelled() {
                 if whole {
@@ -194,7 +194,7 @@ impl AgentConnection {
                 if let Some(cause) = fleet.unreachable_reason(&self.host) {
                     return Err(Unreachable::Rejected(cause.into()));
                 }
-                self.known_us.send_replace(stamp.clock_us);
+                self.known_us.send_replace(watermark.clock_us);
             }
             Ok(())
         })?;

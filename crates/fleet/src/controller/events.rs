@@ -89,7 +89,7 @@ fn log(kind: &EventKind) {
         // These are logged where they happen.
         EventKind::Leading { .. } | EventKind::Command(_) => {}
         EventKind::Host(it) => {
-            let reason = it.obstacles.first().map(|obstacle| &obstacle.reason);
+            let reason = it.blockers.first().map(|blocker| &blocker.reason);
             tracing::info!(host = it.host, reason, "the host is {}", word(it.condition));
         }
         EventKind::Vm(it) => {

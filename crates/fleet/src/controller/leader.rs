@@ -174,7 +174,7 @@ impl Leader {
             chosen.into_iter().map(String::from).collect()
         });
         let agents = hosts.iter().filter_map(|host| self.connection(host)?.command_client(self));
-        let tell = |agent: AgentClient| tokio::spawn(async move { agent.stamp().await });
+        let tell = |agent: AgentClient| tokio::spawn(async move { agent.watermark().await });
         let told: FuturesUnordered<_> = agents.map(tell).collect();
         let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
         let _ = tokio::time::timeout(REPLICATION_TIMEOUT, any).await;

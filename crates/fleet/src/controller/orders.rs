@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{Failure, FailureKind, Fate, ProblemKind, Vm};
+use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -23,7 +23,7 @@ impl Leader {
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
-                    Repair::Release(vm, release) => agent.release_vm(vm, release).await,
+                    Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });
                 let error = outcome.await.err().map(tracing::field::display);
                 tracing::info!(host, ?repair, error, "clearing up after a move");
@@ -38,13 +38,13 @@ impl Leader {
         let span = tracing::error_span!("migration", %id, vm = vm.name);
         span.in_scope(|| tracing::info!(source, destination, "starting a move"));
         let outcome = self.send_attempt(&outgoing).await;
-        let refusal = outcome.as_ref().err().map(|(error, fate)| {
+        let refusal = outcome.as_ref().err().map(|(error, vm_outcome)| {
             span.in_scope(|| tracing::warn!(%error, "the move did not start"));
             let kind = match error {
                 Error::Refused(_) => FailureKind::Host,
                 Error::Unanswered { .. } => FailureKind::PeerLost,
             };
-            Failure { kind, fate: *fate, message: error.to_string() }
+            Failure { kind, vm_outcome: *vm_outcome, message: error.to_string() }
         });
         tokio::join!(self.refresh(source), self.refresh(destination));
         self.update(|fleet| fleet.finished(&Order::Move(outgoing.into()), refusal));
@@ -53,7 +53,7 @@ impl Leader {
 
     /// Sends an attempt to its destination, then to its source. If the destination gets it only after
     /// we have given up, that is harmless: no source will come, and the fleet cancels it.
-    async fn send_attempt(&self, outgoing: &Outgoing) -> Result<(), (Error, Fate)> {
+    async fn send_attempt(&self, outgoing: &Outgoing) -> Result<(), (Error, VmOutcome)> {
         let attempt = &outgoing.attempt;
         // A drain that etcd never hears of must move nothing. A lone controller need not wait for
         // its disk, unless the VM has only just come to its host.
@@ -62,11 +62,11 @@ impl Leader {
             false => fleet.last_registry_change(&attempt.vm.name),
         };
         let saved = self.saved_up_to(needed).await;
-        saved.map_err(|refusal| (Error::Refused(refusal.0), Fate::Stayed))?;
+        saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
         let offer = self.ask(&attempt.destination, async |agent| agent.incoming(attempt).await);
         if let Err(error) = offer.await {
             self.update(|fleet| fleet.charge_refusal(&attempt.destination, &error.to_string()));
-            return Err((error, Fate::Stayed));
+            return Err((error, VmOutcome::Stayed));
         }
 
         let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
@@ -75,7 +75,7 @@ impl Leader {
         let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
         let certain =
             cancel.await.is_ok() || !matches!(error, Error::Unanswered { sent: true, .. });
-        Err((error, if certain { Fate::Stayed } else { Fate::InDoubt }))
+        Err((error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt }))
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

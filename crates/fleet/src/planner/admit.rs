@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use decant_api::controller::Obstacle;
+use decant_api::controller::Blocker;
 
 use super::rooms::{Fit, Rooms, Standard, Traveller};
 use super::snapshot::{Limits, Motion, Patch};
@@ -42,10 +42,11 @@ impl<'a> Rooms<'a> {
             let mut in_vain = 0;
             queue.retain(|&host| {
                 let in_rack = out.entry(hosts[host].rack).or_default();
-                let rack_full = hosts[host].rack.is_some() && *in_rack >= limits.max_out_per_rack;
+                let rack_full =
+                    hosts[host].rack.is_some() && *in_rack >= limits.max_unavailable_per_rack;
                 let tired =
                     matches!(price, Price::Evictions) && total > 0 && in_vain >= EVICTION_TRIES;
-                if total >= limits.max_out || rack_full || tired || !self.is_ready(host) {
+                if total >= limits.max_unavailable || rack_full || tired || !self.is_ready(host) {
                     return true;
                 }
                 let taken = self.take_out(host, price);
@@ -121,7 +122,7 @@ impl<'a> Rooms<'a> {
 
     /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to
     /// bring any.
-    pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
+    pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let hosts = &self.snapshot.hosts;
         let moving = |vm: &super::Vm| matches!(vm.motion, Motion::Leaving | Motion::Arriving);
         let stalled = admitted.is_empty()
@@ -131,27 +132,27 @@ impl<'a> Rooms<'a> {
         let mut held_back = BTreeMap::new();
         for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
             let stuck = |vm: &super::Vm| vm.motion.is_stuck() || self.bar(vm).is_some();
-            let obstacles = if stalled {
-                self.obstacles_after_packing(index)
+            let blockers = if stalled {
+                self.blockers_after_packing(index)
             } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
-                self.obstacles(index, |vm| !hosts[index].reachable || stuck(vm))
+                self.blockers(index, |vm| !hosts[index].reachable || stuck(vm))
             } else {
                 continue;
             };
-            held_back.insert(hosts[index].name.into(), obstacles);
+            held_back.insert(hosts[index].name.into(), blockers);
         }
         held_back
     }
 
     /// Blames only the VMs that are left when the others have been placed.
-    fn obstacles_after_packing(&mut self, host: usize) -> Vec<Obstacle> {
+    fn blockers_after_packing(&mut self, host: usize) -> Vec<Blocker> {
         self.set_open(host, false);
         for traveller in self.waiting_on(&[host]) {
             self.squeeze(traveller);
         }
-        let obstacles = self.obstacles(host, |vm| !self.is_booked(vm));
+        let blockers = self.blockers(host, |vm| !self.is_booked(vm));
         self.roll_back(0);
         self.set_open(host, true);
-        obstacles
+        blockers
     }
 }

@@ -6,7 +6,7 @@
 //! its own. Once a move starts, the destination's own admission holds the room.
 
 mod admit;
-mod obstacles;
+mod blockers;
 mod pack;
 mod probes;
 mod rates;
@@ -20,7 +20,7 @@ mod timing;
 use std::collections::{BTreeMap, HashSet};
 
 use decant_api::VmSpec;
-use decant_api::controller::{DrainPlan, Obstacle, ProposedMove};
+use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 
 pub use rates::{PathRates, Reading, rates_differ};
 use rooms::{Booked, Fit, Misfit, Rooms, Standard, Traveller};
@@ -56,11 +56,11 @@ pub struct Plan {
     /// Moves that must wait their turn. Hand these to the next plan.
     pub bookings: Vec<Booking>,
     /// Draining hosts where nothing moves and nothing can.
-    pub blocked: BTreeMap<String, Vec<Obstacle>>,
+    pub blocked: BTreeMap<String, Vec<Blocker>>,
     /// Hosts that the rollout takes out now. They must be draining in the next snapshot.
     pub admitted: Vec<String>,
     /// Hosts that it cannot take out.
-    pub held_back: BTreeMap<String, Vec<Obstacle>>,
+    pub held_back: BTreeMap<String, Vec<Blocker>>,
 }
 
 /// Plans every drain, and then takes as many more hosts out as a rollout may.
@@ -96,7 +96,7 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> Drain
         source: snapshot.hosts[booked.source].name.into(),
         destination: snapshot.hosts[booked.destination].name.into(),
     };
-    DrainPlan { moves: booked.iter().map(named).collect(), obstacles: rooms.obstacles(host, stuck) }
+    DrainPlan { moves: booked.iter().map(named).collect(), blockers: rooms.blockers(host, stuck) }
 }
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
@@ -252,7 +252,7 @@ impl<'a> Rooms<'a> {
         waiting
     }
 
-    fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Obstacle>> {
+    fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let served: HashSet<usize> = self
             .bookings()
             .iter()
@@ -278,7 +278,7 @@ impl<'a> Rooms<'a> {
             !(host.reachable && hopeful)
         };
         let explain =
-            |&host: &usize| (self.snapshot.hosts[host].name.into(), self.obstacles(host, |_| true));
+            |&host: &usize| (self.snapshot.hosts[host].name.into(), self.blockers(host, |_| true));
         draining.iter().filter(stalled).map(explain).collect()
     }
 

@@ -238,7 +238,9 @@ impl<'a> Rooms<'a> {
         for other in host.vms.iter().map(|vm| vm.spec).chain(booked_in) {
             if other.name == spec.name {
                 return Err(Misfit::HasCopy);
-            } else if spec.group.is_some() && other.group == spec.group {
+            } else if spec.anti_affinity_group.is_some()
+                && other.anti_affinity_group == spec.anti_affinity_group
+            {
                 return Err(Misfit::SameGroup(&other.name));
             }
         }

@@ -26,9 +26,9 @@ pub struct Snapshot<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Limits {
     /// Hosts that may be [`Patch::Out`] at once.
-    pub max_out: usize,
+    pub max_unavailable: usize,
     /// The same, for one rack.
-    pub max_out_per_rack: usize,
+    pub max_unavailable_per_rack: usize,
     /// Moves that may leave one host at once. `None` leaves that to the planner.
     pub moves_out: Option<usize>,
 }

@@ -114,7 +114,10 @@ impl Room {
 
         let host = self.machine(destination);
         assert_eq!(host.service, Service::Open);
-        assert!(spec.group.is_none() || host.vms.iter().all(|vm| vm.0.group != spec.group));
+        assert!(
+            spec.anti_affinity_group.is_none()
+                || host.vms.iter().all(|vm| vm.0.anti_affinity_group != spec.anti_affinity_group)
+        );
         host.vms.push((spec, Motion::Arriving));
         assert!(host.vms.iter().map(|vm| vm.0.memory_mib).sum::<u64>() <= host.capacity_mib);
     }
@@ -213,7 +216,7 @@ proptest! {
             hosts.iter().map(|(spare, vms)| (spare + vms.iter().sum::<u64>(), &vms[..])).collect();
         let mut room = Room::new(&sized);
         for (vm, group) in room.machines.iter_mut().flat_map(|it| &mut it.vms).zip(groups) {
-            vm.0.group = (group < 2).then(|| group.to_string());
+            vm.0.anti_affinity_group = (group < 2).then(|| group.to_string());
         }
         room.machines[draining - 1].service = Service::Draining;
 

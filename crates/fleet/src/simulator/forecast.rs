@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
-use decant_api::rollout::{DryRun, Forecast, PlannedMove, Stage, Turn};
+use decant_api::rollout::{DryRun, Forecast, PlannedMove, PlannedPatch, Stage};
 
 use super::{FleetSimulator, Work};
 use crate::state::{Error, Intent, Order};
@@ -35,14 +35,14 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
 /// Patches each host that is handed over, until nothing is left to happen.
 fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
-    let mut patching: VecDeque<Turn> = VecDeque::new();
+    let mut patching: VecDeque<PlannedPatch> = VecDeque::new();
     loop {
         let now_ms = simulator.now_ms();
         while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
             simulator.set_reachable(&turn.host, true);
             simulator.fleet.patch_done(&turn.host)?;
             forecast.duration_ms = turn.back_ms;
-            forecast.turns.push(turn);
+            forecast.patches.push(turn);
         }
         for order in simulator.tick(tick_ms) {
             match order {
@@ -58,13 +58,13 @@ fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Fo
                 Order::Patch { host } => {
                     simulator.power_off(&host);
                     let back_ms = now_ms.saturating_add(patch_ms);
-                    patching.push_back(Turn { host, drained_ms: now_ms, back_ms });
+                    patching.push_back(PlannedPatch { host, drained_ms: now_ms, back_ms });
                 }
                 Order::Repair { .. } => {}
             }
         }
         let out = simulator.fleet.hosts_out();
-        forecast.most_out = forecast.most_out.max(out);
+        forecast.peak_unavailable = forecast.peak_unavailable.max(out);
         if out == 0 && !simulator.is_moving() && !simulator.fleet.needs_step() {
             forecast.blocked = simulator.fleet.rollout()?.hosts;
             forecast.blocked.retain(|member| member.stage != Stage::Patched);

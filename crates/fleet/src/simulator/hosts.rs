@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use decant_api::agent::{Attempt, Report};
-use decant_api::{Failure, FailureKind, Fate, Migration, MigrationId, Phase, Vm, VmState};
+use decant_api::{Failure, FailureKind, Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use crate::state::ordered;
 
@@ -134,16 +134,16 @@ impl Hosts {
             let bytes = precopy + take(&mut left.postcopy_bytes, allowed - precopy);
             (*sent, *received) = (*sent + bytes, *received + bytes);
 
-            let figures = &mut migration.figures;
-            figures.sent_bytes += bytes;
-            figures.remaining_bytes = left.precopy_bytes + left.postcopy_bytes;
-            *sending_ms += if figures.sent_bytes > 0 { ms } else { 0 };
-            figures.transfer_rate = figures.sent_bytes / ms.max(*sending_ms) * 1000;
+            let stats = &mut migration.stats;
+            stats.sent_bytes += bytes;
+            stats.remaining_bytes = left.precopy_bytes + left.postcopy_bytes;
+            *sending_ms += if stats.sent_bytes > 0 { ms } else { 0 };
+            stats.transfer_rate = stats.sent_bytes / ms.max(*sending_ms) * 1000;
             let is_first_on_path = bytes > 0 && busy.insert((source.clone(), destination.clone()));
             if is_first_on_path && ready_ms == ms && bytes == path_allows {
                 *measured_ms += ms;
                 if *measured_ms >= MEASURING_MS {
-                    figures.path_rate = bytes.saturating_mul(1000) / ms;
+                    stats.path_rate = bytes.saturating_mul(1000) / ms;
                     self.judged.insert((source, destination));
                 }
             }
@@ -153,7 +153,7 @@ impl Hosts {
                 self.publish(migration, None, Some(VmState::Running));
             } else if left.precopy_bytes == 0 && migration.phase == Phase::Active {
                 migration.phase = Phase::PostcopyActive;
-                self.publish(migration, Some(VmState::Leaving), Some(VmState::Arriving));
+                self.publish(migration, Some(VmState::Leaving), Some(VmState::Postcopy));
             } else if is_report_due {
                 self.list(&migration.source, migration);
             }
@@ -181,7 +181,8 @@ impl Hosts {
             |it: &mut Transfer| it.migration.phase == Phase::Active && is_meant(&it.migration);
         for Transfer { migration, .. } in self.transfers.extract_if(.., doomed).collect::<Vec<_>>()
         {
-            let failure = Some(Failure { kind, fate: Fate::Stayed, message: message.clone() });
+            let failure =
+                Some(Failure { kind, vm_outcome: VmOutcome::Stayed, message: message.clone() });
             self.publish(&Migration { phase, failure, ..migration }, Some(VmState::Running), None);
         }
     }
@@ -197,7 +198,7 @@ impl Hosts {
 
     pub fn wipe(&mut self, host: &str) {
         let report = self.edit(host);
-        report.boot.push('+');
+        report.boot_id.push('+');
         report.migrations.clear();
         report.vms.clear();
         report.memory_stats.clear();

@@ -43,7 +43,7 @@ fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> FleetSimul
 }
 
 fn one_at_a_time() -> FleetSimulator<'static> {
-    let policy = Policy { max_out: Some(1), patch_timeout_ms: 60_000, ..Policy::default() };
+    let policy = Policy { max_unavailable: Some(1), patch_timeout_ms: 60_000, ..Policy::default() };
     start(fleet(&[(9, &[3]), (9, &[2]), (9, &[1])]), policy)
 }
 
@@ -153,13 +153,13 @@ fn a_host_is_handed_over_only_once_the_store_knows() {
 
 #[test]
 fn a_vm_that_cannot_move_blocks_only_its_own_host() {
-    let policy = Policy { max_out: Some(1), ..Policy::default() };
+    let policy = Policy { max_unavailable: Some(1), ..Policy::default() };
     let mut simulator = start(fleet(&[(21, &[20, 1]), (9, &[2]), (9, &[1])]), policy);
     simulator.play(|_| ());
     assert_eq!(simulator.state(), State::Blocked);
     assert_eq!([simulator.stage("b"), simulator.stage("c")], [Stage::Patched, Stage::Patched]);
-    let Stage::Waiting { obstacles } = simulator.stage("a") else { panic!() };
-    assert_eq!(obstacles.iter().map(|it| it.vm.as_deref()).collect::<Vec<_>>(), [Some("a0")]);
+    let Stage::Waiting { blockers } = simulator.stage("a") else { panic!() };
+    assert_eq!(blockers.iter().map(|it| it.vm.as_deref()).collect::<Vec<_>>(), [Some("a0")]);
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn a_draining_host_keeps_its_turn_through_a_blip_but_not_through_an_outage() {
     assert_eq!((simulator.handovers(20), simulator.stage(&cut_off)), (vec![], Stage::Draining));
     assert_eq!(simulator.handovers(40).len(), 1);
     assert!(
-        matches!(simulator.stage(&cut_off), Stage::Waiting { obstacles } if !obstacles.is_empty())
+        matches!(simulator.stage(&cut_off), Stage::Waiting { blockers } if !blockers.is_empty())
     );
 }
 
@@ -189,7 +189,7 @@ fn a_forecast_moves_each_vm_once_if_a_host_is_spare() {
     let request =
         DryRun { rollout: StartRollout::default(), link_rate: LINK_RATE, patch_ms: 100_000 };
     let forecast = forecast(intent, reports, request).unwrap();
-    assert_eq!((forecast.turns.len(), forecast.moves.len(), forecast.blocked.len()), (3, 4, 0));
+    assert_eq!((forecast.patches.len(), forecast.moves.len(), forecast.blocked.len()), (3, 4, 0));
     // Three patches and two drains, one after another.
     assert!((316_000..322_000).contains(&forecast.duration_ms), "{}", forecast.duration_ms);
 }
@@ -210,28 +210,28 @@ proptest! {
     fn any_rollout_keeps_its_limits_and_ends_finished_or_explained(
         hosts in prop::collection::vec((0..12u64, prop::collection::vec(1..9u64, 0..6)), 2..9),
         groups in prop::collection::vec(0..10u8, 8),
-        (max_out, per_rack, moves) in (1..5usize, 1..3usize, 1..4usize),
+        (max_unavailable, per_rack, moves) in (1..5usize, 1..3usize, 1..4usize),
     ) {
         let sized: Vec<_> =
             hosts.iter().map(|(spare, vms)| (spare + vms.iter().sum::<u64>(), &vms[..])).collect();
         let (intent, mut reports) = fleet(&sized);
         for (vm, group) in reports.iter_mut().filter_map(|it| it.vms.first_mut()).zip(groups) {
-            vm.spec.group = (group < 4).then(|| (group % 2).to_string());
+            vm.spec.anti_affinity_group = (group < 4).then(|| (group % 2).to_string());
         }
-        let limits = [max_out, per_rack, moves].map(Some);
-        let [max_out, max_out_per_rack, moves_per_host] = limits;
-        let policy = Policy { max_out, max_out_per_rack, moves_per_host, ..Policy::default() };
+        let limits = [max_unavailable, per_rack, moves].map(Some);
+        let [max_unavailable, max_unavailable_per_rack, moves_per_host] = limits;
+        let policy = Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, ..Policy::default() };
 
         let mut simulator = start((intent, reports), policy);
         simulator.play(|simulator| {
             let out: Vec<_> = simulator.fleet.hosts().into_iter().filter(|it| it.cordoned).collect();
-            assert!(Some(out.len()) <= max_out);
+            assert!(Some(out.len()) <= max_unavailable);
             assert!(out.iter().all(|a| out.iter().filter(|b| a.rack == b.rack).count() <= per_rack));
             let leaving: Vec<_> = simulator.copies().filter(|it| it.state == VmState::Leaving).collect();
             assert!(leaving.iter().all(|a| leaving.iter().filter(|b| a.host == b.host).count() <= moves));
             let mut seen = BTreeSet::new();
-            let mut grouped = simulator.copies().filter(|it| it.spec.group.is_some());
-            assert!(grouped.all(|it| seen.insert((&it.host, &it.spec.group))));
+            let mut grouped = simulator.copies().filter(|it| it.spec.anti_affinity_group.is_some());
+            assert!(grouped.all(|it| seen.insert((&it.host, &it.spec.anti_affinity_group))));
         });
         prop_assert!(matches!(simulator.state(), State::Finished | State::Blocked));
         prop_assert_eq!(simulator.cordoned(), [""; 0]);

@@ -56,7 +56,7 @@ impl Fleet {
     pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {
         match self.plan.blocked.get(name) {
             _ if self.is_drained(name, host) => Drain::Drained,
-            Some(obstacles) => Drain::Blocked { obstacles: obstacles.clone() },
+            Some(blockers) => Drain::Blocked { blockers: blockers.clone() },
             None => Drain::Draining,
         }
     }

@@ -23,7 +23,7 @@ const MAX_SAMPLES: usize = 400;
 #[derive(Debug, Default)]
 pub struct EventRecorder {
     hosts: HashMap<String, Condition>,
-    troubled_vms: Vec<VmSummary>,
+    unhealthy_vms: Vec<VmSummary>,
     rollout: Option<State>,
     /// How many migrations the fleet had heard of.
     migrations: u64,
@@ -81,8 +81,8 @@ impl EventRecorder {
     }
 
     fn diff_vms(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
-        let before = std::mem::replace(&mut self.troubled_vms, fleet.troubled_vms());
-        let now = &self.troubled_vms;
+        let before = std::mem::replace(&mut self.unhealthy_vms, fleet.unhealthy_vms());
+        let now = &self.unhealthy_vms;
         if before == *now {
             return;
         }
@@ -120,7 +120,7 @@ impl TrackedMigration {
         let host = fleet.hosts.get(&record.attempt.source).filter(|host| host.reachable);
         let latest = record.source.as_ref().zip(host.and_then(|host| host.report.as_ref()));
         if let Some((view, report)) = latest {
-            self.plot.add(report.stamp.clock_us, view);
+            self.plot.add(report.watermark.clock_us, view);
         }
         // The destination may report the end first, and the plot's last point is the source's.
         self.published.is_some_and(Phase::is_over)
@@ -129,7 +129,7 @@ impl TrackedMigration {
 }
 
 impl Plot {
-    fn add(&mut self, clock_us: u64, Migration { phase, figures, .. }: &Migration) {
+    fn add(&mut self, clock_us: u64, Migration { phase, stats, .. }: &Migration) {
         // A clock that has gone back is that of a rebooted host.
         let Some(at_us) = clock_us.checked_sub(*self.origin_us.get_or_insert(clock_us)) else {
             return;
@@ -149,9 +149,9 @@ impl Plot {
         self.samples.push(Sample {
             at_ms,
             phase: *phase,
-            remaining_bytes: figures.remaining_bytes,
-            sent_bytes: figures.sent_bytes,
-            dirty_rate: figures.dirty_rate,
+            remaining_bytes: stats.remaining_bytes,
+            sent_bytes: stats.sent_bytes,
+            dirty_rate: stats.dirty_rate,
         });
     }
 }

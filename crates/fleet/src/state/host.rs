@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use decant_api::agent::Report;
-use decant_api::{Goals, MigrationId, Postcopy, Vm, VmSpec, VmState};
+use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
 
 use super::backoff::Backoff;
 use super::intent::{HostIntent, RolloutStep};
@@ -62,8 +62,9 @@ impl HostRecord {
     /// affected.
     pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
         let last = self.report.take().unwrap_or_default();
-        let has_changed =
-            !report.vms.is_empty() || !gone.is_empty() || report.stamp.busy != last.stamp.busy;
+        let has_changed = !report.vms.is_empty()
+            || !gone.is_empty()
+            || report.watermark.busy != last.watermark.busy;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
             !gone.contains(&vm.spec.name) && changed.iter().all(|it| it.spec.name != vm.spec.name)
@@ -94,7 +95,7 @@ impl HostRecord {
                 _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Motion::Arriving,
                 VmState::Running if !self.departing.contains(&vm.spec.name) => Motion::Still,
                 VmState::Running | VmState::Leaving => Motion::Leaving,
-                VmState::Starting | VmState::Incoming | VmState::Arriving => Motion::Arriving,
+                VmState::Starting | VmState::Incoming | VmState::Postcopy => Motion::Arriving,
                 VmState::Paused => Motion::Paused,
                 VmState::Held | VmState::Failed | VmState::Unknown => Motion::Held,
             };
@@ -106,7 +107,7 @@ impl HostRecord {
 
     /// Whether the agent confirms that no VM is here, and nothing could still put one here.
     pub fn is_empty(&self) -> bool {
-        let idle = self.report.as_ref().is_some_and(|report| report.stamp.busy == 0);
+        let idle = self.report.as_ref().is_some_and(|report| report.watermark.busy == 0);
         self.reachable && idle && self.occupants().next().is_none()
     }
 
@@ -148,12 +149,12 @@ impl HostRecord {
         name: &'a str,
         patch: Patch,
         backoff: &'a Backoff,
-        goals_for: impl Fn(Goals) -> Goals,
+        parameters_for: impl Fn(Parameters) -> Parameters,
     ) -> planner::Host<'a> {
         let vm = |(spec, motion): (&'a VmSpec, _)| {
             let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
             let redirected_from = backoff.redirects(&spec.name).last().map(String::as_str);
-            let Goals { postcopy, max_brownout_ms, .. } = goals_for(spec.goals);
+            let Parameters { postcopy, max_brownout_ms, .. } = parameters_for(spec.parameters);
             planner::Vm {
                 must_converge: postcopy == Postcopy::Never
                     || postcopy == Postcopy::Auto && max_brownout_ms > 0,

@@ -26,10 +26,11 @@ pub struct Outcome {
     /// The source and the destination.
     pub hosts: [String; 2],
     /// `None` if the migration completed.
+    #[serde(default, with = "decant_api::stored")]
     pub failure: Option<Failure>,
     /// The downtime, as it was known when the migration ended.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pause_us: Option<u64>,
+    #[serde(rename = "pause_us", default, skip_serializing_if = "Option::is_none")]
+    pub downtime_us: Option<u64>,
 }
 
 /// What is wanted of one host.
@@ -99,8 +100,10 @@ pub struct RolloutIntent {
     /// The hosts to patch.
     pub hosts: BTreeSet<String>,
     /// The rollout's limits.
+    #[serde(with = "decant_api::stored")]
     pub policy: Policy,
     /// Never `Blocked`, which is worked out afresh.
+    #[serde(with = "decant_api::stored")]
     pub state: State,
     /// When the rollout started, in milliseconds since 1970.
     pub started_ms: u64,

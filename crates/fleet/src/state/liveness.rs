@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::{Fate, Vm, VmState};
+use decant_api::{Vm, VmOutcome, VmState};
 
 use super::Fleet;
 use super::moves::MoveRecord;
@@ -46,7 +46,9 @@ impl Fleet {
         let name = &dead.spec.name;
         let is_latest = self.registry.get(name).is_none_or(|last| last.epoch <= dead.epoch);
         let fatal_move = moves.iter().find(|record| {
-            is_latest && record.attempt.epoch == dead.epoch && record.fate() == Some(Fate::Lost)
+            is_latest
+                && record.attempt.epoch == dead.epoch
+                && record.vm_outcome() == Some(VmOutcome::Lost)
         });
         if let Some(record) = fatal_move {
             // The source's copy died with the move, whatever a silent source last said of it.

@@ -11,8 +11,8 @@ use VmState::{Failed, Held, Running};
 /// A move of the VM from `a` to `c` that nobody ordered.
 fn forged(epoch: u64) -> Attempt {
     let (source, destination) = ("a".into(), "c".into());
-    let (id, ticket, goals) = (MigrationId(7), String::new(), Default::default());
-    Attempt { id, ticket, vm: spec(), epoch, source, destination, goals }
+    let (id, ticket, parameters) = (MigrationId(7), String::new(), Default::default());
+    Attempt { id, ticket, vm: spec(), epoch, source, destination, parameters }
 }
 
 #[test]
@@ -20,7 +20,7 @@ fn an_epoch_that_no_clock_could_give_is_not_passed_on() {
     for epoch in [u64::MAX - 1, u64::MAX, 1 << 50] {
         let mut script = Script::new();
         script.add("c");
-        script.says("c", None, failed(&forged(epoch), Fate::Stayed));
+        script.says("c", None, failed(&forged(epoch), VmOutcome::Stayed));
         script.fleet.cordon("c").unwrap();
         let report = script.report("b", None, None);
         script.fleet.handle_report(Report { highest_epoch: epoch, ..report });
@@ -47,8 +47,8 @@ fn a_third_host_cannot_have_a_held_copy_resumed_or_discarded() {
     let (mut script, attempt) = Script::draining();
     script.add("c");
     script.fleet.handle_unreachable("b", "cut off");
-    script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
-    script.says("c", None, failed(&attempt, Fate::Stayed));
+    script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+    script.says("c", None, failed(&attempt, VmOutcome::Stayed));
     assert_eq!(script.step(), []);
     script.says("c", Some((Running, 3)), None);
     assert_eq!(script.step(), []);
@@ -61,7 +61,7 @@ fn an_invented_migration_neither_bars_a_vm_nor_holds_up_a_drain() {
     script.fleet.cordon("c").unwrap();
     script.drain("a");
     script.says("c", None, Some(going(&forged(1), Phase::Active)));
-    let mut ended = failed(&forged(1), Fate::Stayed).unwrap();
+    let mut ended = failed(&forged(1), VmOutcome::Stayed).unwrap();
     ended.failure = ended.failure.map(|it| Failure { kind: FailureKind::NotConverging, ..it });
     script.says("c", None, Some(ended));
     let attempt = script.expect_move();
@@ -87,7 +87,7 @@ fn nor_does_an_invented_move_in_which_it_was_lost() {
         let mut script = Script::new();
         script.add("c");
         script.says("a", Some((state, 1)), None);
-        script.says("c", Some((Failed, 9)), failed(&forged(9), Fate::Lost));
+        script.says("c", Some((Failed, 9)), failed(&forged(9), VmOutcome::Lost));
         assert_ne!(script.fleet.vms()[0].state, Failed);
     }
 }
@@ -96,10 +96,10 @@ fn nor_does_an_invented_move_in_which_it_was_lost() {
 fn a_destination_cannot_bar_a_vm_from_other_hosts_by_blaming_the_guest() {
     let (mut script, attempt) = Script::draining();
     script.add("c");
-    let mut blame = failed(&attempt, Fate::Stayed).unwrap();
+    let mut blame = failed(&attempt, VmOutcome::Stayed).unwrap();
     blame.failure = blame.failure.map(|it| Failure { kind: FailureKind::NotConverging, ..it });
     script.says("b", None, Some(blame));
-    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
+    script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
     assert_eq!(script.expect_move().destination, "c");
 }
 
@@ -115,7 +115,7 @@ fn sizes_that_would_overflow_make_only_their_host_unreachable() {
     script.fleet.handle_report(Report { capacity_mib: u64::MAX, ..report });
     script.drain("a");
     assert_eq!(script.expect_move().destination, "b");
-    assert!(script.fleet.host("c").unwrap().silence.unwrap().contains("MiB"));
+    assert!(script.fleet.host("c").unwrap().unreachable_reason.unwrap().contains("MiB"));
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn flood(script: &mut Script, mut fill: impl FnMut(&mut Report, u64)) -> Vec<Cha
 fn invented_failures(ids: std::ops::Range<u64>) -> Vec<Migration> {
     let invent = |id| {
         let attempt = Attempt { id: MigrationId(id), ..forged(1) };
-        let mut view = failed(&attempt, Fate::Stayed).unwrap();
+        let mut view = failed(&attempt, VmOutcome::Stayed).unwrap();
         view.failure.as_mut().unwrap().message = "x".repeat(1000);
         view
     };

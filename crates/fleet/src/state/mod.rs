@@ -34,7 +34,7 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Fate, Migration, MigrationId, Phase, Vm};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Snapshot};
@@ -301,7 +301,7 @@ impl Fleet {
             let features = |name| self.hosts.get(name).map_or(&[][..], HostRecord::features);
             let (from, to) = (features(&migration.source), features(&migration.destination));
             self.backoff.learn(&migration, from, to, now_ms);
-            if migration.failure.is_some_and(|failure| failure.fate != Fate::Stayed) {
+            if migration.failure.is_some_and(|failure| failure.vm_outcome != VmOutcome::Stayed) {
                 self.count_failure();
             }
         }
@@ -310,8 +310,8 @@ impl Fleet {
 
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
         let hosts = self.hosts.iter().map(|(name, host)| {
-            let goals_for = |own| self.goals_for(own, host);
-            host.for_planner(name, self.patch_status(name, host), &self.backoff, goals_for)
+            let parameters_for = |own| self.parameters_for(own, host);
+            host.for_planner(name, self.patch_status(name, host), &self.backoff, parameters_for)
         });
         Snapshot {
             now_ms,

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use decant_api::{Failure, FailureKind, Fate, Figures, Migration, MigrationId, Milestone, Phase};
+use decant_api::{
+    Failure, FailureKind, Migration, MigrationId, Milestone, Phase, Stats, VmOutcome,
+};
 
 use super::downtime;
 use super::intent::{Change, Changes, Outcome};
@@ -52,24 +54,24 @@ impl MoveRecord {
         let views = || self.source.iter().chain(&self.destination);
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
-        merged.hindrance = views().find_map(|view| view.hindrance.clone());
+        merged.resume_error = views().find_map(|view| view.resume_error.clone());
         merged.stalled_s = views().filter_map(|view| view.stalled_s).max();
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
-            let Figures {
+            let Stats {
                 postcopy_us,
                 remote_faults,
                 fault_latency,
                 stale_pages,
                 refused_deltas,
                 ..
-            } = destination.figures;
-            merged.figures = Figures {
+            } = destination.stats;
+            merged.stats = Stats {
                 postcopy_us,
                 remote_faults,
                 fault_latency,
                 stale_pages,
                 refused_deltas,
-                ..merged.figures
+                ..merged.stats
             };
             for mark in &destination.timeline {
                 if merged.timeline.iter().all(|known| known.milestone != mark.milestone) {
@@ -77,7 +79,7 @@ impl MoveRecord {
                 }
             }
         }
-        merged.figures.pause_us = self.pause_us();
+        merged.stats.downtime_us = self.downtime_us();
         merged.timeline.retain(|mark| phase.is_over() || mark.milestone != Milestone::Ended);
         // The two hosts' clocks may differ, but milestones come in one order.
         merged.timeline.sort_by_key(|mark| mark.milestone as u8);
@@ -112,27 +114,29 @@ impl MoveRecord {
         if phases.contains(&Some(Phase::Completed)) {
             let unreported = self.ordering && phases.contains(&None);
             // The other host's next report is on its way, and brings the downtime.
-            let is_early = self.pause_us().is_none() && (uncommitted || undecided || unreported);
+            let is_early = self.downtime_us().is_none() && (uncommitted || undecided || unreported);
             return if is_early { (going, None) } else { ended(None) };
         }
         match self.failure() {
             _ if self.ordering => (going, None),
             Some(_) if uncommitted => (going, None),
-            Some(failure) if failure.fate == Fate::Stayed || !undecided => ended(Some(failure)),
+            Some(failure) if failure.vm_outcome == VmOutcome::Stayed || !undecided => {
+                ended(Some(failure))
+            }
             _ => (going, None),
         }
     }
 
     /// The downtime: the source's measurement if there is one.
-    fn pause_us(&self) -> Option<u64> {
-        let measured = self.source.as_ref().and_then(|view| view.figures.pause_us);
+    fn downtime_us(&self) -> Option<u64> {
+        let measured = self.source.as_ref().and_then(|view| view.stats.downtime_us);
         let estimate = || downtime::estimate_us(self.source.as_ref()?, self.destination.as_ref()?);
-        measured.or_else(|| self.settled.as_ref()?.pause_us).or_else(estimate)
+        measured.or_else(|| self.settled.as_ref()?.downtime_us).or_else(estimate)
     }
 
     /// The final fate of the VM, if the move has failed.
-    pub fn fate(&self) -> Option<Fate> {
-        Some(self.settled.as_ref()?.failure.as_ref()?.fate)
+    pub fn vm_outcome(&self) -> Option<VmOutcome> {
+        Some(self.settled.as_ref()?.failure.as_ref()?.vm_outcome)
     }
 
     /// Whether the source says that the guest has yet to be paused.
@@ -153,7 +157,7 @@ impl MoveRecord {
     /// Whether the VM may run on the destination, which has not said how the move ended.
     pub fn may_have_arrived_unseen(&self) -> bool {
         let has_told = self.destination.as_ref().is_some_and(|view| view.phase.is_over());
-        self.fate().is_none() && !has_told && !self.destination_removed
+        self.vm_outcome().is_none() && !has_told && !self.destination_removed
     }
 
     /// Merges the failures: the cause from the host that saw it first, and the VM's fate from the
@@ -165,15 +169,16 @@ impl MoveRecord {
         };
         let source = account(&self.source, &self.attempt.source);
         let destination = account(&self.destination, &self.attempt.destination);
-        let never_ran = destination.as_ref().is_some_and(|it| it.fate == Fate::Stayed);
+        let never_ran = destination.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Stayed);
         let taken_up = self.source.is_some() && source.is_none();
         let refusal = self.refusal.clone().filter(|_| !taken_up);
-        let fates = [&refusal, &source, &destination].map(|it| it.as_ref().map(|it| it.fate));
-        let fate = [Fate::Lost, Fate::Stayed, Fate::InDoubt]
+        let vm_outcomes =
+            [&refusal, &source, &destination].map(|it| it.as_ref().map(|it| it.vm_outcome));
+        let vm_outcome = [VmOutcome::Lost, VmOutcome::Stayed, VmOutcome::InDoubt]
             .into_iter()
-            .find(|&fate| fates.contains(&Some(fate)))?;
+            .find(|&vm_outcome| vm_outcomes.contains(&Some(vm_outcome)))?;
         // The VM went down with its source only once the destination is known not to have it.
-        let fate = if self.source_lost && never_ran { Fate::Lost } else { fate };
+        let vm_outcome = if self.source_lost && never_ran { VmOutcome::Lost } else { vm_outcome };
         // A source that merely lost its peer knows less than the peer does, but only of the peer's
         // own troubles. A cancel there only follows from what happened at the source.
         let knows_more =
@@ -183,9 +188,9 @@ impl MoveRecord {
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
         if self.redirected && cause.kind == FailureKind::Cancelled {
             let message = "the controller cancelled it, to send the VM down a faster path".into();
-            return Some(Failure { fate, message, ..cause });
+            return Some(Failure { vm_outcome, message, ..cause });
         }
-        Some(Failure { fate, ..cause })
+        Some(Failure { vm_outcome, ..cause })
     }
 
     fn hosts(&self) -> [String; 2] {
@@ -195,12 +200,13 @@ impl MoveRecord {
     /// Whether the destination waits for a source that is not coming. Ask only if the source
     /// answers.
     pub fn is_orphan(&self) -> bool {
-        let fate = self.source.as_ref().and_then(|view| view.failure.as_ref()).map(|it| it.fate);
+        let vm_outcome =
+            self.source.as_ref().and_then(|view| view.failure.as_ref()).map(|it| it.vm_outcome);
         match self.destination.as_ref().map(|view| view.phase) {
             _ if self.ordering => false,
-            Some(Phase::Setup | Phase::Active) => self.source.is_none() || fate.is_some(),
+            Some(Phase::Setup | Phase::Active) => self.source.is_none() || vm_outcome.is_some(),
             // Unless the source has resumed the guest, its commit may be on the way.
-            Some(Phase::Handover) => fate == Some(Fate::Stayed),
+            Some(Phase::Handover) => vm_outcome == Some(VmOutcome::Stayed),
             _ => false,
         }
     }
@@ -329,9 +335,11 @@ impl MoveRecords {
         self.unsettled.retain(|id| {
             let record = self.all.get_mut(id).expect("an unsettled attempt has a record");
             let (phase, failure) = record.outcome(&is_reachable);
-            if phase.is_over() && failure.as_ref().is_none_or(|it| it.fate != Fate::InDoubt) {
-                let (hosts, pause_us) = (record.hosts(), record.pause_us());
-                record.settled = Some(Outcome { hosts, failure, pause_us });
+            if phase.is_over()
+                && failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::InDoubt)
+            {
+                let (hosts, downtime_us) = (record.hosts(), record.downtime_us());
+                record.settled = Some(Outcome { hosts, failure, downtime_us });
                 changes.record(Change::Outcome(*id, record.settled.clone()));
             }
             record.settled.is_none()
@@ -353,9 +361,9 @@ impl MoveRecords {
 
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
     pub fn observe(&mut self, host: &str, view: Migration) -> bool {
-        let (phase, rate) = (view.phase, view.figures.path_rate);
+        let (phase, rate) = (view.phase, view.stats.path_rate);
         let earlier = self.entry(&view).side(host).replace(view);
-        earlier.is_none_or(|it| it.phase != phase || rates_differ(it.figures.path_rate, rate))
+        earlier.is_none_or(|it| it.phase != phase || rates_differ(it.stats.path_rate, rate))
     }
 
     /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its
@@ -363,11 +371,11 @@ impl MoveRecords {
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
         // The fate is in doubt: the move may have gone further than the host's last report.
-        let fate = Fate::InDoubt;
+        let vm_outcome = VmOutcome::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = "it lost its records, as in a reboot".into();
             view.phase = Phase::Failed;
-            view.failure = Some(Failure { kind: FailureKind::PeerLost, fate, message });
+            view.failure = Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
             record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
         }
     }

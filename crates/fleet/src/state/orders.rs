@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
-use decant_api::{Failure, Fate, Figures, Goals, Migration, MigrationId, VmSpec};
+use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
 use rand::RngExt;
 
 use super::{Fleet, HostRecord, Repair};
@@ -49,7 +49,7 @@ impl Fleet {
         match order {
             Order::Move(outgoing) => {
                 let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
-                let may_move = refusal.as_ref().is_none_or(|it| it.fate != Fate::Stayed);
+                let may_move = refusal.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::Stayed);
                 self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
                     host.departing.retain(|name| *name != vm.name);
@@ -86,11 +86,11 @@ impl Fleet {
     }
 
     /// A VM's `own` goals, with what the drain of `source` or a rollout at work puts in their place.
-    pub(super) fn goals_for(&self, own: Goals, source: &HostRecord) -> Goals {
+    pub(super) fn parameters_for(&self, own: Parameters, source: &HostRecord) -> Parameters {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
         let max_brownout_ms = source.intent.max_brownout_ms.or(of_rollout);
-        Goals { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
+        Parameters { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
     }
 
     /// The planner must have found that the VM runs on `source` and suits `destination`.
@@ -99,7 +99,7 @@ impl Fleet {
         vm: &str,
         source: &str,
         destination: &str,
-        goals: Option<Goals>,
+        parameters: Option<Parameters>,
     ) -> Outgoing {
         let copy = self.hosts[source].live_copy(vm).expect("the planner saw this copy");
         let report = self.hosts[destination].report.as_ref().expect("a destination has reported");
@@ -109,17 +109,18 @@ impl Fleet {
         let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
         let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
         let version =
-            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.goals_version);
+            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.parameters_version);
         let version = version(source).min(version(destination));
-        let goals = goals.unwrap_or_else(|| self.goals_for(copy.spec.goals, &self.hosts[source]));
+        let parameters = parameters
+            .unwrap_or_else(|| self.parameters_for(copy.spec.parameters, &self.hosts[source]));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
-            vm: VmSpec { goals: copy.spec.goals.known_to(version), ..copy.spec.clone() },
+            vm: VmSpec { parameters: copy.spec.parameters.known_to(version), ..copy.spec.clone() },
             epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),
-            goals: goals.known_to(version),
+            parameters: parameters.known_to(version),
         };
         let record = self.moves.entry(&ordered(&attempt));
         (record.ordered, record.ordering) = (true, true);
@@ -132,5 +133,5 @@ impl Fleet {
 
 /// An attempt that no host has heard of yet.
 pub(crate) fn ordered(attempt: &Attempt) -> Migration {
-    attempt.unstarted(Figures { total_bytes: attempt.vm.memory_mib << 20, ..Figures::default() })
+    attempt.unstarted(Stats { total_bytes: attempt.vm.memory_mib << 20, ..Stats::default() })
 }

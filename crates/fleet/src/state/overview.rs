@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use decant_api::controller::{Drain, Obstacle};
+use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
 use decant_api::rollout::Stage;
 use decant_api::{Vm, VmState};
@@ -20,7 +20,7 @@ impl Fleet {
         Overview {
             now_ms,
             hosts: self.host_summaries().collect(),
-            troubled_vms: self.troubled_vms(),
+            unhealthy_vms: self.unhealthy_vms(),
             migrations: self.latest_migrations(),
             rollout: self.rollout().ok(),
         }
@@ -37,20 +37,20 @@ impl Fleet {
 
     fn summarise(&self, name: &str, host: &HostRecord) -> HostSummary {
         let view = self.describe(name, host);
-        let because = |reason| vec![Obstacle { vm: None, reason }];
-        let (condition, obstacles) = match (self.stage(name, host), view.drain) {
+        let because = |reason| vec![Blocker { vm: None, reason }];
+        let (condition, blockers) = match (self.stage(name, host), view.drain) {
             (Stage::Patching | Stage::Returning, _) => (Condition::Patching, vec![]),
             (Stage::Failed { reason }, _) if view.cordoned => (Condition::Failed, because(reason)),
             _ if !view.reachable => {
                 let unreachable_reason =
-                    view.silence.unwrap_or_else(|| "its agent does not answer".into());
+                    view.unreachable_reason.unwrap_or_else(|| "its agent does not answer".into());
                 (Condition::Unreachable, because(unreachable_reason))
             }
-            (_, Some(Drain::Blocked { obstacles })) => (Condition::Blocked, obstacles),
+            (_, Some(Drain::Blocked { blockers })) => (Condition::Blocked, blockers),
             (_, Some(Drain::Draining)) => (Condition::Draining, vec![]),
             (_, Some(Drain::Drained)) => (Condition::Drained, vec![]),
-            (Stage::Waiting { obstacles }, _) if !obstacles.is_empty() && self.is_rolling() => {
-                (Condition::Blocked, obstacles)
+            (Stage::Waiting { blockers }, _) if !blockers.is_empty() && self.is_rolling() => {
+                (Condition::Blocked, blockers)
             }
             _ if view.cordoned => (Condition::Cordoned, vec![]),
             (Stage::Patched, _) => (Condition::Patched, vec![]),
@@ -60,7 +60,7 @@ impl Fleet {
             host: view.name,
             rack: view.rack,
             condition,
-            obstacles,
+            blockers,
             vms: view.vms,
             used_mib: view.used_mib,
             capacity_mib: view.capacity_mib,
@@ -71,18 +71,18 @@ impl Fleet {
         self.rollout.as_ref().is_some_and(|rollout| rollout.ended_ms.is_none())
     }
 
-    pub(super) fn troubled_vms(&self) -> Vec<VmSummary> {
-        let is_troubled = |vm: &&Vm| {
+    pub(super) fn unhealthy_vms(&self) -> Vec<VmSummary> {
+        let is_unhealthy = |vm: &&Vm| {
             matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
         };
         let missing = self.missing();
-        let suspects = self.copies().chain(&missing).filter(is_troubled);
+        let suspects = self.copies().chain(&missing).filter(is_unhealthy);
         let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();
         if suspects.is_empty() {
             return Vec::new();
         }
         let best = self.best_copies(|name| suspects.contains(name));
-        best.iter().map(AsRef::as_ref).filter(is_troubled).map(summarise_vm).collect()
+        best.iter().map(AsRef::as_ref).filter(is_unhealthy).map(summarise_vm).collect()
     }
 
     fn latest_migrations(&self) -> Vec<MigrationSummary> {

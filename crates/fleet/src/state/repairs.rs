@@ -1,7 +1,7 @@
 //! Clears up after moves that went wrong: destinations that wait in vain, and copies left behind.
 
-use decant_api::agent::Release;
-use decant_api::{Fate, MigrationId, Phase, Vm, VmState};
+use decant_api::agent::Resolve;
+use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::{Fleet, Order};
@@ -12,7 +12,7 @@ pub enum Repair {
     /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
     Cancel(MigrationId),
     /// Settle this VM's held copy, or clear away a dead one.
-    Release(String, Release),
+    Resolve(String, Resolve),
 }
 
 impl Fleet {
@@ -31,8 +31,8 @@ impl Fleet {
                 VmState::Failed if self.is_complete_elsewhere(copy) => false,
                 _ => return None,
             };
-            let release = Release { epoch: copy.epoch, resume };
-            Some((&copy.host, Repair::Release(copy.spec.name.clone(), release)))
+            let release = Resolve { epoch: copy.epoch, resume };
+            Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), release)))
         });
         let orders: Vec<_> = (orphans.chain(redirected).chain(held))
             .filter(|(host, _)| self.is_reachable(host))
@@ -73,9 +73,9 @@ impl Fleet {
             return Some(false);
         }
         let view = handover?.destination.as_ref()?;
-        match (view.phase, view.failure.as_ref().map(|failure| failure.fate)) {
-            (Phase::Completed, _) | (_, Some(Fate::Lost)) => Some(false),
-            (_, Some(Fate::Stayed)) => Some(true),
+        match (view.phase, view.failure.as_ref().map(|failure| failure.vm_outcome)) {
+            (Phase::Completed, _) | (_, Some(VmOutcome::Lost)) => Some(false),
+            (_, Some(VmOutcome::Stayed)) => Some(true),
             _ => None,
         }
     }
@@ -87,7 +87,7 @@ impl Fleet {
         let may_have_stayed = match &handover.destination {
             Some(view) => {
                 !view.phase.is_over()
-                    || view.failure.as_ref().is_some_and(|it| it.fate == Fate::Stayed)
+                    || view.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Stayed)
             }
             None => self.hosts.contains_key(destination) && !self.is_reachable(destination),
         };

@@ -1,7 +1,7 @@
 //! What operators may ask for, and why they may be refused.
 
-use decant_api::agent::{Outgoing, Release};
-use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ReleaseVm, StartVm};
+use decant_api::agent::{Outgoing, Resolve};
+use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ResolveVm, StartVm};
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
@@ -142,7 +142,7 @@ impl Fleet {
     /// Books a VM's move. Carry the result out as an [`Order::Move`](super::Order::Move).
     pub fn migrate_vm(&mut self, vm: &str, request: MigrateVm) -> Result<Outgoing, Error> {
         let planned = self.plan_move(vm, request.destination.as_deref())?;
-        Ok(self.order_move(vm, &planned.source, &planned.destination, request.goals))
+        Ok(self.order_move(vm, &planned.source, &planned.destination, request.parameters))
     }
 
     /// Whether a VM has no move under way, yet a host still reports it as leaving or arriving. That
@@ -184,7 +184,7 @@ impl Fleet {
 
     /// The hosts that must be told to kill their copy of a VM. Answer with
     /// [`Self::confirm_stopped`].
-    pub fn stop_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
+    pub fn destroy_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
         if self.is_expected(vm) {
             return Err(Error::Moving(vm.into()));
         }
@@ -199,9 +199,9 @@ impl Fleet {
         Ok(holders)
     }
 
-    /// Like [`Self::stop_vm`], but only if the VM is `failed`. Each host is told to discard one dead
+    /// Like [`Self::destroy_vm`], but only if the VM is `failed`. Each host is told to discard one dead
     /// or held copy, so that not even a late command can touch a guest that runs.
-    pub fn stop_failed_vm(&mut self, name: &str) -> Result<Vec<(String, Release)>, Error> {
+    pub fn destroy_failed_vm(&mut self, name: &str) -> Result<Vec<(String, Resolve)>, Error> {
         let vm = name.to_owned();
         match self.best_copies(|it| it == name).first().map(AsRef::as_ref) {
             None => return Err(Error::NoSuchVm(vm)),
@@ -213,8 +213,8 @@ impl Fleet {
                 return Err(Error::NotFailed { vm, state: word(state), host: host.clone() });
             }
         }
-        self.stop_vm(name)?;
-        let discard = |copy: &Vm| (copy.host.clone(), Release { epoch: copy.epoch, resume: false });
+        self.destroy_vm(name)?;
+        let discard = |copy: &Vm| (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false });
         Ok(self.copies_of(name).map(discard).collect())
     }
 
@@ -246,14 +246,14 @@ impl Fleet {
     ///
     /// The operator can vouch that the VM never ran elsewhere, but not that it never will: a silent
     /// destination may have the commit in hand, and resume the VM when it wakes.
-    pub fn release_vm(&self, vm: &str, request: ReleaseVm) -> Result<(String, Release), Error> {
+    pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(String, Resolve), Error> {
         self.check_listed(vm)?;
         let held = self.copies_of(vm).filter(|copy| copy.state == VmState::Held);
         let held = held.max_by_key(|copy| copy.epoch).ok_or_else(|| Error::NotHeld(vm.into()))?;
         if request.resume {
             self.check_only_copy(held)?;
         }
-        Ok((held.host.clone(), Release { epoch: held.epoch, resume: request.resume }))
+        Ok((held.host.clone(), Resolve { epoch: held.epoch, resume: request.resume }))
     }
 
     fn check_only_copy(&self, copy: &Vm) -> Result<(), Error> {

@@ -27,7 +27,9 @@ impl Fleet {
         if at_work || self.hosts.values().any(HostRecord::is_out) {
             return Err(Error::RolloutAtWork);
         }
-        if [policy.max_out, policy.max_out_per_rack, policy.moves_per_host].contains(&Some(0)) {
+        if [policy.max_unavailable, policy.max_unavailable_per_rack, policy.moves_per_host]
+            .contains(&Some(0))
+        {
             return Err(Error::Invalid("with a limit of 0, no host could be patched".into()));
         }
         hosts.iter().try_for_each(|name| self.known(name).map(drop))?;
@@ -112,7 +114,7 @@ impl Fleet {
             .map(|(name, host)| Member { name: name.clone(), stage: self.stage(name, host) })
             .collect();
         let hindered = |member: &Member| match &member.stage {
-            Stage::Waiting { obstacles } => Some(!obstacles.is_empty()),
+            Stage::Waiting { blockers } => Some(!blockers.is_empty()),
             Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
             Stage::Patched | Stage::Failed { .. } => None,
         };
@@ -128,8 +130,8 @@ impl Fleet {
     pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
         match &host.intent.rollout_step {
             None => {
-                let obstacles = self.plan.held_back.get(name).cloned().unwrap_or_default();
-                Stage::Waiting { obstacles }
+                let blockers = self.plan.held_back.get(name).cloned().unwrap_or_default();
+                Stage::Waiting { blockers }
             }
             Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,
             Some(RolloutStep::Patching { .. }) if !host.patch_order_pending => Stage::Patching,
@@ -145,7 +147,7 @@ impl Fleet {
         let policy = self.policy();
         for name in self.hosts_where(HostRecord::is_out) {
             let host = &self.hosts[&name];
-            let boot_now = host.report.as_ref().map_or("", |report| &report.boot);
+            let boot_now = host.report.as_ref().map_or("", |report| &report.boot_id);
             match host.intent.rollout_step.as_ref().expect("it is out") {
                 RolloutStep::Draining if state == State::Aborted => {
                     self.set_rollout_step(&name, None)
@@ -232,14 +234,15 @@ impl Fleet {
         let Some(rollout) = self.rollout.as_ref().filter(|it| it.ended_ms.is_none()) else {
             return Limits::default();
         };
-        let Policy { max_out, max_out_per_rack, moves_per_host, .. } = rollout.policy;
+        let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } =
+            rollout.policy;
         Limits {
-            max_out: if rollout.state == State::Running {
-                max_out.unwrap_or(usize::MAX)
+            max_unavailable: if rollout.state == State::Running {
+                max_unavailable.unwrap_or(usize::MAX)
             } else {
                 0
             },
-            max_out_per_rack: max_out_per_rack.unwrap_or(usize::MAX),
+            max_unavailable_per_rack: max_unavailable_per_rack.unwrap_or(usize::MAX),
             moves_out: moves_per_host,
         }
     }

@@ -1,6 +1,6 @@
 //! For tests: a fleet whose agents say what they are told to.
 
-use decant_api::agent::{Attempt, Stamp};
+use decant_api::agent::{Attempt, Watermark};
 use decant_api::controller::{AddHost, Drain};
 use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 use rand::SeedableRng;
@@ -31,7 +31,7 @@ impl Script {
 
     pub fn without_the_vm() -> Self {
         let mut script = Self::new();
-        script.fleet.stop_vm("vm").unwrap();
+        script.fleet.destroy_vm("vm").unwrap();
         script.says("a", None, None);
         script
     }
@@ -82,13 +82,13 @@ impl Script {
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
             host: host.into(),
-            boot: "first".into(),
-            stamp: Stamp::default(),
+            boot_id: "first".into(),
+            watermark: Watermark::default(),
             capacity_mib: 10,
             stream_port: 1,
             highest_epoch: 0,
             features: Vec::new(),
-            goals_version: decant_api::Goals::VERSION,
+            parameters_version: decant_api::Parameters::VERSION,
             vmms: vec!["vmm".into()],
             vms: copy.map(vm).into_iter().collect(),
             migrations: view.into_iter().collect(),
@@ -107,7 +107,7 @@ impl Script {
     }
 
     pub fn reboots(&mut self, host: &str) {
-        let report = Report { boot: "second".into(), ..self.report(host, None, None) };
+        let report = Report { boot_id: "second".into(), ..self.report(host, None, None) };
         self.reports.remove(host);
         self.fleet.handle_report(report);
     }
@@ -128,9 +128,9 @@ impl Script {
         self.fleet.host(host).unwrap().drain.unwrap()
     }
 
-    pub fn obstacle(&mut self) -> String {
-        let Drain::Blocked { mut obstacles } = self.progress("a") else { panic!("not blocked") };
-        obstacles.remove(0).reason
+    pub fn blocker(&mut self) -> String {
+        let Drain::Blocked { mut blockers } = self.progress("a") else { panic!("not blocked") };
+        blockers.remove(0).reason
     }
 }
 
@@ -142,7 +142,8 @@ pub fn going(attempt: &Attempt, phase: Phase) -> Migration {
     Migration { phase, ..ordered(attempt) }
 }
 
-pub fn failed(attempt: &Attempt, fate: Fate) -> Option<Migration> {
-    let failure = Failure { kind: FailureKind::PeerLost, fate, message: "the line broke".into() };
+pub fn failed(attempt: &Attempt, vm_outcome: VmOutcome) -> Option<Migration> {
+    let failure =
+        Failure { kind: FailureKind::PeerLost, vm_outcome, message: "the line broke".into() };
     Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
 }

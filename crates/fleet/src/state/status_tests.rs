@@ -1,6 +1,6 @@
 //! What operators are told of VMs, outcomes and obstacles is true, and the same in every view.
 
-use decant_api::agent::{Attempt, Release};
+use decant_api::agent::{Attempt, Resolve};
 use decant_api::controller::Drain;
 use decant_api::events::EventKind;
 use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmState, word};
@@ -29,7 +29,7 @@ fn shown_as(script: &Script, state: &str) -> String {
     let [vm] = script.fleet.vms().try_into().unwrap();
     assert_eq!(word(vm.state), state);
     assert_eq!(script.fleet.vm_states(), [vm.state]);
-    let [summary] = script.fleet.overview(0).troubled_vms.try_into().unwrap();
+    let [summary] = script.fleet.overview(0).unhealthy_vms.try_into().unwrap();
     assert_eq!((summary.state, &summary.host, &summary.reason), (vm.state, &vm.host, &vm.reason));
     assert!(EventRecorder::default().poll(&script.fleet).contains(&EventKind::Vm(summary)));
     vm.reason.unwrap()
@@ -40,14 +40,14 @@ fn failure(script: &Script, attempt: &Attempt) -> Option<Failure> {
 }
 
 fn ended(attempt: &Attempt, kind: FailureKind, message: &str) -> Option<Migration> {
-    let failure = Failure { kind, fate: Fate::Stayed, message: message.into() };
+    let failure = Failure { kind, vm_outcome: VmOutcome::Stayed, message: message.into() };
     Some(Migration { failure: Some(failure), ..going(attempt, Phase::Failed) })
 }
 
 #[test]
 fn a_vm_that_moved_out_of_sight_is_unknown_and_only_its_destination_is_named() {
     let (mut script, attempt) = moved_unseen();
-    let refusal = script.fleet.stop_vm("vm").unwrap_err().to_string();
+    let refusal = script.fleet.destroy_vm("vm").unwrap_err().to_string();
     for words in [shown_as(&script, "unknown"), refusal] {
         assert!(words.contains("`c`") && !words.contains("`b`"), "{words}");
     }
@@ -64,7 +64,7 @@ fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
     script.reboots("d");
     script.fleet.handle_unreachable("b", "cut off");
     script.fleet.handle_unreachable("c", "cut off");
-    let refusal = script.fleet.stop_vm("vm").unwrap_err().to_string();
+    let refusal = script.fleet.destroy_vm("vm").unwrap_err().to_string();
     for words in [shown_as(&script, "unknown"), refusal] {
         assert!(
             words.contains("`b`") && words.contains("`c`") && !words.contains("`d`"),
@@ -80,7 +80,7 @@ fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
 fn a_vm_that_died_in_postcopy_is_plainly_failed_though_its_source_is_silent() {
     let (mut script, attempt) = Script::draining();
     script.fleet.handle_unreachable("a", "cut off");
-    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
     let reason = script.fleet.vms().remove(0).reason.unwrap_or_default();
     assert!(script.fleet.vms()[0].state == Failed && !reason.contains("may"), "{reason}");
 }
@@ -88,23 +88,23 @@ fn a_vm_that_died_in_postcopy_is_plainly_failed_though_its_source_is_silent() {
 #[test]
 fn a_stop_that_is_only_for_a_failed_vm_touches_no_other() {
     let (mut script, attempt) = moved_unseen();
-    assert!(matches!(script.fleet.stop_failed_vm("vm"), Err(Error::Unknown { .. })));
+    assert!(matches!(script.fleet.destroy_failed_vm("vm"), Err(Error::Unknown { .. })));
     script.reboots("b");
     script.says("c", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
-    assert!(matches!(script.fleet.stop_failed_vm("vm"), Err(Error::NotFailed { .. })));
+    assert!(matches!(script.fleet.destroy_failed_vm("vm"), Err(Error::NotFailed { .. })));
     script.says("c", Some((Failed, 2)), Some(going(&attempt, Phase::Completed)));
-    let discard = ("c".into(), Release { epoch: 2, resume: false });
-    assert_eq!(script.fleet.stop_failed_vm("vm"), Ok(vec![discard]));
+    let discard = ("c".into(), Resolve { epoch: 2, resume: false });
+    assert_eq!(script.fleet.destroy_failed_vm("vm"), Ok(vec![discard]));
 }
 
 #[test]
 fn stayed_is_final_though_the_source_turns_out_to_have_died() {
     let (mut script, attempt) = Script::draining();
     script.fleet.handle_unreachable("a", "cut off");
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     let told = failure(&script, &attempt);
     script.reboots("a");
-    assert_eq!(told.as_ref().unwrap().fate, Fate::Stayed);
+    assert_eq!(told.as_ref().unwrap().vm_outcome, VmOutcome::Stayed);
     assert_eq!(failure(&script, &attempt), told);
 }
 
@@ -112,9 +112,9 @@ fn stayed_is_final_though_the_source_turns_out_to_have_died() {
 fn a_new_controller_tells_the_same_outcome_and_cause() {
     let (mut script, attempt) = Script::draining();
     script.reboots("a");
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     let told = failure(&script, &attempt);
-    assert_eq!(told.as_ref().unwrap().fate, Fate::Lost);
+    assert_eq!(told.as_ref().unwrap().vm_outcome, VmOutcome::Lost);
 
     // The second never hears of the move, and must keep its outcome for the third.
     let mut script = script.with_a_new_controller();
@@ -122,7 +122,7 @@ fn a_new_controller_tells_the_same_outcome_and_cause() {
     script.fleet.handle_unreachable("b", "cut off");
     let mut script = script.with_a_new_controller();
     script.reboots("a");
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     assert_eq!(failure(&script, &attempt), told);
 }
 
@@ -151,8 +151,8 @@ fn a_drain_is_blocked_by_the_true_cause_and_not_by_what_the_failed_move_left() {
     script.says("a", Some((Running, 2)), ended(&attempt, FailureKind::Incompatible, "zero pages"));
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Setup)));
     assert_eq!(script.progress("a"), Drain::Draining);
-    script.says("b", None, failed(&attempt, Fate::Stayed));
-    assert!(script.obstacle().contains("zero pages"));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
+    assert!(script.blocker().contains("zero pages"));
 }
 
 /// A view whose milestones are at these milliseconds, by its host's clock.
@@ -173,7 +173,7 @@ fn unmeasured(attempt: &Attempt, skew_ms: i64) -> [Option<Migration>; 2] {
 fn downtime_ms(script: &Script, attempt: &Attempt) -> Option<u64> {
     let migration = script.fleet.migration(attempt.id).unwrap();
     assert_eq!(migration.phase, Phase::Completed);
-    migration.figures.pause_us.map(|us| us / 1000)
+    migration.stats.downtime_us.map(|us| us / 1000)
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn a_move_is_not_completed_before_its_downtime_is_known() {
     script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
     assert!(!script.fleet.migration(attempt.id).unwrap().phase.is_over());
     let mut view = going(&attempt, Phase::Completed);
-    view.figures.pause_us = Some(4000);
+    view.stats.downtime_us = Some(4000);
     script.says("a", None, Some(view));
     assert_eq!(downtime_ms(&script, &attempt), Some(4));
 

@@ -1,27 +1,27 @@
 //! The state machine against scripted agents, in the orders of events that real ones seldom hit.
 
-use decant_api::agent::{Attempt, Release};
-use decant_api::controller::{Drain, ReleaseVm, StartDrain, StartVm};
+use decant_api::agent::{Attempt, Resolve};
+use decant_api::controller::{Drain, ResolveVm, StartDrain, StartVm};
 use decant_api::rollout::{Stage, StartRollout};
 use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 
 use super::script::{Script, failed, going, spec};
 use super::*;
-use VmState::{Arriving, Failed, Held, Incoming, Leaving, Running};
+use VmState::{Failed, Held, Incoming, Leaving, Postcopy, Running};
 
 fn release(resume: bool) -> [Order; 1] {
-    let repair = Repair::Release("vm".into(), Release { epoch: 2, resume });
+    let repair = Repair::Resolve("vm".into(), Resolve { epoch: 2, resume });
     [Order::Repair { host: "a".into(), repair }]
 }
 
 #[test]
 fn drained_waits_for_the_last_page() {
     let (mut script, attempt) = Script::draining();
-    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
+    script.says("b", Some((Postcopy, 2)), Some(going(&attempt, Phase::PostcopyActive)));
     assert_eq!(script.progress("a"), Drain::Draining);
     assert_eq!(script.fleet.vms()[0].host, "b");
     let mut done = going(&attempt, Phase::Completed);
-    done.figures.pause_us = Some(1000);
+    done.stats.downtime_us = Some(1000);
     script.says("a", None, Some(done));
     assert_eq!(script.progress("a"), Drain::Drained);
 }
@@ -29,10 +29,10 @@ fn drained_waits_for_the_last_page() {
 #[test]
 fn a_source_that_rebooted_in_postcopy_is_drained_only_once_the_vm_has_failed() {
     let (mut script, attempt) = Script::draining();
-    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
+    script.says("b", Some((Postcopy, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
     script.reboots("a");
     assert_eq!(script.progress("a"), Drain::Draining);
-    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
     assert_eq!(script.progress("a"), Drain::Drained);
     assert_eq!(script.fleet.vms()[0].state, Failed);
 }
@@ -49,7 +49,7 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
     script.fleet.handle_unreachable("b", "cut off");
     assert!(matches!(script.progress("b"), Drain::Blocked { .. }));
     let mut busy = script.report("b", None, None);
-    busy.stamp.busy = 1;
+    busy.watermark.busy = 1;
     script.fleet.handle_report(busy);
     assert_eq!(script.progress("b"), Drain::Draining);
 }
@@ -71,8 +71,8 @@ fn a_host_is_not_drained_while_an_order_may_yet_put_a_vm_on_it() {
 fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
     let (mut script, first) = Script::draining();
     script.add("c");
-    script.says("b", None, failed(&first, Fate::Stayed));
-    script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
+    script.says("b", None, failed(&first, VmOutcome::Stayed));
+    script.says("a", Some((Running, 2)), failed(&first, VmOutcome::Stayed));
     let second = script.expect_move();
     assert_eq!((&*second.destination, second.epoch), ("c", 3));
     assert_ne!(second.ticket, first.ticket);
@@ -80,10 +80,10 @@ fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
 
 #[test]
 fn a_drains_brownout_goal_comes_before_a_rollouts_and_neither_reaches_the_first_release() {
-    let ordered = |of_drain, of_rollout, goals_version| {
+    let ordered = |of_drain, of_rollout, parameters_version| {
         let mut script = Script::new();
         let report = script.report("b", None, None);
-        script.fleet.handle_report(Report { goals_version, ..report });
+        script.fleet.handle_report(Report { parameters_version, ..report });
         let mut rollout = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
         rollout.policy.max_brownout_ms = of_rollout;
         script.fleet.start_rollout(rollout, 0).unwrap();
@@ -92,7 +92,7 @@ fn a_drains_brownout_goal_comes_before_a_rollouts_and_neither_reaches_the_first_
         script.drain("a");
         script.expect_move()
     };
-    let goal = |of_drain, of_rollout| ordered(of_drain, of_rollout, 1).goals.max_brownout_ms;
+    let goal = |of_drain, of_rollout| ordered(of_drain, of_rollout, 1).parameters.max_brownout_ms;
     assert_eq!([goal(None, None), goal(None, Some(500)), goal(Some(0), Some(500))], [100, 500, 0]);
     let for_old_agent = serde_json::to_string(&ordered(Some(0), Some(500), 0)).unwrap();
     assert!(!for_old_agent.contains("brownout"), "{for_old_agent}");
@@ -137,10 +137,10 @@ fn a_new_controller_gives_a_host_its_time_to_patch_whatever_its_clock_says() {
 fn a_blocked_drain_goes_on_when_its_destination_returns() {
     let (mut script, first) = Script::draining();
     script.fleet.handle_unreachable("b", "cut off");
-    script.says("a", Some((Running, 2)), failed(&first, Fate::Stayed));
+    script.says("a", Some((Running, 2)), failed(&first, VmOutcome::Stayed));
     assert_eq!(script.progress("a"), Drain::Draining);
     script.now_ms += 1000;
-    assert!(script.obstacle().contains("the line broke"));
+    assert!(script.blocker().contains("the line broke"));
     script.reboots("b");
     assert_eq!(script.expect_move().destination, "b");
 }
@@ -157,8 +157,11 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
     assert_eq!(script.step(), [cancel]);
     assert_eq!(script.step(), []);
     // After an operator's cancel a VM waits a minute. After this one it must not.
-    let failure =
-        Failure { kind: FailureKind::Cancelled, fate: Fate::Stayed, message: String::new() };
+    let failure = Failure {
+        kind: FailureKind::Cancelled,
+        vm_outcome: VmOutcome::Stayed,
+        message: String::new(),
+    };
     script.says(
         "b",
         None,
@@ -172,7 +175,7 @@ fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Handover)));
     assert_eq!(script.step(), []);
-    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
+    script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
     let cancel = Order::Repair { host: "b".into(), repair: Repair::Cancel(attempt.id) };
     assert_eq!(script.step(), [cancel]);
 }
@@ -180,7 +183,7 @@ fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
 fn in_doubt() -> (Script, Attempt) {
     let (mut script, attempt) = Script::draining();
     script.fleet.handle_unreachable("b", "cut off");
-    script.says("a", Some((Held, 2)), failed(&attempt, Fate::InDoubt));
+    script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
     assert_eq!(script.step(), []);
     (script, attempt)
 }
@@ -188,17 +191,17 @@ fn in_doubt() -> (Script, Attempt) {
 #[test]
 fn a_held_copy_is_settled_by_its_destinations_word() {
     let (mut script, attempt) = in_doubt();
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     assert_eq!(script.step(), release(true));
 
     let (mut script, attempt) = in_doubt();
-    script.says("b", Some((Failed, 2)), failed(&attempt, Fate::Lost));
+    script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
     assert_eq!(script.step(), release(false));
 
     let (mut script, attempt) = in_doubt();
-    script.says("b", Some((Arriving, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
+    script.says("b", Some((Postcopy, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
     assert_eq!(script.step(), []);
-    let refusal = script.fleet.release_vm("vm", ReleaseVm { resume: true });
+    let refusal = script.fleet.resolve_vm("vm", ResolveVm { resume: true });
     assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
     script.says("b", Some((Running, 2)), None);
     assert_eq!(script.step(), release(false));
@@ -208,7 +211,7 @@ fn a_held_copy_is_settled_by_its_destinations_word() {
 fn a_guest_that_its_vmm_has_stopped_is_as_alive_as_one_that_runs() {
     let (mut script, _) = in_doubt();
     script.says("b", Some((VmState::Paused, 2)), None);
-    let refusal = script.fleet.release_vm("vm", ReleaseVm { resume: true });
+    let refusal = script.fleet.resolve_vm("vm", ResolveVm { resume: true });
     assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
     assert_eq!(script.step(), release(false));
 
@@ -237,7 +240,7 @@ fn a_held_copy_is_not_discarded_for_a_dead_vm_of_the_same_name() {
         script.add("c");
         script.says("c", Some((Failed, epoch)), None);
         assert_eq!(script.step(), []);
-        script.says("b", None, failed(&attempt, Fate::Stayed));
+        script.says("b", None, failed(&attempt, VmOutcome::Stayed));
         assert_eq!(script.step(), release(true));
     }
     let mut script = Script::new();
@@ -251,7 +254,7 @@ fn a_held_copy_whose_destination_forgot_is_left_to_an_operator() {
     let (mut script, _) = in_doubt();
     script.reboots("b");
     assert_eq!(script.step(), []);
-    assert!(script.obstacle().contains("decant vm release vm"));
+    assert!(script.blocker().contains("decant vm resolve vm"));
 }
 
 #[test]
@@ -259,8 +262,11 @@ fn a_destination_that_reboots_in_precopy_raises_no_doubt() {
     let (mut script, attempt) = Script::draining();
     script.reboots("b");
     assert_eq!(script.fleet.migration(attempt.id).unwrap().failure, None);
-    script.says("a", Some((Running, 2)), failed(&attempt, Fate::Stayed));
-    assert_eq!(script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate, Fate::Stayed);
+    script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
+    assert_eq!(
+        script.fleet.migration(attempt.id).unwrap().failure.unwrap().vm_outcome,
+        VmOutcome::Stayed
+    );
 }
 
 #[test]
@@ -268,7 +274,7 @@ fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
     let mut script = Script::new();
     script.reboots("a");
     assert_eq!(script.fleet.vms()[0].state, Failed);
-    assert_eq!(script.fleet.stop_vm("vm"), Ok(Vec::new()));
+    assert_eq!(script.fleet.destroy_vm("vm"), Ok(Vec::new()));
     assert_eq!(script.fleet.vms(), []);
 }
 
@@ -281,7 +287,7 @@ fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
     let mut script = Script::new().with_a_new_controller();
     script.says("b", None, None);
     script.fleet.handle_unreachable("a", "cut off");
-    assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
+    assert!(matches!(script.fleet.destroy_vm("vm"), Err(Error::Silent { .. })));
     assert!(matches!(listed(&script), (Running, reason) if reason.contains("does not answer")));
     script.reboots("a");
     assert!(matches!(listed(&script), (Failed, reason) if reason.contains("no longer has it")));
@@ -307,10 +313,10 @@ fn a_vm_is_not_called_failed_while_its_destinations_report_lags() {
     let orders = script.step();
     let [Order::Move(outgoing)] = &orders[..] else { panic!("{orders:?}") };
     script.says("a", None, Some(going(&outgoing.attempt, Phase::Completed)));
-    assert_eq!(script.fleet.troubled_vms(), []);
+    assert_eq!(script.fleet.unhealthy_vms(), []);
     script.says("b", Some((Incoming, 2)), Some(going(&outgoing.attempt, Phase::Handover)));
     script.fleet.finished(&orders[0], None);
-    assert_eq!(script.fleet.troubled_vms(), []);
+    assert_eq!(script.fleet.unhealthy_vms(), []);
 }
 
 #[test]
@@ -339,7 +345,7 @@ fn a_long_moves_plot_stays_short_and_even_and_keeps_its_end() {
     for (tenths, phase) in (0..).zip([Phase::Active; 10_000].into_iter().chain([Phase::Completed]))
     {
         let mut report = script.report("a", Some((Leaving, 2)), Some(going(&attempt, phase)));
-        report.stamp.clock_us = tenths * 100_000;
+        report.watermark.clock_us = tenths * 100_000;
         script.fleet.handle_report(report);
         event_recorder.poll(&script.fleet);
     }
@@ -352,10 +358,10 @@ fn a_long_moves_plot_stays_short_and_even_and_keeps_its_end() {
 #[test]
 fn a_held_copy_is_not_resumed_while_its_destination_could_still_wake() {
     let (mut script, _) = in_doubt();
-    let resume = ReleaseVm { resume: true };
-    assert!(matches!(script.fleet.release_vm("vm", resume), Err(Error::Silent { .. })));
+    let resume = ResolveVm { resume: true };
+    assert!(matches!(script.fleet.resolve_vm("vm", resume), Err(Error::Silent { .. })));
     script.fleet.remove_host("b").unwrap();
-    assert!(script.fleet.release_vm("vm", resume).is_ok());
+    assert!(script.fleet.resolve_vm("vm", resume).is_ok());
 }
 
 #[test]
@@ -396,21 +402,22 @@ fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
     let mut script = old.with_a_new_controller();
     script.fleet.handle_unreachable("a", "cut off");
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
-    assert_eq!(script.fleet.stop_vm("vm"), Ok(vec!["b".into()]));
-    script.says("b", None, failed(&attempt, Fate::Stayed));
+    assert_eq!(script.fleet.destroy_vm("vm"), Ok(vec!["b".into()]));
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     assert!(matches!(script.fleet.confirm_stopped("vm"), Err(Error::Silent { .. })));
-    assert!(matches!(script.fleet.stop_vm("vm"), Err(Error::Silent { .. })));
+    assert!(matches!(script.fleet.destroy_vm("vm"), Err(Error::Silent { .. })));
 }
 
 #[test]
 fn a_vm_is_not_called_dead_when_its_source_reboots_and_its_destination_is_silent() {
     let (mut script, attempt) = Script::draining();
-    let fate = |script: &Script| script.fleet.migration(attempt.id).unwrap().failure.unwrap().fate;
+    let vm_outcome =
+        |script: &Script| script.fleet.migration(attempt.id).unwrap().failure.unwrap().vm_outcome;
     script.fleet.handle_unreachable("b", "cut off");
     script.reboots("a");
-    assert_eq!(fate(&script), Fate::InDoubt);
-    script.says("b", None, failed(&attempt, Fate::Stayed));
-    assert_eq!(fate(&script), Fate::Lost);
+    assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
+    assert_eq!(vm_outcome(&script), VmOutcome::Lost);
 }
 
 #[test]
@@ -431,7 +438,7 @@ fn a_vm_is_not_simply_called_dead_while_it_may_have_moved_to_a_host_that_is_not_
     let mut script = old.with_a_new_controller();
     let attempt = Attempt { destination: "c".into(), ..attempt };
     script.says("b", None, None);
-    script.says("a", Some((VmState::Failed, 2)), failed(&attempt, Fate::InDoubt));
+    script.says("a", Some((VmState::Failed, 2)), failed(&attempt, VmOutcome::InDoubt));
     let Vm { state, reason, .. } = script.fleet.vms().remove(0);
     assert_eq!(state, VmState::Unknown);
     assert!(reason.unwrap().contains("may be on host `c`"));

@@ -22,7 +22,7 @@ impl Fleet {
         let inflows = self.inflows();
         self.moves.for_each_open(|record| {
             let view = record.source.as_ref().unwrap_or(&record.attempt);
-            let path_rate = view.figures.path_rate;
+            let path_rate = view.stats.path_rate;
             if view.phase == Phase::Queued {
                 record.unmeasured_since_ms = None;
             }
@@ -64,9 +64,9 @@ impl Fleet {
             vm: &view.vm,
             source: &view.source,
             destination: &view.destination,
-            remaining_bytes: (view.figures.sent_bytes > 0).then_some(view.figures.remaining_bytes),
-            transfer_rate: view.figures.transfer_rate,
-            path_rate: view.figures.path_rate,
+            remaining_bytes: (view.stats.sent_bytes > 0).then_some(view.stats.remaining_bytes),
+            transfer_rate: view.stats.transfer_rate,
+            path_rate: view.stats.path_rate,
             is_probing: record.is_probing,
             may_redirect: record.is_in_precopy()
                 && record.planned

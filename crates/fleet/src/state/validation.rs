@@ -53,7 +53,7 @@ pub(super) fn validate(
     check_counts(delta, host, whole)?;
     let Report {
         host: reporter,
-        boot,
+        boot_id,
         features,
         vmms,
         vms,
@@ -63,7 +63,7 @@ pub(super) fn validate(
         ..
     } = &mut delta.report;
     check_names(memory_stats.keys())?;
-    check_names(features.iter().chain(&*vmms).chain([&*boot]))?;
+    check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
     for vm in vms {
         check_spec(&vm.spec)?;
@@ -77,7 +77,7 @@ pub(super) fn validate(
 
 /// Operators' VMs must pass this too, or their hosts could not report them.
 pub(super) fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
-    check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.group))?;
+    check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
     if spec.memory_mib > MAX_MIB {
         Err(ReportError::TooBig(spec.memory_mib))
     } else if !spec.settings.is_null() && spec.settings.to_string().len() > MAX_SPEC_BYTES {
@@ -118,11 +118,12 @@ fn validate_migration(view: &mut Migration, reporter: &String) -> Result<(), Rep
         return Err(ReportError::NoParty(view.source.clone(), view.destination.clone()));
     }
     let message = view.failure.as_mut().map(|failure| &mut failure.message);
-    let texts = message.into_iter().chain(&mut view.hindrance).chain(&mut view.figures.switchover);
-    texts.chain(&mut view.figures.throttle_refusal).for_each(make_printable);
+    let texts =
+        message.into_iter().chain(&mut view.resume_error).chain(&mut view.stats.switchover_reason);
+    texts.chain(&mut view.stats.throttle_refusal).for_each(make_printable);
     view.timeline.truncate(MAX_ITEMS);
-    view.figures.rounds.truncate(MAX_ITEMS);
-    view.streams.truncate(MAX_STREAMS);
+    view.stats.rounds.truncate(MAX_ITEMS);
+    view.stream_addresses.truncate(MAX_STREAMS);
     Ok(())
 }
 

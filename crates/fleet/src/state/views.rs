@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use decant_api::agent::{Report, Stamp};
+use decant_api::agent::{Report, Watermark};
 use decant_api::controller;
 use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
@@ -75,7 +75,7 @@ impl Fleet {
 
     /// Whether one host says that a migration has completed, and the other answers but has yet to
     /// report its final figures.
-    pub fn awaits_figures(&self, id: MigrationId) -> bool {
+    pub fn awaits_stats(&self, id: MigrationId) -> bool {
         let Some(MoveRecord {
             attempt, source: Some(source), destination: Some(destination), ..
         }) = self.moves.get(id)
@@ -105,7 +105,7 @@ impl Fleet {
         };
         let reports = self.hosts.values().filter(|host| host.reachable).filter_map(|host| {
             let vms = host.copies().iter().filter_map(settle).collect();
-            Some(Report { vms, stamp: Stamp::default(), ..host.report.clone()? })
+            Some(Report { vms, watermark: Watermark::default(), ..host.report.clone()? })
         });
         (intent, reports.collect())
     }
@@ -116,7 +116,7 @@ impl Fleet {
             address: host.intent.address,
             rack: host.intent.rack.clone(),
             reachable: host.reachable,
-            silence: host.unreachable_reason.clone().filter(|_| !host.reachable),
+            unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             capacity_mib: host.capacity_mib(),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
@@ -130,7 +130,7 @@ impl Fleet {
 pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
     let liveliness = match copy.state {
         VmState::Running | VmState::Paused => 4,
-        VmState::Arriving => 3,
+        VmState::Postcopy => 3,
         VmState::Failed | VmState::Unknown => 2,
         VmState::Leaving | VmState::Held => 1,
         VmState::Starting | VmState::Incoming => 0,

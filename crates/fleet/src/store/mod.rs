@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use decant_api::agent::Stamp;
+use decant_api::agent::Watermark;
+use decant_api::stored::Stored;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::state::{Change, Intent};
@@ -22,7 +23,7 @@ pub use gateway::EtcdConfig;
 use gateway::Gateway;
 
 const TERM: &str = "term";
-const SAVES: &str = "saves";
+const STORE_REVISION: &str = "saves";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
@@ -98,8 +99,8 @@ impl Store {
         let term = inherited.0.max(floor).saturating_add(1);
         // What agents know of terms up to `floor` has been allowed for already.
         let inherited = if floor > 0 { inherited.max((floor, u64::MAX)) } else { inherited };
-        let leadership = Leadership { term, saves: AtomicU64::new(0), inherited, backend };
-        leadership.write(vec![number(TERM, term), number(SAVES, 0)]).await?;
+        let leadership = Leadership { term, store_revision: AtomicU64::new(0), inherited, backend };
+        leadership.write(vec![number(TERM, term), number(STORE_REVISION, 0)]).await?;
         Ok((leadership, intent))
     }
 }
@@ -108,7 +109,7 @@ impl Store {
 #[derive(Debug)]
 pub struct Leadership {
     term: u64,
-    saves: AtomicU64,
+    store_revision: AtomicU64,
     /// The last leader's term and saves, as the store had them.
     inherited: (u64, u64),
     backend: Backend<Lease>,
@@ -121,13 +122,13 @@ impl Leadership {
     }
 
     /// The store's revision: how many saves have succeeded in this term.
-    pub fn saves(&self) -> u64 {
-        self.saves.load(Relaxed)
+    pub fn store_revision(&self) -> u64 {
+        self.store_revision.load(Relaxed)
     }
 
     /// Whether the store lacks a save that an earlier leader told an agent of.
-    pub fn is_behind(&self, stamp: &Stamp) -> bool {
-        (stamp.term, stamp.saves) > self.inherited
+    pub fn is_behind(&self, watermark: &Watermark) -> bool {
+        (watermark.term, watermark.store_revision) > self.inherited
     }
 
     /// Whether other controllers may be waiting to take over.
@@ -153,15 +154,10 @@ impl Leadership {
 
     /// Returns once the changes would survive a power cut. Make one call at a time.
     pub async fn save(&self, changes: Vec<Change>) -> Result<(), Error> {
-        let records = changes.into_iter().map(|change| match change {
-            Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
-            Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.as_ref().map(encode)),
-            Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
-            Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
-        });
-        let saves = self.saves() + 1;
-        self.write(records.chain([number(SAVES, saves)]).collect()).await?;
-        self.saves.store(saves, Relaxed);
+        let records = changes.into_iter().map(record);
+        let store_revision = self.store_revision() + 1;
+        self.write(records.chain([number(STORE_REVISION, store_revision)]).collect()).await?;
+        self.store_revision.store(store_revision, Relaxed);
         Ok(())
     }
 
@@ -170,6 +166,15 @@ impl Leadership {
             Backend::Embedded(file) => Ok(file.write(records).await?),
             Backend::Etcd(lease) => lease.write(records).await,
         }
+    }
+}
+
+fn record(change: Change) -> Record {
+    match change {
+        Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
+        Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
+        Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
+        Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
     }
 }
 
@@ -186,21 +191,68 @@ fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
     fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })
     }
-    let (mut term, mut saves, mut intent) = (0, 0, Intent::default());
+    let (mut term, mut store_revision, mut intent) = (0, 0, Intent::default());
     for (key, value) in records {
         if key == TERM {
             term = parse(&key, &value)?;
-        } else if key == SAVES {
-            saves = parse(&key, &value)?;
+        } else if key == STORE_REVISION {
+            store_revision = parse(&key, &value)?;
         } else if key == ROLLOUT {
             intent.rollout = Some(parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(HOSTS) {
             intent.hosts.insert(name.into(), parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(VMS) {
-            intent.vms.insert(name.into(), parse(&key, &value)?);
+            let Stored(vm) = parse(&key, &value)?;
+            intent.vms.insert(name.into(), vm);
         } else if let Some(id) = key.strip_prefix(OUTCOMES) {
             intent.outcomes.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         }
     }
-    Ok(((term, saves), intent))
+    Ok(((term, store_revision), intent))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Controllers of two releases may share etcd, so each must read what the other writes.
+    #[test]
+    fn records_of_earlier_releases_load_and_are_written_back_unchanged() {
+        let goals =
+            json!({ "postcopy": "force", "max_pause_ms": 70, "grace_ms": 9000, "streams": 8 });
+        let old = json!({
+            "vms/web": {
+                "spec": {
+                    "name": "web", "memory_mib": 128, "vmm": "lab", "group": "front",
+                    "settings": null, "goals": goals,
+                },
+                "host": "b", "epoch": 7, "state": "arriving", "reason": null,
+            },
+            "outcomes/961b9ada98194efe": {
+                "hosts": ["a", "b"], "pause_us": 3200,
+                "failure": { "kind": "peer-lost", "fate": "lost", "message": "silent" },
+            },
+            "rollout": {
+                "hosts": ["a"], "state": { "state": "paused", "reason": "asked" },
+                "started_ms": 1, "ended_ms": null, "failures": 0,
+                "policy": {
+                    "max_out": 40, "max_out_per_rack": 4, "moves_per_host": null, "max_failures": null,
+                    "patch_timeout_ms": 60000, "reboot": true, "window_ms": null,
+                },
+            },
+        });
+        let entries = old.as_object().unwrap().iter().map(|(key, it)| (key.clone(), encode(it)));
+        let (counters, intent) =
+            decode(entries.chain([("saves".into(), encode(&5))]).collect()).unwrap();
+        assert_eq!(counters, (0, 5));
+
+        let vms = intent.vms.into_iter().map(|(name, vm)| Change::Vm(name, Some(vm.into())));
+        let outcomes = intent.outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it)));
+        let records = vms.chain(outcomes).chain(intent.rollout.map(Change::Rollout)).map(record);
+        let parse =
+            |(key, value): Record| (key, serde_json::from_slice::<Value>(&value.unwrap()).unwrap());
+        assert_eq!(records.map(parse).collect::<Value>(), old);
+    }
 }

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use decant_api::controller::{
-    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
 };
 use decant_api::events::Event;
 use decant_api::overview::{Overview, Sample};
@@ -49,93 +49,93 @@ routes! {
     "For operators' certificates. Only the leader answers; the others say `not-leader`.";
 
     /// List hosts
-    HOSTS = GET "/v1/hosts", fn hosts() lists Host;
+    HOSTS = GET "/v2/hosts", fn hosts() lists Host;
     /// Show a host
-    HOST = GET "/v1/hosts/{name}", fn host(name: &str) gives Host;
+    HOST = GET "/v2/hosts/{name}", fn host(name: &str) gives Host;
     /// Add or change a host
     /// If its agent is up, the host is `reachable` when this returns.
-    ADD_HOST = PUT "/v1/hosts/{name}", fn add_host(name: &str; takes AddHost) gives Host;
+    ADD_HOST = PUT "/v2/hosts/{name}", fn add_host(name: &str; takes AddHost) gives Host;
     /// Forget a host
-    REMOVE_HOST = DELETE "/v1/hosts/{name}", fn remove_host(name: &str) gives_nothing;
+    REMOVE_HOST = DELETE "/v2/hosts/{name}", fn remove_host(name: &str) gives_nothing;
     /// Close a host to further VMs
-    CORDON = POST "/v1/hosts/{name}/cordon", fn cordon(name: &str) gives Host;
+    CORDON = POST "/v2/hosts/{name}/cordon", fn cordon(name: &str) gives Host;
     /// Open a host and end its drain
-    UNCORDON = POST "/v1/hosts/{name}/uncordon", fn uncordon(name: &str) gives Host;
+    UNCORDON = POST "/v2/hosts/{name}/uncordon", fn uncordon(name: &str) gives Host;
     /// Cordon a host and start to empty it
-    DRAIN = POST "/v1/hosts/{name}/drain",
+    DRAIN = POST "/v2/hosts/{name}/drain",
         fn drain_with(name: &str; may_take StartDrain) gives Host;
     /// Show what a drain would do
-    DRAIN_PLAN = GET "/v1/hosts/{name}/drain", fn drain_plan(name: &str) gives DrainPlan;
+    DRAIN_PLAN = GET "/v2/hosts/{name}/drain", fn drain_plan(name: &str) gives DrainPlan;
     /// Watch a host
-    WATCH_HOST = GET "/v1/hosts/{name}/watch", fn watch_host(name: &str) streams Host;
+    WATCH_HOST = GET "/v2/hosts/{name}/watch", fn watch_host(name: &str) streams Host;
     /// List what a host remembers
-    HOST_MIGRATIONS = GET "/v1/hosts/{name}/migrations",
+    HOST_MIGRATIONS = GET "/v2/hosts/{name}/migrations",
         fn host_migrations(name: &str) lists Migration;
 
     /// List the copy that counts of each VM
-    VMS = GET "/v1/vms", fn vms() lists Vm;
+    VMS = GET "/v2/vms", fn vms() lists Vm;
     /// Boot a VM
-    START_VM = POST "/v1/vms", fn start_vm(; takes StartVm) gives Vm;
+    START_VM = POST "/v2/vms", fn start_vm(; takes StartVm) gives Vm;
     /// Kill every copy of a VM
-    STOP_VM = DELETE "/v1/vms/{name}", fn stop_vm(name: &str) gives_nothing;
+    DESTROY_VM = DELETE "/v2/vms/{name}", fn destroy_vm(name: &str) gives_nothing;
     /// Clear away a VM only if it is dead
-    STOP_VM_IF_FAILED = POST "/v1/vms/{name}/stop-if-failed",
-        fn stop_vm_if_failed(name: &str) gives_nothing;
+    DESTROY_VM_IF_FAILED = POST "/v2/vms/{name}/destroy-if-failed",
+        fn destroy_vm_if_failed(name: &str) gives_nothing;
     /// Read a console from an offset
-    CONSOLE = GET "/v1/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
+    CONSOLE = GET "/v2/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
     /// Move a VM once
-    MIGRATE_VM = POST "/v1/vms/{name}/migrate",
+    MIGRATE_VM = POST "/v2/vms/{name}/migrate",
         fn migrate_vm(name: &str; takes MigrateVm) gives Migration;
     /// Show where it would go
-    PLAN_MOVE = POST "/v1/vms/{name}/migrate/dry-run",
+    PLAN_MOVE = POST "/v2/vms/{name}/migrate/dry-run",
         fn plan_move(name: &str; takes MigrateVm) gives ProposedMove;
-    /// Settle a held copy
-    RELEASE_VM = POST "/v1/vms/{name}/release",
-        fn release_vm(name: &str; takes ReleaseVm) gives_nothing;
+    /// Resolve a held copy
+    RESOLVE_VM = POST "/v2/vms/{name}/resolve",
+        fn resolve_vm(name: &str; takes ResolveVm) gives_nothing;
 
     /// List migrations under way and lately ended
     /// The oldest comes first.
-    MIGRATIONS = GET "/v1/migrations", fn migrations() lists Migration;
+    MIGRATIONS = GET "/v2/migrations", fn migrations() lists Migration;
     /// Show a migration
-    MIGRATION = GET "/v1/migrations/{id}", fn migration(id: MigrationId) gives Migration;
+    MIGRATION = GET "/v2/migrations/{id}", fn migration(id: MigrationId) gives Migration;
     /// Watch a migration
-    WATCH_MIGRATION = GET "/v1/migrations/{id}/watch",
+    WATCH_MIGRATION = GET "/v2/migrations/{id}/watch",
         fn watch_migration(id: MigrationId) streams Migration;
     /// List the points of its plot
-    SAMPLES = GET "/v1/migrations/{id}/samples", fn samples(id: MigrationId) lists Sample;
+    SAMPLES = GET "/v2/migrations/{id}/samples", fn samples(id: MigrationId) lists Sample;
     /// Cancel before the commit
-    CANCEL = POST "/v1/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
+    CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
     /// End precopy now
-    POSTCOPY = POST "/v1/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
+    POSTCOPY = POST "/v2/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
 
     /// Show the latest rollout
-    ROLLOUT = GET "/v1/rollout", fn rollout() gives Rollout;
+    ROLLOUT = GET "/v2/rollout", fn rollout() gives Rollout;
     /// Start a rollout
-    START_ROLLOUT = POST "/v1/rollout", fn start_rollout(; takes StartRollout) gives Rollout;
+    START_ROLLOUT = POST "/v2/rollout", fn start_rollout(; takes StartRollout) gives Rollout;
     /// Watch the latest rollout
-    WATCH_ROLLOUT = GET "/v1/rollout/watch", fn watch_rollout() streams Rollout;
+    WATCH_ROLLOUT = GET "/v2/rollout/watch", fn watch_rollout() streams Rollout;
     /// Forecast a rollout
-    DRY_RUN = POST "/v1/rollout/dry-run", fn dry_run(; takes DryRun) gives Forecast;
+    DRY_RUN = POST "/v2/rollout/dry-run", fn dry_run(; takes DryRun) gives Forecast;
     /// Pause the rollout
-    PAUSE_ROLLOUT = POST "/v1/rollout/pause", fn pause_rollout() gives Rollout;
+    PAUSE_ROLLOUT = POST "/v2/rollout/pause", fn pause_rollout() gives Rollout;
     /// Resume the rollout
-    RESUME_ROLLOUT = POST "/v1/rollout/resume", fn resume_rollout() gives Rollout;
+    RESUME_ROLLOUT = POST "/v2/rollout/resume", fn resume_rollout() gives Rollout;
     /// Abort the rollout
-    ABORT_ROLLOUT = POST "/v1/rollout/abort", fn abort_rollout() gives Rollout;
+    ABORT_ROLLOUT = POST "/v2/rollout/abort", fn abort_rollout() gives Rollout;
     /// Say that a host is patched
-    PATCH_DONE = POST "/v1/rollout/done/{host}", fn patch_done(host: &str) gives_nothing;
+    PATCH_DONE = POST "/v2/rollout/done/{host}", fn patch_done(host: &str) gives_nothing;
 
     /// Show the fleet at a glance
-    OVERVIEW = GET "/v1/overview", fn overview() gives Overview;
+    OVERVIEW = GET "/v2/overview", fn overview() gives Overview;
     /// List the latest events
-    EVENTS = GET "/v1/events", fn events() lists Event;
+    EVENTS = GET "/v2/events", fn events() lists Event;
     /// Watch events, from the oldest that is kept
-    WATCH_EVENTS = GET "/v1/events/watch", fn watch_events() streams Event;
+    WATCH_EVENTS = GET "/v2/events/watch", fn watch_events() streams Event;
 
     /// Show the revocation list in force
-    REVOCATIONS = GET "/v1/revocations", fn revocations() gives RevocationList;
+    REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;
     /// Offer a newer revocation list
     /// The answer is the list that is then in force.
-    OFFER_REVOCATIONS = PUT "/v1/revocations",
+    OFFER_REVOCATIONS = PUT "/v2/revocations",
         fn offer_revocations(; takes RevocationList) gives RevocationList;
 }

@@ -2,11 +2,19 @@
 //!
 //! A row of a table becomes a [`Route`] for the server's router, a method of the client, and an
 //! operation in the OpenAPI document. `make openapi` renews the copies in `docs/openapi/`.
+//!
+//! The tables are in version 2 of the API. Servers also answer in [version 1](decant_api::v1), which
+//! is what the clients ask for.
 
 use axum::Router;
+use axum::body::{Body, Bytes};
 use axum::handler::Handler;
+use axum::middleware::map_response;
+use axum::response::Response;
 use axum::routing::on;
+use futures_util::TryStreamExt;
 use hyper::Method;
+use hyper::header::CONTENT_LENGTH;
 
 /// Declares an API's routes. A row reads:
 ///
@@ -39,7 +47,7 @@ macro_rules! routes {
                 &self, $($parameter: $type,)* $(body: &$body)?
             ) -> Result<routes!(@$gives $($answer)?), crate::Error> {
                 let path = format!($path, $($parameter = crate::client::escape($parameter)),*);
-                self.0.call($route.method, &path, routes!(@body $(body as $body)?)).await
+                self.0.call($route.method, &$route.in_v1(&path), routes!(@body $(body as $body)?)).await
             }
         )*}
 
@@ -68,7 +76,7 @@ mod openapi;
 /// Metrics for Prometheus, which both servers have.
 pub const METRICS: Route = Route { method: Method::GET, path: "/metrics" };
 /// The server's own OpenAPI document.
-pub const OPENAPI: Route = Route { method: Method::GET, path: "/v1/openapi.json" };
+pub const OPENAPI: Route = Route { method: Method::GET, path: "/openapi.json" };
 
 /// An HTTP method, and a path in which `{name}` stands for a parameter.
 #[derive(Debug)]
@@ -77,14 +85,70 @@ pub struct Route {
     path: &'static str,
 }
 
+impl Route {
+    /// The counterpart in [`decant_api::v1`] of `path`, which is this route's, with or without its
+    /// parameters filled in.
+    fn in_v1(&self, path: &str) -> String {
+        const RENAMED: [(&str, &str); 3] = [
+            ("/watermark", "/stamp"),
+            ("/resolve", "/release"),
+            ("/destroy-if-failed", "/stop-if-failed"),
+        ];
+        // The template is matched, and not `path`, since a VM may be called `resolve`.
+        let (v2, v1) =
+            RENAMED.into_iter().find(|(v2, _)| self.path.ends_with(v2)).unwrap_or_default();
+        format!("{}{v1}", &path[..path.len() - v2.len()]).replacen("/v2/", "/v1/", 1)
+    }
+}
+
 /// Lets a router take a [`Route`].
 pub trait RouterExt<S> {
-    /// Has `handler` answer `route`.
+    /// Has `handler` answer `route`, in both versions of the API.
     fn on<T: 'static>(self, route: Route, handler: impl Handler<T, S>) -> Self;
 }
 
 impl<S: Clone + Send + Sync + 'static> RouterExt<S> for Router<S> {
-    fn on<T: 'static>(self, Route { method, path }: Route, handler: impl Handler<T, S>) -> Self {
-        self.route(path, on(method.try_into().expect("routes use standard methods"), handler))
+    fn on<T: 'static>(self, route: Route, handler: impl Handler<T, S>) -> Self {
+        let v1_path = route.in_v1(route.path);
+        let handler = on(route.method.try_into().expect("routes use standard methods"), handler);
+        if v1_path == route.path {
+            return self.route(route.path, handler);
+        }
+        let v1_handler = handler.clone().route_layer(map_response(async |it| response_in_v1(it)));
+        self.route(route.path, handler).route(&v1_path, v1_handler)
+    }
+}
+
+/// Translates a response's body. Handlers write each JSON value, or line of a watch, as one frame.
+fn response_in_v1(response: Response) -> Response {
+    let translate = |bytes: Bytes| {
+        let Ok(mut json) = serde_json::from_slice(&bytes) else { return bytes };
+        decant_api::v1::translate(&mut json);
+        let newline = if bytes.ends_with(b"\n") { "\n" } else { "" };
+        format!("{json}{newline}").into()
+    };
+    let (mut parts, body) = response.into_parts();
+    parts.headers.remove(CONTENT_LENGTH);
+    Response::from_parts(parts, Body::from_stream(body.into_data_stream().map_ok(translate)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{agent, controller};
+
+    #[test]
+    fn version_1_has_the_first_releases_paths_whatever_a_vm_is_called() {
+        for (route, v2, v1) in [
+            (agent::WATERMARK, "/v2/watermark", "/v1/stamp"),
+            (agent::RESOLVE_VM, "/v2/vms/resolve/resolve", "/v1/vms/resolve/release"),
+            (agent::DESTROY_VM, "/v2/vms/resolve", "/v1/vms/resolve"),
+            (
+                controller::DESTROY_VM_IF_FAILED,
+                "/v2/vms/v2/destroy-if-failed",
+                "/v1/vms/v2/stop-if-failed",
+            ),
+        ] {
+            assert_eq!(route.in_v1(v2), v1);
+        }
     }
 }

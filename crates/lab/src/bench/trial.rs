@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use decant_api::{Goals, Milestone, Phase, Postcopy};
+use decant_api::{Milestone, Parameters, Phase, Postcopy};
 use decant_vmm::Monitor;
 use rustix::process::Pid;
 use serde_json::Value;
@@ -52,8 +52,8 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
         Mover::Decant => {
             let mailbox = metal::boot(&rig, trial.work)?;
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
-            let goals = Goals { postcopy: trial.postcopy, ..Goals::default() };
-            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, goals, reserve, id: None })
+            let parameters = Parameters { postcopy: trial.postcopy, ..Parameters::default() };
+            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, parameters, reserve, id: None })
         }
         Mover::Multifd(_) | Mover::AutoConverge(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
             let (mut native, mailbox) = Native::boot(&rig, trial)?;
@@ -105,7 +105,7 @@ fn measure(
 
 struct Decant<'a> {
     rig: &'a Rig,
-    goals: Goals,
+    parameters: Parameters,
     reserve: Option<Reserve>,
     id: Option<decant_api::MigrationId>,
 }
@@ -115,7 +115,7 @@ impl Contender for Decant<'_> {
         if let Some(reserve) = self.reserve.take() {
             reserve.release(Arc::clone(&self.rig.testbed));
         }
-        self.id = Some(self.rig.send_with("b", self.goals)?);
+        self.id = Some(self.rig.send_with("b", self.parameters)?);
         connect_to_events(self.rig.testbed.host("b"))
     }
 

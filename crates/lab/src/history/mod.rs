@@ -319,7 +319,7 @@ impl Attempt {
         for mark in migration.timeline.iter().filter(|mark| !known.contains(mark)) {
             self.marks.push((mark.milestone, clock::from_unix_us(mark.at_us)));
         }
-        if migration.figures.peak_throttle_percent > 0 {
+        if migration.stats.peak_throttle_percent > 0 {
             self.throttled.get_or_insert_with(clock::now);
         }
         if migration.phase == Phase::Completed {

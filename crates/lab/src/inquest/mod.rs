@@ -20,7 +20,7 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use decant_api::controller::Drain;
-use decant_api::{Goals, VmSpec};
+use decant_api::{Parameters, VmSpec};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -76,8 +76,8 @@ pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
     let operators = &inquest.operators;
     thread::scope(|scope| {
         for index in 0..VMS {
-            let goals = Goals { streams: 3, ..goals(GRACE) };
-            let spec = spec(format!("vm{index}"), MEMORY_MIB, HABITS, goals);
+            let parameters = Parameters { streams: 3, ..parameters(GRACE) };
+            let spec = spec(format!("vm{index}"), MEMORY_MIB, HABITS, parameters);
             scope.spawn(move || operators.tend(&spec, 0.15, 1.0, generator([seed, index])));
         }
         scope.spawn(|| operators.watch(0.04));
@@ -145,13 +145,20 @@ impl Inquest<'_> {
 }
 
 /// A VM that keeps a diary.
-fn spec(name: String, memory_mib: u64, habits: Habits, goals: Goals) -> VmSpec {
+fn spec(name: String, memory_mib: u64, habits: Habits, parameters: Parameters) -> VmSpec {
     let settings = serde_json::to_value(habits).expect("it is plain data");
-    VmSpec { name, memory_mib, vmm: "diary".into(), group: None, settings, goals }
+    VmSpec {
+        name,
+        memory_mib,
+        vmm: "diary".into(),
+        anti_affinity_group: None,
+        settings,
+        parameters,
+    }
 }
 
-fn goals(grace: Seconds) -> Goals {
-    Goals { grace_ms: Some((grace * 1e3) as u64), ..Goals::default() }
+fn parameters(grace: Seconds) -> Parameters {
+    Parameters { postcopy_timeout_ms: Some((grace * 1e3) as u64), ..Parameters::default() }
 }
 
 fn rest(length: Seconds) {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, bail};
 use decant_api::controller::{MigrateVm, StartVm};
-use decant_api::{Goals, Postcopy, Vm, VmSpec, VmState};
+use decant_api::{Parameters, Postcopy, Vm, VmSpec, VmState};
 use decant_http::{ControllerClient, Error};
 use parking_lot::RwLock;
 use rand::RngExt;
@@ -58,7 +58,7 @@ impl<'a> Operators<'a> {
             match state {
                 None => drop(self.start(spec, None)),
                 Some(VmState::Failed) => {
-                    self.stop_by(vm, async |api| api.stop_vm_if_failed(vm).await)
+                    self.stop_by(vm, async |api| api.destroy_vm_if_failed(vm).await)
                 }
                 Some(VmState::Held) if clock::now() > not_held + HELD_PATIENCE => self.stop(vm),
                 Some(_) if !random.random_bool(whims) => {}
@@ -78,7 +78,7 @@ impl<'a> Operators<'a> {
     }
 
     pub fn stop(&self, vm: &str) {
-        self.stop_by(vm, async |api| api.stop_vm(vm).await);
+        self.stop_by(vm, async |api| api.destroy_vm(vm).await);
     }
 
     fn stop_by(&self, vm: &str, stop: impl AsyncFnOnce(&ControllerClient) -> Result<(), Error>) {
@@ -88,10 +88,13 @@ impl<'a> Operators<'a> {
         }
     }
 
-    fn migrate(&self, VmSpec { name: vm, goals, .. }: &VmSpec, random: &mut Generator) {
+    fn migrate(&self, VmSpec { name: vm, parameters, .. }: &VmSpec, random: &mut Generator) {
         let postcopy =
             [Postcopy::Auto, Postcopy::Force, Postcopy::Never][random.random_range(0..3)];
-        let order = MigrateVm { destination: None, goals: Some(Goals { postcopy, ..*goals }) };
+        let order = MigrateVm {
+            destination: None,
+            parameters: Some(Parameters { postcopy, ..*parameters }),
+        };
         let started =
             self.call(format!("migrate {vm}"), async |api| api.migrate_vm(vm, &order).await);
         let Some(id) = started.map(|migration| migration.id) else { return };
@@ -118,7 +121,7 @@ impl<'a> Operators<'a> {
                 (vm.clone(), Fact::Listed { vm, host: it.host, state: it.state })
             });
             let attempts = attempts.into_iter().flatten().map(|it| {
-                let (fate, cause) = it.failure.map(|it| (it.fate, it.message)).unzip();
+                let (fate, cause) = it.failure.map(|it| (it.vm_outcome, it.message)).unzip();
                 let hosts = [it.source, it.destination];
                 let fact =
                     Fact::Attempt { id: it.id, vm: it.vm, hosts, phase: it.phase, fate, cause };

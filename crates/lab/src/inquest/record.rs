@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use decant_api::{Fate, MigrationId, Phase, VmState};
+use decant_api::{MigrationId, Phase, VmOutcome, VmState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub enum Fact {
         /// Its source and its destination.
         hosts: [String; 2],
         phase: Phase,
-        fate: Option<Fate>,
+        fate: Option<VmOutcome>,
         #[serde(default)]
         cause: Option<String>,
     },

@@ -40,7 +40,7 @@ impl SpareHours {
         let (mut used_mib, mut moving_mib) = (HashMap::<_, u64>::new(), 0);
         for copy in simulator.copies() {
             *used_mib.entry(&copy.host).or_default() += copy.spec.memory_mib;
-            if matches!(copy.state, VmState::Incoming | VmState::Arriving) {
+            if matches!(copy.state, VmState::Incoming | VmState::Postcopy) {
                 moving_mib += copy.spec.memory_mib;
             }
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::controller::{MigrateVm, StartVm};
-use decant_api::{Goals, Migration, MigrationId, Postcopy, VmSpec, VmState};
+use decant_api::{Migration, MigrationId, Parameters, Postcopy, VmSpec, VmState};
 
 pub use moves::{Guest, Report, reached, to_and_fro};
 
@@ -66,8 +66,9 @@ impl Rig {
 
     /// Boots the VM on the first host.
     pub fn boot(&self, memory_mib: u64, settings: serde_json::Value) -> Result<()> {
-        let (name, vmm, goals) = (VM.into(), "qemu".into(), Goals::default());
-        let spec = VmSpec { name, memory_mib, vmm, group: None, settings, goals };
+        let (name, vmm, parameters) = (VM.into(), "qemu".into(), Parameters::default());
+        let spec =
+            VmSpec { name, memory_mib, vmm, anti_affinity_group: None, settings, parameters };
         let start = StartVm { spec, host: Some(self.testbed.hosts[0].name.clone()) };
         self.testbed.insist(async |api| api.start_vm(&start).await).map(drop)
     }
@@ -84,12 +85,12 @@ impl Rig {
 
     /// Starts to move the VM. With postcopy forbidden, it pauses for whatever one round leaves.
     pub fn send(&self, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
-        self.send_with(to, Goals { postcopy, max_pause_ms: 8000, ..Goals::default() })
+        self.send_with(to, Parameters { postcopy, max_downtime_ms: 8000, ..Parameters::default() })
     }
 
     /// Starts to move the VM, with these goals.
-    pub fn send_with(&self, to: &str, goals: Goals) -> Result<MigrationId> {
-        let request = MigrateVm { destination: Some(to.into()), goals: Some(goals) };
+    pub fn send_with(&self, to: &str, parameters: Parameters) -> Result<MigrationId> {
+        let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
         Ok(self.testbed.insist(async |api| api.migrate_vm(VM, &request).await)?.id)
     }
 

@@ -108,8 +108,8 @@ impl Report {
         rig.until(id, |migration| migration.phase == Phase::Completed)?;
         ensure!(rig.settle()? == (VmState::Running, to.into()), "the VM does not run on {to}");
         let migration = rig.until(id, |_| true)?;
-        let (faults, pause_us) = (migration.figures.remote_faults, migration.figures.pause_us);
-        let pause_ms = pause_us.map_or(f64::NAN, |us| us as f64 / 1e3);
+        let (faults, downtime_us) = (migration.stats.remote_faults, migration.stats.downtime_us);
+        let pause_ms = downtime_us.map_or(f64::NAN, |us| us as f64 / 1e3);
         self.moves += 1;
         self.postcopy_moves += u64::from(reached(&migration, Milestone::Postcopy).is_some());
         self.remote_faults += faults;

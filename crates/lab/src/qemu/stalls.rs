@@ -6,7 +6,7 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use decant_api::{Goals, Phase, VmState};
+use decant_api::{Parameters, Phase, VmState};
 use serde::Serialize;
 
 use super::Rig;
@@ -44,8 +44,9 @@ pub fn measure(memory_gib: u64, repeats: u64, options: Options) -> Result<Report
     for _ in 0..repeats {
         report.undisturbed_ms.push(watch(&mailbox)?);
 
-        let id = rig.send_with("b", Goals { bandwidth: Some(BANDWIDTH), ..Goals::default() })?;
-        rig.until(id, |it| it.phase == Phase::Active && it.figures.sent_bytes > 0)?;
+        let id =
+            rig.send_with("b", Parameters { bandwidth: Some(BANDWIDTH), ..Parameters::default() })?;
+        rig.until(id, |it| it.phase == Phase::Active && it.stats.sent_bytes > 0)?;
         report.tracking_ms.push(watch(&mailbox)?);
 
         rig.testbed.insist(async |api| api.cancel(id).await)?;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, thread};
 
 use anyhow::Result;
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use rand::RngExt;
 use serde::Serialize;
 
@@ -113,7 +113,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
             let guest = Guest { seed: random.random(), groups, ..Guest::idle(memory_mib) };
             let postcopy = if random.random_bool(0.25) { Postcopy::Force } else { Postcopy::Auto };
             vms.push(Vm {
-                max_brownout_ms: Goals::default().max_brownout_ms,
+                max_brownout_ms: Parameters::default().max_brownout_ms,
                 name: format!("{host}-{index}"),
                 host: host.clone(),
                 guest,
@@ -131,7 +131,9 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
         warmup_s: 0.0,
         settle_s: 0.0,
         deadline_s: DEADLINE,
-        grace_ms: Goals::default().grace_ms.expect("the default grace has an end"),
+        postcopy_timeout_ms: Parameters::default()
+            .postcopy_timeout_ms
+            .expect("the default grace has an end"),
         vms,
         faults: Vec::new(),
     }

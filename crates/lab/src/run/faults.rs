@@ -163,7 +163,7 @@ impl<'a> Striker<'a> {
         let port = |connection: &Connection| {
             let (id, history) = (migration?.id, self.testbed.log.read());
             let attempt = self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
-            let Migration { streams, channels, .. } = attempt.source.as_ref()?;
+            let Migration { stream_addresses: streams, channels, .. } = attempt.source.as_ref()?;
             let address = match *connection {
                 Connection::Stream(index) => streams.get(index).copied(),
                 Connection::Channel(Channel::Urgent) => channels.urgent,

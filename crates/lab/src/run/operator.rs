@@ -1,8 +1,8 @@
 //! What a person would do when a drain does not end by itself.
 
 use anyhow::Result;
-use decant_api::controller::{MigrateVm, ReleaseVm};
-use decant_api::{FailureKind, Goals, Postcopy, VmState};
+use decant_api::controller::{MigrateVm, ResolveVm};
+use decant_api::{FailureKind, Parameters, Postcopy, VmState};
 
 use super::progress;
 use crate::clock::{self, Seconds};
@@ -29,13 +29,13 @@ pub fn attend(testbed: &Testbed, violations: &mut Vec<Violation>) -> Result<bool
             (VmState::Held, None) if last.is_some_and(|copy| copy.exited.is_none()) => {
                 progress(format_args!("releasing {name}"));
                 violations.extend(verdict::loss(&testbed.fleet, &history, name));
-                let resume = ReleaseVm { resume: true };
-                testbed.insist(async |api| api.release_vm(name, &resume).await)?;
+                let resume = ResolveVm { resume: true };
+                testbed.insist(async |api| api.resolve_vm(name, &resume).await)?;
             }
             (VmState::Held | VmState::Failed, None) => {
                 progress(format_args!("stopping {name}"));
                 testbed.log.write(|history| history.stopped.insert(name.clone()));
-                testbed.insist(async |api| api.stop_vm(name).await)?;
+                testbed.insist(async |api| api.destroy_vm(name).await)?;
             }
             _ => continue,
         }
@@ -60,8 +60,8 @@ pub fn move_again(testbed: &Testbed, deadline: Seconds) -> Result<()> {
         };
         let mut others = fleet.destinations().filter(|host| host.name != from && !host.mismatched);
         let Some(to) = others.next() else { continue };
-        let goals = Goals { postcopy: Postcopy::Auto, ..testbed.spec(vm).goals };
-        let order = MigrateVm { destination: Some(to.name.clone()), goals: Some(goals) };
+        let parameters = Parameters { postcopy: Postcopy::Auto, ..testbed.spec(vm).parameters };
+        let order = MigrateVm { destination: Some(to.name.clone()), parameters: Some(parameters) };
         progress(format_args!("moving {} again, to {}", vm.name, to.name));
         // The controller may not yet have noticed that a fault has healed.
         let id = loop {

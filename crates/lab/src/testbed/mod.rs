@@ -23,7 +23,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::{AddHost, StartVm};
-use decant_api::{Goals, Problem, ProblemKind, VmSpec};
+use decant_api::{Parameters, Problem, ProblemKind, VmSpec};
 use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
 use tokio::runtime::Runtime;
@@ -157,20 +157,21 @@ impl Testbed {
             heartbeat_us: self.options.heartbeat_us,
             holds: steps.filter(|(of, _)| *of == vm.name).map(|(_, step)| step).collect(),
         };
-        let (streams, grace_ms) = (self.fleet.streams, Some(self.fleet.grace_ms));
+        let (streams, postcopy_timeout_ms) =
+            (self.fleet.streams, Some(self.fleet.postcopy_timeout_ms));
         VmSpec {
             name: vm.name.clone(),
             memory_mib: vm.guest.memory_mib,
             vmm: "lab".into(),
             settings: serde_json::to_value(settings).expect("settings are plain data"),
-            goals: Goals {
+            parameters: Parameters {
                 postcopy: vm.postcopy,
                 max_brownout_ms: vm.max_brownout_ms,
                 streams,
-                grace_ms,
-                ..Goals::default()
+                postcopy_timeout_ms,
+                ..Parameters::default()
             },
-            group: None,
+            anti_affinity_group: None,
         }
     }
 

@@ -143,8 +143,8 @@ pub(super) async fn watch_rollout(controller: ControllerClient, log: Arc<Log>) {
                     history.drain_started.get_or_insert(now);
                     for Member { name, stage } in &rollout.hosts {
                         let drain = match stage {
-                            Stage::Waiting { obstacles } if !obstacles.is_empty() => {
-                                Drain::Blocked { obstacles: obstacles.clone() }
+                            Stage::Waiting { blockers } if !blockers.is_empty() => {
+                                Drain::Blocked { blockers: blockers.clone() }
                             }
                             Stage::Waiting { .. } | Stage::Draining => Drain::Draining,
                             _ => {

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use decant_api::{FailureKind, Fate};
+use decant_api::{FailureKind, VmOutcome};
 
 use super::Violation;
 use super::silence::{SILENCE_SLACK, gaps, outages, silences};
@@ -110,8 +110,9 @@ fn is_thrown_away(history: &History, vm: &VmHistory, last: &Copy, name: &str) ->
     });
     // A destination that had taken the commit cannot tell whether the guest ran before it died.
     let receiver = vm.attempts.last().and_then(|attempt| attempt.destination.as_ref());
-    let given_up =
-        receiver.and_then(|view| view.failure.as_ref()).is_some_and(|it| it.fate == Fate::Lost);
+    let given_up = receiver
+        .and_then(|view| view.failure.as_ref())
+        .is_some_and(|it| it.vm_outcome == VmOutcome::Lost);
     !killed && !given_up && !history.stopped.contains(name)
 }
 

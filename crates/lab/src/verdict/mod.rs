@@ -9,7 +9,7 @@ mod silence;
 mod table;
 
 use decant_api::Phase;
-use decant_api::controller::{Drain, Obstacle};
+use decant_api::controller::{Blocker, Drain};
 use serde::{Deserialize, Serialize};
 
 pub use figures::Readings;
@@ -52,7 +52,7 @@ pub enum Ending {
     /// The controller said that it could do no more.
     Blocked {
         /// What it said was in the way.
-        obstacles: Vec<Obstacle>,
+        blockers: Vec<Blocker>,
         /// Whether a fault or a mismatch accounts for each.
         explained: bool,
     },
@@ -61,8 +61,8 @@ pub enum Ending {
 }
 
 impl Ending {
-    fn obstacles(&self) -> &[Obstacle] {
-        if let Self::Blocked { obstacles, .. } = self { obstacles } else { &[] }
+    fn blockers(&self) -> &[Blocker] {
+        if let Self::Blocked { blockers, .. } = self { blockers } else { &[] }
     }
 }
 
@@ -72,18 +72,18 @@ pub fn blocked(fleet: &Fleet, history: &History) -> Ending {
     for (host, drain) in
         history.drains.iter().filter(|(host, _)| !history.drained.contains_key(*host))
     {
-        if let Drain::Blocked { obstacles } = drain {
+        if let Drain::Blocked { blockers } = drain {
             explained &= history.harms(host).next().is_some()
-                || obstacles.iter().all(|it| {
+                || blockers.iter().all(|it| {
                     it.vm.as_ref().is_some_and(|vm| {
                         is_stranded(fleet, history, host, vm)
                             || is_cancelled_for_good(fleet, history, vm)
                     })
                 });
-            all.extend(obstacles.iter().cloned());
+            all.extend(blockers.iter().cloned());
         }
     }
-    Ending::Blocked { obstacles: all, explained }
+    Ending::Blocked { blockers: all, explained }
 }
 
 /// Whether a fault cancelled the VM's last migration, and is not to repeat the drain.

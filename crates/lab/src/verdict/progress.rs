@@ -53,7 +53,7 @@ pub fn left_waiting(fleet: &Fleet, history: &History, name: &str) -> Option<Viol
         let attempt = vm.arrival(copy)?;
         // A thread that was killed in a load seems to stay in it.
         let end = copy.exited.map_or(wait.end, |exited| exited.min(wait.end));
-        let waited = longest_gap(wait.start..end, hindrances(fleet, history, attempt));
+        let waited = longest_gap(wait.start..end, resume_errors(fleet, history, attempt));
         (waited > RECOVERY + time_to_send(QUEUED_MIB, slowest_gbit(fleet))).then(|| {
             let destination = &attempt.view().destination;
             let detail = format!("on {destination}, it was left waiting {waited:.0} s for a page");
@@ -71,7 +71,7 @@ pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation
         // With random loss, TCP's rate has little to do with the link's.
         let is_lossy = |host: &String| fleet.host(host).is_some_and(|host| host.loss > 0.0);
         let postcopy = attempt.at(Milestone::Postcopy)?..attempt.completed?;
-        let took = longest_gap(postcopy, hindrances(fleet, history, attempt));
+        let took = longest_gap(postcopy, resume_errors(fleet, history, attempt));
         (took > limit && !is_lossy(source) && !is_lossy(destination)).then(|| {
             let detail = format!("the postcopy of {id} crawled for {took:.0} s on a working path");
             Violation::new(8, name, detail)
@@ -80,7 +80,7 @@ pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation
 }
 
 /// When faults kept pages from reaching the destination at the link's rate.
-fn hindrances(fleet: &Fleet, history: &History, attempt: &Attempt) -> Vec<Range<Seconds>> {
+fn resume_errors(fleet: &Fleet, history: &History, attempt: &Attempt) -> Vec<Range<Seconds>> {
     let hosts = [&*attempt.view().source, &*attempt.view().destination];
     let mut spans = outages(history, &hosts, &[Harm::Crashed, Harm::Slowed, Harm::Full]);
     spans.extend(silences(history, hosts, fleet.grace()));

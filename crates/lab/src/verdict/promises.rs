@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use decant_api::{Fate, Milestone, Phase, Vm, VmState};
+use decant_api::{Milestone, Phase, Vm, VmOutcome, VmState};
 
 use super::Violation;
 use super::loss::{lingering, loss};
@@ -96,11 +96,11 @@ fn false_outcomes(vm: &VmHistory, attempt: &Attempt, broken: &mut impl FnMut(u8,
         );
     }
     for failure in attempt.views().filter_map(|view| view.failure.as_ref()) {
-        match failure.fate {
-            Fate::Stayed if ran => {
+        match failure.vm_outcome {
+            VmOutcome::Stayed if ran => {
                 broken(7, format!("it ran on the destination of {id}, which says `stayed`"))
             }
-            Fate::Lost if vm.running().is_some() => {
+            VmOutcome::Lost if vm.running().is_some() => {
                 broken(7, format!("it runs, though {id} says `lost`"))
             }
             _ => {}

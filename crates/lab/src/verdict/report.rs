@@ -135,7 +135,7 @@ impl Report {
         let all_acted = faults.iter().all(|fault| fault.acted);
         Self {
             ok: violations.is_empty() && problems.is_empty() && all_acted,
-            blocked: ending.obstacles().iter().map(|it| it.reason.clone()).collect(),
+            blocked: ending.blockers().iter().map(|it| it.reason.clone()).collect(),
             drain_s: drain_s.map(round),
             wire_limit_s: wire_limit_s.map(round),
             wire_ratio: fair_drain_s.zip(wire_limit_s).map(|(drain, limit)| round(drain / limit)),
@@ -167,10 +167,10 @@ impl VmReport {
             .iter()
             .rev()
             .find_map(|attempt| attempt.source.as_ref())
-            .map(|it| &it.figures);
+            .map(|it| &it.stats);
         let resumed = vm.attempts.iter().filter(|attempt| attempt.at(Milestone::Resumed).is_some());
         let received =
-            resumed.filter_map(|attempt| attempt.destination.as_ref()).map(|it| &it.figures);
+            resumed.filter_map(|attempt| attempt.destination.as_ref()).map(|it| &it.stats);
         Self {
             name: spec.name.clone(),
             host: running.map(|copy| copy.hello.host.clone()),
@@ -206,15 +206,15 @@ impl VmReport {
                 .attempts
                 .iter()
                 .flat_map(|it| &it.source)
-                .map(|it| it.figures.delta_pages)
+                .map(|it| it.stats.delta_pages)
                 .sum(),
             peak_throttle_percent: (vm.attempts.iter().flat_map(|it| &it.source))
-                .fold(0, |peak, it| it.figures.peak_throttle_percent.max(peak)),
+                .fold(0, |peak, it| it.stats.peak_throttle_percent.max(peak)),
             refused_deltas: vm
                 .attempts
                 .iter()
                 .flat_map(|it| &it.destination)
-                .map(|it| it.figures.refused_deltas)
+                .map(|it| it.stats.refused_deltas)
                 .sum(),
             remote_faults: received.map(|it| it.remote_faults).reduce(|a, b| a + b),
             rounds: sent.map(|it| it.rounds.len()),
@@ -228,8 +228,8 @@ impl VmReport {
 fn error(name: &str, vm: &VmHistory, ending: &Ending) -> Option<String> {
     let last = vm.attempts.last().filter(|attempt| attempt.completed.is_none());
     let failure = last.and_then(|attempt| attempt.views().find_map(|view| view.failure.as_ref()));
-    let obstacle = ending.obstacles().iter().find(|it| it.vm.as_deref() == Some(name));
-    failure.map(|it| &it.message).or(obstacle.map(|it| &it.reason)).cloned()
+    let blocker = ending.blockers().iter().find(|it| it.vm.as_deref() == Some(name));
+    failure.map(|it| &it.message).or(blocker.map(|it| &it.reason)).cloned()
 }
 
 /// What fails a run besides broken promises and faults that missed.
@@ -246,11 +246,11 @@ fn problems(fleet: &Fleet, evidence: &Evidence, vms: &[VmReport]) -> Vec<String>
         _ => {}
     }
     for attempt in evidence.history.vms.values().flat_map(|vm| &vm.attempts) {
-        let Migration { vm, goals, .. } = attempt.view();
+        let Migration { vm, parameters, .. } = attempt.view();
         // An operator's order overrides that.
         let ordered =
             fleet.faults.iter().any(|it| it.kind == Kind::Hurry && it.vm.as_ref() == Some(vm));
-        if goals.postcopy == Postcopy::Never
+        if parameters.postcopy == Postcopy::Never
             && !ordered
             && attempt.at(Milestone::Postcopy).is_some()
         {

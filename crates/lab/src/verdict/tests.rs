@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::path::Path;
 
-use decant_api::{Failure, FailureKind, Fate, Goals, Migration, MigrationId, Milestone, Phase};
+use decant_api::{
+    Failure, FailureKind, Migration, MigrationId, Milestone, Parameters, Phase, VmOutcome,
+};
 use decant_api::{Vm, VmSpec, VmState};
 
 use super::*;
@@ -82,9 +84,12 @@ impl Story {
         self
     }
 
-    fn claims(mut self, phase: Phase, fate: Option<Fate>) -> Self {
-        let failure =
-            fate.map(|fate| Failure { kind: FailureKind::Host, fate, message: String::new() });
+    fn claims(mut self, phase: Phase, fate: Option<VmOutcome>) -> Self {
+        let failure = fate.map(|fate| Failure {
+            kind: FailureKind::Host,
+            vm_outcome: fate,
+            message: String::new(),
+        });
         self.vm().attempts[0].destination = Some(Migration { failure, ..migration(phase) });
         self
     }
@@ -105,15 +110,15 @@ fn migration(phase: Phase) -> Migration {
         epoch: 1,
         source: "a".into(),
         destination: "b".into(),
-        goals: Goals::default(),
+        parameters: Parameters::default(),
         phase,
         failure: None,
-        hindrance: None,
+        resume_error: None,
         stalled_s: None,
         stall_cause: None,
         timeline: Vec::new(),
-        figures: Default::default(),
-        streams: Vec::new(),
+        stats: Default::default(),
+        stream_addresses: Vec::new(),
         channels: Default::default(),
     }
 }
@@ -307,7 +312,7 @@ fn a_full_tmpfs_excuses_only_a_guest_that_touches_a_hole_by_itself() {
     };
     assert!(starved(0.5).broken().is_empty());
     assert_eq!(starved(0.0).broken(), [4]);
-    assert_eq!(starved(0.5).claims(Phase::Failed, Some(Fate::Lost)).broken(), [4]);
+    assert_eq!(starved(0.5).claims(Phase::Failed, Some(VmOutcome::Lost)).broken(), [4]);
 }
 
 #[test]
@@ -339,8 +344,8 @@ fn two_copies_may_not_go_on_from_one_pause_even_one_after_the_other() {
 #[test]
 fn false_claims_are_caught() {
     assert_eq!(Story::until(11.0).claims(Phase::Completed, None).broken(), [7]);
-    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(Fate::Stayed)).broken(), [7]);
-    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(Fate::Lost)).broken(), [7]);
+    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(VmOutcome::Stayed)).broken(), [7]);
+    assert_eq!(Story::until(25.0).claims(Phase::Failed, Some(VmOutcome::Lost)).broken(), [7]);
     let mut early = Story::until(11.0);
     early.history.drained.insert("a".into(), 11.0);
     assert_eq!(early.broken(), [7]);
@@ -382,8 +387,8 @@ fn the_list_of_vms_must_be_the_truth() {
 #[test]
 fn a_blocked_drain_is_explained_only_if_no_sound_host_has_room() {
     let explained = |mut story: Story| {
-        let obstacles = vec![Obstacle { vm: Some("vm".into()), reason: String::new() }];
-        story.history.drains.insert("a".into(), Drain::Blocked { obstacles });
+        let blockers = vec![Blocker { vm: Some("vm".into()), reason: String::new() }];
+        story.history.drains.insert("a".into(), Drain::Blocked { blockers });
         matches!(blocked(&story.fleet, &story.history), Ending::Blocked { explained: true, .. })
     };
     assert!(!explained(Story::until(11.0)));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use decant_trust::Principal;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ pub struct Fleet {
     pub settle_s: Seconds,
     pub deadline_s: Seconds,
     /// How long a host waits for a silent peer. A file cannot change it.
-    pub grace_ms: u64,
+    pub postcopy_timeout_ms: u64,
     pub hosts: Vec<Host>,
     pub vms: Vec<Vm>,
     pub faults: Vec<Fault>,
@@ -123,7 +123,7 @@ struct VmEntry {
 impl Fleet {
     /// How long a host waits for a silent peer after the commit.
     pub fn grace(&self) -> f64 {
-        self.grace_ms as f64 / 1e3
+        self.postcopy_timeout_ms as f64 / 1e3
     }
 
     /// Reads a fleet file and the guest files that it names.
@@ -145,7 +145,9 @@ impl Fleet {
             warmup_s: file.warmup_s,
             settle_s: file.settle_s,
             deadline_s: file.deadline_s,
-            grace_ms: Goals::default().grace_ms.expect("the default grace has an end"),
+            postcopy_timeout_ms: Parameters::default()
+                .postcopy_timeout_ms
+                .expect("the default grace has an end"),
             hosts: file.host,
             vms: Vec::new(),
             faults: Vec::new(),
@@ -253,7 +255,7 @@ impl VmEntry {
             host: self.host.clone(),
             guest: Guest { seed: guest.seed.wrapping_add(index.into()), ..guest.clone() },
             postcopy: self.postcopy,
-            max_brownout_ms: self.max_brownout_ms.unwrap_or(Goals::default().max_brownout_ms),
+            max_brownout_ms: self.max_brownout_ms.unwrap_or(Parameters::default().max_brownout_ms),
             expect: self.expect,
         };
         Ok((0..self.count).map(vm).collect())

@@ -48,7 +48,15 @@ fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged()
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
         let names = (0..4).map(|host| format!("--host=h{host}"));
-        assert!(decant().args(["certs", "certs"]).args(names).output().unwrap().status.success());
+        assert!(
+            decant()
+                .args(["certs", "init", "--dir", "certs"])
+                .args(names)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
         fs::write("controller.toml", CONTROLLER).unwrap();
         let mut controller = decant();
         controller.args(["controller", "--config", "controller.toml"]);

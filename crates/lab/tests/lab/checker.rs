@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use decant_api::VmState;
-use decant_api::controller::{MigrateVm, ReleaseVm};
+use decant_api::controller::{MigrateVm, ResolveVm};
 use decant_lab::guest::wire::Event;
 use decant_lab::guest::{self, Meters};
 use decant_lab::history::Harm;
@@ -123,7 +123,7 @@ fn a_hole_is_checked_and_stays_a_hole() {
 fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
     sandboxed(|| {
         let file = two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}"));
-        let testbed = boot(Fleet { grace_ms: 2000, ..fleet(&file) });
+        let testbed = boot(Fleet { postcopy_timeout_ms: 2000, ..fleet(&file) });
         testbed.insist(async |api| api.drain("a").await).unwrap();
         eventually("the handover", || testbed.log.read().vms["vm"].lineage().count() == 2);
         testbed.host("b").power_off(Harm::Crashed, None).map(drop).unwrap();
@@ -134,9 +134,9 @@ fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
         eventually("b to be given up", || {
             testbed.runtime.block_on(testbed.api.remove_host("b")).is_ok()
         });
-        let release = ReleaseVm { resume: true };
+        let release = ResolveVm { resume: true };
         eventually("the release", || {
-            testbed.insist(async |api| api.release_vm("vm", &release).await).is_ok()
+            testbed.insist(async |api| api.resolve_vm("vm", &release).await).is_ok()
         });
         eventually("the old copy to run", || testbed.log.read().running("vm").is_some());
         assert!(verdict(&testbed).iter().any(|violation| violation.promise == 6));

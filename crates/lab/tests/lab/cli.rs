@@ -96,8 +96,8 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
     up.json("vm start ballast --memory 240MiB --vmm lab --host b");
     for (command, code, complaint) in [
         ("vm migrate nobody", 2, "nobody"),
-        ("vm stop nobody", 2, "nobody"),
-        ("vm stop vm --if-failed", 3, "is running on host `a`"),
+        ("vm destroy nobody", 2, "nobody"),
+        ("vm destroy vm --if-failed", 3, "is running on host `a`"),
         ("vm migrate vm --to nowhere", 2, "nowhere"),
         ("host drain nowhere", 2, "nowhere"),
         ("vm start new --memory 1MiB --vmm lab --settings @/absent.json", 2, "/absent.json"),
@@ -112,8 +112,8 @@ fn bad_input_is_refused_and_the_vm_runs_on_to_be_drained() {
         assert!(text(&output).contains(complaint), "{command}: {}", text(&output));
         assert_eq!(up.vm(), "running on a");
     }
-    assert!(up.decant("vm stop ballast").status.success());
-    assert_eq!(up.json("host drain a --patient")["drain"]["state"], "drained");
+    assert!(up.decant("vm destroy ballast").status.success());
+    assert_eq!(up.json("host drain a --wait-blocked")["drain"]["state"], "drained");
     eventually("it to be tidy", || up.vm() == "running on b");
     assert_eq!(up.json("migration show vm")["phase"], "completed");
 }
@@ -154,7 +154,7 @@ fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
     let moved = |command: &str, to: &str| {
         up.json(command);
         eventually("it to be tidy", || up.vm() == format!("running on {to}"));
-        let figures = up.json("migration show vm")["figures"].take();
+        let figures = up.json("migration show vm")["stats"].take();
         (
             figures["brownout_forecast_us"].as_u64().unwrap() / 1000,
             text(&up.decant("migration show vm")),

@@ -3,7 +3,7 @@
 use std::fs;
 
 use decant_api::controller::MigrateVm;
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use decant_lab::clock;
 use decant_lab::testbed::{Daemon, Testbed, kib};
 use decant_lab::verdict::violations;
@@ -53,10 +53,10 @@ fn twenty_moves_leak_nothing() {
         let testbed = boot(fleet(&two_hosts(5.0, BUSY)));
         let there_and_back = |postcopy| {
             for host in ["b", "a"] {
-                let goals = Goals { postcopy, ..Goals::default() };
+                let parameters = Parameters { postcopy, ..Parameters::default() };
                 migrate(
                     &testbed,
-                    &MigrateVm { destination: Some(host.into()), goals: Some(goals) },
+                    &MigrateVm { destination: Some(host.into()), parameters: Some(parameters) },
                 );
             }
         };

@@ -6,7 +6,7 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use decant_api::controller::MigrateVm;
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use decant_lab::guest::wire::Event;
 use decant_lab::run::progress;
 use decant_lab::testbed::{Testbed, kib};
@@ -106,11 +106,12 @@ fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
     [Postcopy::Never, Postcopy::Force].map(|postcopy| {
         let mut counts = Counts::new();
         for host in ["b", "a"].repeat(2) {
-            let goals = Goals { postcopy, streams: 2, max_pause_ms: 8000, ..Goals::default() };
-            let order = MigrateVm { destination: Some(host.into()), goals: Some(goals) };
+            let parameters =
+                Parameters { postcopy, streams: 2, max_downtime_ms: 8000, ..Parameters::default() };
+            let order = MigrateVm { destination: Some(host.into()), parameters: Some(parameters) };
             let migrate = || migrate_within(pressure.seconds_a_move, &testbed, &order);
             let migration = while_paging(pressure, &hosts, &mut counts, migrate);
-            *counts.entry("remote_faults".into()).or_default() += migration.figures.remote_faults;
+            *counts.entry("remote_faults".into()).or_default() += migration.stats.remote_faults;
             progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
             check_every_page(&testbed);
         }

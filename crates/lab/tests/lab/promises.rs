@@ -17,7 +17,10 @@ const RESUME: Trigger = Trigger::Step(Step::Resume);
 
 /// Precopy and postcopy each take over two seconds.
 fn slow_fleet() -> Fleet {
-    Fleet { grace_ms: 8000, ..fleet(&two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}"))) }
+    Fleet {
+        postcopy_timeout_ms: 8000,
+        ..fleet(&two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}")))
+    }
 }
 
 fn run_ok(fleet: Fleet) -> Report {

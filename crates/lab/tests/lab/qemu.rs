@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use decant_api::controller::{Drain, StartVm};
-use decant_api::{Fate, Migration, MigrationId, Milestone, Phase, Postcopy, VmState};
+use decant_api::{Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome, VmState};
 use decant_lab::clock;
 use decant_lab::history::Harm;
 use decant_lab::qemu::linux::Linux;
@@ -27,7 +27,7 @@ pub fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
 }
 
 fn in_precopy(migration: &Migration) -> bool {
-    migration.phase == Phase::Active && migration.figures.sent_bytes > 0
+    migration.phase == Phase::Active && migration.stats.sent_bytes > 0
 }
 
 fn in_the_pause(migration: &Migration) -> bool {
@@ -38,9 +38,9 @@ fn in_postcopy(migration: &Migration) -> bool {
     migration.timeline.iter().any(|mark| mark.milestone == Milestone::Postcopy)
 }
 
-fn outcome(rig: &Rig, id: MigrationId) -> Result<(Phase, Option<Fate>)> {
+fn outcome(rig: &Rig, id: MigrationId) -> Result<(Phase, Option<VmOutcome>)> {
     let migration = rig.until(id, |migration| migration.phase.is_over())?;
-    Ok((migration.phase, migration.failure.map(|failure| failure.fate)))
+    Ok((migration.phase, migration.failure.map(|failure| failure.vm_outcome)))
 }
 
 fn assert_runs_on(rig: &Rig, linux: &mut Linux<'_>, host: &str) -> Result<()> {
@@ -134,7 +134,7 @@ fn any_failure_before_the_commit_leaves_linux_running_on_the_source() {
                 let id = rig.send("b", Postcopy::Never)?;
                 rig.until(id, moment)?;
                 (fault()?.heal)()?;
-                assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Stayed)));
+                assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(VmOutcome::Stayed)));
                 assert_runs_on(&rig, &mut linux, "a")?;
             }
         }
@@ -187,7 +187,7 @@ fn linux_outlives_an_agent_killed_at_any_moment_of_the_handover() {
             (rig.testbed.host(victim).kill_agent()?.heal)()?;
             match outcome(&rig, id)? {
                 (Phase::Completed, None) => here = there.into(),
-                other => assert_eq!(other, (Phase::Failed, Some(Fate::Stayed))),
+                other => assert_eq!(other, (Phase::Failed, Some(VmOutcome::Stayed))),
             }
             assert_runs_on(&rig, &mut linux, &here)?;
         }
@@ -203,7 +203,7 @@ fn losing_the_source_in_postcopy_ends_the_vm() {
         let id = rig.send("b", Postcopy::Force)?;
         rig.until(id, in_postcopy)?;
         let _for_good = rig.testbed.host("a").power_off(Harm::Crashed, None)?;
-        assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(Fate::Lost)));
+        assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(VmOutcome::Lost)));
         assert_eq!(rig.settle()?, (VmState::Failed, "b".into()));
         poll("QEMU to end", || Ok((qemus(rig.testbed.host("b"))? == 0).then_some(())))
     });

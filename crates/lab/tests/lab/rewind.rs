@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use decant_api::controller::MigrateVm;
-use decant_api::{Fate, Phase, VmState};
+use decant_api::{Phase, VmOutcome, VmState};
 use decant_lab::testbed::{Records, Testbed};
 use decant_lab::workload::Fleet;
 use decant_lab::{clock, run, verdict};
@@ -12,7 +12,10 @@ use crate::support::{BUSY, PATIENCE, boot, eventually, fleet, migrate, sandboxed
 
 /// Precopy and postcopy each take over two seconds.
 fn slow_testbed() -> Arc<Testbed> {
-    boot(Fleet { grace_ms: 8000, ..fleet(&two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}"))) })
+    boot(Fleet {
+        postcopy_timeout_ms: 8000,
+        ..fleet(&two_hosts(0.1, &format!("postcopy = 'force'\n{BUSY}")))
+    })
 }
 
 /// Starts a move, and gives `host`'s records from its precopy once `host` has come to `phase`.
@@ -86,6 +89,6 @@ fn a_destination_that_is_put_back_to_postcopy_does_not_call_a_vm_dead_that_has_m
         rewind(&testbed, "b", &in_postcopy);
         let report = testbed.log.read().reports["b"].clone();
         let account = report.migrations.into_iter().find(|it| it.id == first).unwrap();
-        assert_eq!(account.failure.unwrap().fate, Fate::InDoubt);
+        assert_eq!(account.failure.unwrap().vm_outcome, VmOutcome::InDoubt);
     });
 }

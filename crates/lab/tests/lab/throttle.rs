@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use decant_api::controller::MigrateVm;
-use decant_api::{FailureKind, Goals, Migration, Milestone, Phase, Postcopy, VmState};
+use decant_api::{FailureKind, Migration, Milestone, Parameters, Phase, Postcopy, VmState};
 use decant_lab::chaos::Summary;
 use decant_lab::qemu::Rig;
 use decant_lab::qemu::metal::{self, Mailbox, Work};
@@ -21,13 +21,13 @@ use crate::support::{
 /// It dirties pages twice as fast as its link of 1 Gbit/s sends them.
 const OUTRUNNING: &str = "guest = { memory_mib = 128, group = [{ rate = 60000, write = 1 }] }";
 
-fn never() -> Goals {
-    Goals { postcopy: Postcopy::Never, ..Goals::default() }
+fn never() -> Parameters {
+    Parameters { postcopy: Postcopy::Never, ..Parameters::default() }
 }
 
-fn start(vm: &str, goals: Goals) -> Arc<Testbed> {
+fn start(vm: &str, parameters: Parameters) -> Arc<Testbed> {
     let testbed = boot(fleet(&two_hosts(1.0, vm)));
-    let order = MigrateVm { destination: None, goals: Some(goals) };
+    let order = MigrateVm { destination: None, parameters: Some(parameters) };
     testbed.insist(async |api| api.migrate_vm("vm", &order).await).unwrap();
     testbed
 }
@@ -59,7 +59,7 @@ fn is_throttled(testbed: &Testbed) -> bool {
 
 fn assert_full_speed_a_second_after(strike: impl FnOnce(&Testbed, &Migration)) {
     let testbed = start(OUTRUNNING, never());
-    let migration = await_source(&testbed, "a throttle", |it| it.figures.throttle_percent > 0);
+    let migration = await_source(&testbed, "a throttle", |it| it.stats.throttle_percent > 0);
     assert!(is_throttled(&testbed));
     strike(&testbed, &migration);
     thread::sleep(Duration::from_secs(1));
@@ -73,7 +73,7 @@ fn assert_full_speed_a_second_after(strike: impl FnOnce(&Testbed, &Migration)) {
 fn a_guest_that_outruns_the_link_is_slowed_until_it_moves_with_no_page_missing() {
     sandboxed_on(4, || {
         let testbed = start(OUTRUNNING, never());
-        let Migration { phase, figures, failure, .. } = outcome(&testbed);
+        let Migration { phase, stats: figures, failure, .. } = outcome(&testbed);
         assert_eq!(phase, Phase::Completed, "{failure:?}");
         assert!(figures.peak_throttle_percent > 0 && figures.throttle_percent == 0, "{figures:?}");
         assert_eq!(testbed.log.read().vms["vm"].attempts[0].at(Milestone::Postcopy), None);
@@ -87,8 +87,8 @@ fn a_guest_that_outruns_the_link_is_slowed_until_it_moves_with_no_page_missing()
 fn the_operators_limit_holds_though_the_guest_then_stays() {
     sandboxed_on(4, || {
         let small = OUTRUNNING.replace("128", "32");
-        let testbed = start(&small, Goals { max_throttle_percent: 20, ..never() });
-        let Migration { figures, failure, .. } = outcome(&testbed);
+        let testbed = start(&small, Parameters { max_throttle_percent: 20, ..never() });
+        let Migration { stats: figures, failure, .. } = outcome(&testbed);
         assert_eq!(failure.unwrap().kind, FailureKind::NotConverging);
         assert_eq!((figures.peak_throttle_percent, figures.throttle_percent), (20, 0));
         assert!(!is_throttled(&testbed));
@@ -127,7 +127,7 @@ fn a_frozen_agent_does_not_hold_its_guest() {
 fn the_throttle_is_lifted_while_the_link_is_cut() {
     sandboxed_on(4, || {
         let testbed = start(OUTRUNNING, never());
-        await_source(&testbed, "a throttle", |it| it.figures.throttle_percent > 0);
+        await_source(&testbed, "a throttle", |it| it.stats.throttle_percent > 0);
         assert!(is_throttled(&testbed));
         let heal = testbed.host("b").with_link(|link| link.cut()).unwrap();
         thread::sleep(Duration::from_secs(1));
@@ -144,14 +144,14 @@ fn the_throttle_is_lifted_while_another_move_has_the_link() {
         let other = "[[vm]] \n name = 'other' \n host = 'a' \n guest = { memory_mib = 128 }";
         let testbed =
             boot(fleet(&two_hosts(0.2, &(OUTRUNNING.replace("128", "32") + "\n" + other))));
-        let migrate = |vm, goals| {
-            let order = MigrateVm { destination: None, goals: Some(goals) };
+        let migrate = |vm, parameters| {
+            let order = MigrateVm { destination: None, parameters: Some(parameters) };
             testbed.insist(async |api| api.migrate_vm(vm, &order).await).unwrap().id
         };
         migrate("vm", never());
-        let other = migrate("other", Goals::default());
+        let other = migrate("other", Parameters::default());
         let phase = || testbed.insist(async |api| api.migration(other).await).unwrap().phase;
-        await_source(&testbed, "a throttle", |it| it.figures.throttle_percent > 0);
+        await_source(&testbed, "a throttle", |it| it.stats.throttle_percent > 0);
         assert!(is_throttled(&testbed));
 
         // Its postcopy takes the link for five seconds.
@@ -172,7 +172,7 @@ fn a_kvm_guest_that_outruns_the_link_is_slowed_until_it_moves() {
             metal::boot(&rig, Work::new(512, 128, 0.5))?;
             let id = rig.send_with("b", never())?;
             let migration = rig.until(id, |it| it.phase == Phase::Completed)?;
-            assert!(migration.figures.peak_throttle_percent > 0, "{migration:?}");
+            assert!(migration.stats.peak_throttle_percent > 0, "{migration:?}");
             assert_eq!(rig.settle()?, (VmState::Running, "b".into()));
             assert_eq!(Mailbox::on(&rig, "b")?.sweep()?, 0);
         }

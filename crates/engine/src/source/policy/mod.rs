@@ -12,7 +12,7 @@ mod tests;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use decant_api::{BrownoutMiss, Goals, Postcopy};
+use decant_api::{BrownoutMiss, Parameters, Postcopy};
 
 use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
@@ -95,14 +95,15 @@ pub struct Policy {
 }
 
 impl Policy {
-    pub fn new(goals: Goals, missing: u64) -> Self {
+    pub fn new(parameters: Parameters, missing: u64) -> Self {
         Self {
-            postcopy: goals.postcopy,
+            postcopy: parameters.postcopy,
             meter: Meter::new(missing),
             brownout: Brownout::new(
-                Some(Duration::from_millis(goals.max_brownout_ms)).filter(|goal| !goal.is_zero()),
+                Some(Duration::from_millis(parameters.max_brownout_ms))
+                    .filter(|goal| !goal.is_zero()),
             ),
-            never: Never::new(goals, missing),
+            never: Never::new(parameters, missing),
             forecast: Forecast::default(),
             reason: None,
         }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use decant_api::Goals;
+use decant_api::Parameters;
 use decant_protocol::{PAGE_BYTES, Round};
 
 use super::{Decision, Outlook};
@@ -40,7 +40,7 @@ const STEP: (f64, f64) = (0.6, 1.25);
 const FRUITLESS_ROUNDS: u32 = 8;
 
 pub struct Never {
-    max_pause: Duration,
+    max_downtime: Duration,
     /// The share of the time for which the guest runs, and the least that it may.
     speed: f64,
     min_speed: f64,
@@ -82,11 +82,11 @@ impl RoundRates {
 }
 
 impl Never {
-    pub fn new(goals: Goals, missing: u64) -> Self {
+    pub fn new(parameters: Parameters, missing: u64) -> Self {
         Self {
-            max_pause: Duration::from_millis(goals.max_pause_ms),
+            max_downtime: Duration::from_millis(parameters.max_downtime_ms),
             speed: 1.0,
-            min_speed: 1.0 - f64::from(goals.max_throttle_percent) / 100.0,
+            min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
             base: Outlook { missing, ..Outlook::default() },
             rounds: 0,
@@ -109,7 +109,7 @@ impl Never {
         }
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
         self.rounds += 1;
-        if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_pause {
+        if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_downtime {
             self.link_rate = round.wire;
         }
         // The state goes, the last pages are acknowledged, and the commit goes.
@@ -117,7 +117,7 @@ impl Never {
         let pause = fixed + self.sending_time(&round, now);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?pause, self.speed);
         // No pause meets a goal of zero, so that asks for the shortest that there can be.
-        let fits = pause <= self.max_pause || (self.max_pause.is_zero() && now.missing == 0);
+        let fits = pause <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
             return Decision::SwitchOver(format!("the forecast pause of {pause:.1?} met the goal"));
         }
@@ -127,7 +127,7 @@ impl Never {
         let speed = self.speed;
         // Otherwise the round says little about the guest.
         let is_fair = !(now.yielded || now.straggling);
-        if is_fair && fixed < self.max_pause {
+        if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
         let is_fruitless = is_fair && self.speed >= speed;
@@ -199,10 +199,10 @@ mod tests {
         }
     }
 
-    fn run(model: Model, goals: Goals) -> Outcome {
+    fn run(model: Model, parameters: Parameters) -> Outcome {
         let Model { hot, scan, rtt, .. } = model;
         let (mut missing, mut worst, mut peak_percent) = (4.0 * hot, 1.0_f64, 0);
-        let mut policy = Never::new(goals, missing as u64);
+        let mut policy = Never::new(parameters, missing as u64);
         let mut now = Outlook { scan, rtt, round_over: true, ..Outlook::default() };
         for round in 1.. {
             let (link, yielded) = (model.link)(round);
@@ -226,7 +226,7 @@ mod tests {
     }
 
     fn run_with_defaults(model: Model) -> Outcome {
-        run(model, Goals::default())
+        run(model, Parameters::default())
     }
 
     #[test]
@@ -247,7 +247,8 @@ mod tests {
     #[test]
     fn the_limit_on_throttling_holds_and_the_move_still_ends() {
         for max_throttle_percent in [0, 50] {
-            let outcome = run(OVERRUN, Goals { max_throttle_percent, ..Goals::default() });
+            let outcome =
+                run(OVERRUN, Parameters { max_throttle_percent, ..Parameters::default() });
             assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
             assert_eq!(outcome.peak_percent, max_throttle_percent);
         }
@@ -268,7 +269,9 @@ mod tests {
         let outcome = run_with_defaults(huge);
         assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
         assert_eq!(outcome.peak_percent, 0);
-        assert!(run(huge, Goals { max_pause_ms: 300, ..Goals::default() }).keeps_to(300.0));
+        assert!(
+            run(huge, Parameters { max_downtime_ms: 300, ..Parameters::default() }).keeps_to(300.0)
+        );
     }
 
     #[test]

@@ -47,11 +47,11 @@ struct Outcome {
     ratio: f64,
 }
 
-fn goal(max_brownout_ms: u64) -> Goals {
-    Goals { max_brownout_ms, ..Goals::default() }
+fn goal(max_brownout_ms: u64) -> Parameters {
+    Parameters { max_brownout_ms, ..Parameters::default() }
 }
 
-fn run(model: Model, goals: Goals) -> Outcome {
+fn run(model: Model, parameters: Parameters) -> Outcome {
     let pages = |seconds: f64| (seconds * 1e5) as u64;
     let traffic = |sent: f64, share: f64| Traffic {
         pages: pages(sent),
@@ -59,7 +59,7 @@ fn run(model: Model, goals: Goals) -> Outcome {
     };
     let (all, resend_time) =
         (model.cold + model.hot, meter::cost(model.share * WHOLE) / meter::cost(WHOLE));
-    let mut policy = Policy::new(goals, pages(all));
+    let mut policy = Policy::new(parameters, pages(all));
     let (mut unsent, mut stale, mut resent, mut round_left) = (all, 0.0, 0.0, all);
     let mut round = 1;
     for step in 1..100_000 {
@@ -118,7 +118,7 @@ fn a_guest_that_can_converge_keeps_to_its_goal_and_a_looser_goal_shortens_the_dr
 
 #[test]
 fn a_guest_that_outruns_the_link_switches_within_the_first_round() {
-    let outcome = run(OVERRUN, Goals::default());
+    let outcome = run(OVERRUN, Parameters::default());
     assert_eq!(outcome.reason, Reason::Outrun);
     assert!(outcome.precopy < 6.8 && outcome.ratio < 1.05 && outcome.rest < 1.25, "{outcome:?}");
     assert!((outcome.forecast / outcome.rest - 1.0).abs() < 0.02, "{outcome:?}");
@@ -126,14 +126,14 @@ fn a_guest_that_outruns_the_link_switches_within_the_first_round() {
 
 #[test]
 fn small_writes_converge_though_pages_are_dirtied_faster_than_whole_ones_could_go() {
-    let outcome = run(DATABASE, Goals::default());
+    let outcome = run(DATABASE, Parameters::default());
     assert!(outcome.rest <= 0.05 && outcome.ratio < 1.2, "{outcome:?}");
-    assert_eq!(run(Model { share: 1.0, ..DATABASE }, Goals::default()).reason, Reason::Outrun);
+    assert_eq!(run(Model { share: 1.0, ..DATABASE }, Parameters::default()).reason, Reason::Outrun);
 }
 
 #[test]
 fn precopy_ends_when_the_forecast_stops_falling_whatever_the_sample_says() {
-    let outcome = run(Model { hot: 0.3, sampled: 0.1, ..OVERRUN }, Goals::default());
+    let outcome = run(Model { hot: 0.3, sampled: 0.1, ..OVERRUN }, Parameters::default());
     assert_eq!(outcome.reason, Reason::NoProgress);
     assert!(outcome.ratio < 1.4, "{outcome:?}");
 }
@@ -141,14 +141,14 @@ fn precopy_ends_when_the_forecast_stops_falling_whatever_the_sample_says() {
 #[test]
 fn a_guest_whose_first_round_shared_the_link_is_judged_by_its_paths_rate() {
     let shared = Model { link: |now| (if now < 8.0 { 0.3 } else { 1.0 }, false), ..HOT };
-    assert_eq!(run(shared, Goals::default()).reason, Reason::Outrun);
-    assert_eq!(run(Model { path: 1.0, ..shared }, Goals::default()).reason, Reason::GoalMet);
+    assert_eq!(run(shared, Parameters::default()).reason, Reason::Outrun);
+    assert_eq!(run(Model { path: 1.0, ..shared }, Parameters::default()).reason, Reason::GoalMet);
 }
 
 #[test]
 fn a_burst_of_writes_is_waited_out() {
     let writes = |now| if (6.0..7.0).contains(&now) { 3.0 } else { 0.2 };
-    let outcome = run(Model { writes, sampled: 0.6, ..OVERRUN }, Goals::default());
+    let outcome = run(Model { writes, sampled: 0.6, ..OVERRUN }, Parameters::default());
     assert!(outcome.rest <= 0.05, "{outcome:?}");
 }
 
@@ -157,14 +157,14 @@ fn neither_waiting_for_another_move_nor_an_outage_is_blamed_on_the_guest() {
     let yielding = |now| if (2.5..20.0).contains(&now) { (0.1, true) } else { (1.0, false) };
     let cut = |now| (if (2.5..20.0).contains(&now) { 0.0 } else { 1.0 }, false);
     for link in [yielding, cut] {
-        let outcome = run(Model { link, ..HOT }, Goals::default());
+        let outcome = run(Model { link, ..HOT }, Parameters::default());
         assert!(outcome.precopy > 20.0 && outcome.rest <= 0.05, "{outcome:?}");
     }
 }
 
 #[test]
 fn forced_postcopy_follows_one_round_at_most_and_leaves_no_cold_memory_to_it() {
-    let outcome = run(OVERRUN, Goals { postcopy: Postcopy::Force, ..Goals::default() });
+    let outcome = run(OVERRUN, Parameters { postcopy: Postcopy::Force, ..Parameters::default() });
     assert_eq!(outcome.reason, Reason::Forced);
     assert!((OVERRUN.cold..6.8).contains(&outcome.precopy), "{outcome:?}");
 }

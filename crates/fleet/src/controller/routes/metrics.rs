@@ -13,11 +13,11 @@ pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape
     show_hosts(&overview.hosts, scrape);
     scrape.count_by_kind("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
     scrape.gauges(
-        "decant_vm_trouble",
+        "decant_vm_unhealthy",
         "1 for each VM that is paused, held, failed or unknown.",
         ["vm", "host", "state"],
         overview
-            .troubled_vms
+            .unhealthy_vms
             .iter()
             .map(|it| ([it.vm.clone(), it.host.clone(), word(it.state)], 1.0)),
     );
@@ -41,9 +41,9 @@ fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
         ("condition", Condition::ALL),
         conditions,
     );
-    let troubled = hosts.iter().filter(|host| host.condition.is_trouble());
+    let troubled = hosts.iter().filter(|host| host.condition.is_unhealthy());
     scrape.gauges(
-        "decant_host_trouble",
+        "decant_host_unhealthy",
         "1 for each host that is blocked, failed or unreachable.",
         ["host", "condition"],
         troubled.map(|it| ([it.host.clone(), word(it.condition)], 1.0)),
@@ -51,8 +51,8 @@ fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
     let bytes = |mib: fn(&HostSummary) -> u64| {
         hosts.iter().map(|host| mib(host) as f64 * f64::from(1 << 20)).sum()
     };
-    scrape.gauge("decant_used_bytes", "RAM taken on all hosts.", bytes(|it| it.used_mib));
-    scrape.gauge("decant_capacity_bytes", "The limit on that.", bytes(|it| it.capacity_mib));
+    scrape.gauge("decant_memory_used_bytes", "RAM taken on all hosts.", bytes(|it| it.used_mib));
+    scrape.gauge("decant_memory_capacity_bytes", "The limit on that.", bytes(|it| it.capacity_mib));
 }
 
 fn show_rollout(rollout: &Rollout, scrape: &Scrape) {

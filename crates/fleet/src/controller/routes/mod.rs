@@ -12,7 +12,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::controller::{
-    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ReleaseVm, StartDrain, StartVm,
+    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
 };
 use decant_api::events::EventKind;
 use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
@@ -34,7 +34,7 @@ use crate::state::{self, Fleet};
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a watch waits for the second host's figures. A source that is cut off from its
 /// destination may not learn of the end for much longer.
-const FIGURES_TIMEOUT: Duration = Duration::from_secs(3);
+const STATS_TIMEOUT: Duration = Duration::from_secs(3);
 
 type CurrentLeader = watch::Receiver<Option<Arc<Leader>>>;
 
@@ -52,12 +52,12 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::DRAIN, drain)
         .on(route::VMS, vms)
         .on(route::START_VM, start_vm)
-        .on(route::STOP_VM, stop_vm)
-        .on(route::STOP_VM_IF_FAILED, stop_failed_vm)
+        .on(route::DESTROY_VM, destroy_vm)
+        .on(route::DESTROY_VM_IF_FAILED, destroy_failed_vm)
         .on(route::CONSOLE, console)
         .on(route::MIGRATE_VM, migrate_vm)
         .on(route::PLAN_MOVE, plan_move)
-        .on(route::RELEASE_VM, release_vm)
+        .on(route::RESOLVE_VM, resolve_vm)
         .on(route::MIGRATIONS, migrations)
         .on(route::MIGRATION, migration)
         .on(route::WATCH_MIGRATION, watch_migration)
@@ -190,24 +190,27 @@ async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Rep
     Ok(Json(vm))
 }
 
-async fn stop_vm(Leading(leader): Leading, Path(name): Path<String>) -> Result<(), ErrorResponse> {
-    let holders = leader.update(|fleet| fleet.stop_vm(&name))?;
+async fn destroy_vm(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Result<(), ErrorResponse> {
+    let holders = leader.update(|fleet| fleet.destroy_vm(&name))?;
     for host in holders {
         // Killing one copy of a moving VM may end the other, so the outcome is judged by what is
         // left.
-        let _ = leader.command(&host, async |agent| agent.stop_vm(&name).await).await;
+        let _ = leader.command(&host, async |agent| agent.destroy_vm(&name).await).await;
     }
     leader.update(|fleet| fleet.confirm_stopped(&name))?;
     leader.saved().await
 }
 
-async fn stop_failed_vm(
+async fn destroy_failed_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<(), ErrorResponse> {
-    for (host, discard) in leader.update(|fleet| fleet.stop_failed_vm(&name))? {
+    for (host, discard) in leader.update(|fleet| fleet.destroy_failed_vm(&name))? {
         // The outcome is judged by what is left, as above.
-        let _ = leader.command(&host, async |agent| agent.release_vm(&name, &discard).await).await;
+        let _ = leader.command(&host, async |agent| agent.resolve_vm(&name, &discard).await).await;
     }
     leader.update(|fleet| fleet.confirm_stopped(&name))?;
     leader.saved().await
@@ -255,13 +258,13 @@ async fn wait_until_settled(leader: &Leader, vm: &str) {
     let _ = tokio::time::timeout(SETTLE_TIMEOUT, settled).await;
 }
 
-async fn release_vm(
+async fn resolve_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
-    Json(request): Json<ReleaseVm>,
+    Json(request): Json<ResolveVm>,
 ) -> Result<(), ErrorResponse> {
-    let (host, release) = leader.read(|fleet| fleet.release_vm(&name, request))?;
-    Ok(leader.command(&host, async |agent| agent.release_vm(&name, &release).await).await?)
+    let (host, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
+    Ok(leader.command(&host, async |agent| agent.resolve_vm(&name, &release).await).await?)
 }
 
 async fn migrations(Leading(leader): Leading) -> Reply<Vec<Migration>> {
@@ -285,9 +288,9 @@ async fn watch_migration(
         };
         let mut next = leader.until(Duration::ZERO, changed).await.ok()??;
         if next.phase.is_over() {
-            let figures =
-                leader.until(Duration::ZERO, |fleet| (!fleet.awaits_figures(id)).then_some(()));
-            let _ = tokio::time::timeout(FIGURES_TIMEOUT, figures).await;
+            let stats =
+                leader.until(Duration::ZERO, |fleet| (!fleet.awaits_stats(id)).then_some(()));
+            let _ = tokio::time::timeout(STATS_TIMEOUT, stats).await;
             next = leader.read(|fleet| fleet.migration(id)).unwrap_or(next);
             next = leader.once_durable(next).await.ok()?;
         }

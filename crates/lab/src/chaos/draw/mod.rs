@@ -2,7 +2,7 @@
 
 mod network;
 
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -71,7 +71,7 @@ fn fleet_of(
         warmup_s: 0.05,
         settle_s: 0.1,
         deadline_s: 90.0,
-        grace_ms: (GRACE * 1e3) as u64,
+        postcopy_timeout_ms: (GRACE * 1e3) as u64,
         hosts,
         vms,
         faults,
@@ -130,7 +130,7 @@ impl Dice {
             contents: Default::default(),
             groups: (0..self.pick([0, 1, 1, 2, 2, 3])).map(|_| self.group(rates)).collect(),
         };
-        let max_brownout_ms = Goals::default().max_brownout_ms;
+        let max_brownout_ms = Parameters::default().max_brownout_ms;
         Vm {
             name: format!("vm{index}"),
             host: host.into(),

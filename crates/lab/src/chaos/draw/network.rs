@@ -4,7 +4,7 @@
 //! These faults are drawn apart from the others. A further one could take the last connection that
 //! they spare, and the checker would not know that for a silence.
 
-use decant_api::{Goals, Postcopy};
+use decant_api::{Parameters, Postcopy};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -35,7 +35,7 @@ pub fn network_fleet(seed: u64, run: u64) -> Fleet {
         host: "a".into(),
         guest: Guest { seed: dice.0.random(), groups, ..Guest::idle(131) },
         postcopy: Postcopy::Force,
-        max_brownout_ms: Goals::default().max_brownout_ms,
+        max_brownout_ms: Parameters::default().max_brownout_ms,
         expect: None,
     };
     let streams = dice.pick([1, 2, 4, 16]);

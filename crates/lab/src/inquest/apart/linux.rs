@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use decant_api::{Goals, VmSpec};
+use decant_api::{Parameters, VmSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -28,14 +28,21 @@ pub struct Boot {
     forked: bool,
 }
 
-pub fn spec(images: &Path, goals: Goals) -> VmSpec {
+pub fn spec(images: &Path, parameters: Parameters) -> VmSpec {
     let settings = json!({
         "accel": "tcg",
         "kernel": images.join("linux.kernel"),
         "initrd": images.join("linux.initrd"),
         "cmdline": "console=ttyS0 quiet work=memory checked_mib=96",
     });
-    VmSpec { name: VM.into(), memory_mib: 256, vmm: "qemu".into(), group: None, settings, goals }
+    VmSpec {
+        name: VM.into(),
+        memory_mib: 256,
+        vmm: "qemu".into(),
+        anti_affinity_group: None,
+        settings,
+        parameters,
+    }
 }
 
 /// Adds what its console shows now.

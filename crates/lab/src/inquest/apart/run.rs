@@ -18,7 +18,7 @@ use crate::draw::generator;
 use crate::inquest::guest::{Habits, PULSE};
 use crate::inquest::operators::{HELD_PATIENCE, Operators};
 use crate::inquest::script::{Script, THREADS};
-use crate::inquest::{goals, rest, spec};
+use crate::inquest::{parameters, rest, spec};
 use crate::run::progress;
 
 const BEAT: Seconds = 0.02;
@@ -136,7 +136,7 @@ impl Plan {
             let dawdle = if self.restless.is_some() { 0.2 } else { 0.0 };
             let habits = Habits { fills: true, steps, beat: BEAT, note_every: NOTE_EVERY, dawdle };
             let name = format!("{}-{index}", self.hosts[host].0);
-            spec(name, memory_mib, habits, goals(self.grace_s.into()))
+            spec(name, memory_mib, habits, parameters(self.grace_s.into()))
         };
         let is_wanted = |index| self.vms.is_none_or(|most| index * self.hosts.len() + host < most);
         self.vms_mib.iter().enumerate().filter(|(index, _)| is_wanted(*index)).map(vm).collect()
@@ -144,7 +144,7 @@ impl Plan {
 
     fn try_out(&self, vms: &[VmSpec], operators: &Operators, recorder: &Recorder) -> Dossier {
         let (mut rollouts, mut consoles, mut problems) = (Vec::new(), Vec::new(), Vec::new());
-        let linux = self.images.as_ref().map(|it| linux::spec(it, goals(self.grace_s.into())));
+        let linux = self.images.as_ref().map(|it| linux::spec(it, parameters(self.grace_s.into())));
         // A guest that has yet to fill its memory would be too easy to move.
         rest(self.time_for(|script| script.pages / THREADS as u64));
         thread::scope(|scope| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use decant_api::{Fate, MigrationId, Phase, VmState};
+use decant_api::{MigrationId, Phase, VmOutcome, VmState};
 
 use super::{Evidence, Life, overlap};
 use crate::clock::Seconds;
@@ -25,7 +25,7 @@ impl Evidence<'_> {
                 let at = when.end;
                 retractions.push(format!("at {at:.3} a final outcome changed: {told:?}, {fact:?}"));
             }
-            if phase.is_over() && *fate != Some(Fate::InDoubt) {
+            if phase.is_over() && *fate != Some(VmOutcome::InDoubt) {
                 finals.insert(id, (when.start, fact));
             }
         }
@@ -53,10 +53,10 @@ impl Evidence<'_> {
                     None => !self.was_erased(destination, when),
                 }
             }
-            Fact::Attempt { id, fate: Some(Fate::Stayed), .. } | Fact::Cancelled(id) => {
+            Fact::Attempt { id, fate: Some(VmOutcome::Stayed), .. } | Fact::Cancelled(id) => {
                 earliest_start(id).is_some()
             }
-            Fact::Attempt { id, vm, fate: Some(Fate::Lost), .. } => {
+            Fact::Attempt { id, vm, fate: Some(VmOutcome::Lost), .. } => {
                 heir(id).is_some_and(|heir| outlives(vm, heir.born))
             }
             Fact::Listed { vm, state: VmState::Failed, .. } | Fact::Stopped(vm) => {

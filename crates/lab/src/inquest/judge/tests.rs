@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use decant_api::{Fate, Goals, MigrationId, Phase, Vm, VmState};
+use decant_api::{MigrationId, Parameters, Phase, Vm, VmOutcome, VmState};
 
 use super::Evidence;
 use crate::clock::Seconds;
@@ -33,7 +33,7 @@ fn resumed(at: Seconds, turn: u64) -> (Seconds, Deed) {
     (at, Deed::Resumed { script: SCRIPT, turn })
 }
 
-fn attempt(phase: Phase, fate: Option<Fate>) -> Fact {
+fn attempt(phase: Phase, fate: Option<VmOutcome>) -> Fact {
     let hosts = ["a".into(), "b".into()];
     Fact::Attempt { id: ID, vm: "vm".into(), hosts, phase, fate, cause: None }
 }
@@ -46,7 +46,7 @@ impl Case {
         };
         let on_a = [resumed(0.0, 1)].into_iter().chain(work(1..10)).chain([(10.0, Deed::Paused)]);
         let on_b = [(10.5, Deed::Loaded(ID)), resumed(11.0, 2)].into_iter().chain(work(12..61));
-        let spec = spec("vm".into(), 1, HABITS, Goals::default());
+        let spec = spec("vm".into(), 1, HABITS, Parameters::default());
         Self {
             diaries: vec![
                 diary("a", 0.0, on_a.collect(), 13.0),
@@ -163,8 +163,8 @@ fn every_kind_of_false_status_shows() {
     let failed = Fact::Listed { vm: "vm".into(), host: "a".into(), state: VmState::Failed };
     for (when, fact) in [
         (10.6..10.8, attempt(Phase::Completed, None)),
-        (20.0..20.1, attempt(Phase::Failed, Some(Fate::Stayed))),
-        (20.0..20.1, attempt(Phase::Failed, Some(Fate::Lost))),
+        (20.0..20.1, attempt(Phase::Failed, Some(VmOutcome::Stayed))),
+        (20.0..20.1, attempt(Phase::Failed, Some(VmOutcome::Lost))),
         (9.0..9.1, Fact::Cancelled(ID)),
         (20.0..20.1, Fact::Stopped("vm".into())),
         (20.0..20.1, failed),
@@ -186,10 +186,13 @@ fn a_final_outcome_or_its_cause_may_change_only_with_the_store() {
         cause: Some(cause.into()),
     };
     let after = |first, second| Case::new().with(20.0..20.1, first).with(30.0..30.1, second);
-    after(told(Fate::InDoubt, "cut"), told(Fate::Stayed, "reboot")).is_sound();
-    for second in [told(Fate::Lost, "cut"), told(Fate::InDoubt, "cut"), told(Fate::Stayed, "other")]
-    {
-        let case = || after(told(Fate::Stayed, "cut"), second.clone());
+    after(told(VmOutcome::InDoubt, "cut"), told(VmOutcome::Stayed, "reboot")).is_sound();
+    for second in [
+        told(VmOutcome::Lost, "cut"),
+        told(VmOutcome::InDoubt, "cut"),
+        told(VmOutcome::Stayed, "other"),
+    ] {
+        let case = || after(told(VmOutcome::Stayed, "cut"), second.clone());
         case().shows("a final outcome changed");
         case().with(15.0..16.0, Fact::StoreLost).shows("a final outcome changed");
         case().with(25.0..26.0, Fact::StoreLost).is_sound();

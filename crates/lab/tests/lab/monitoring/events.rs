@@ -83,7 +83,8 @@ fn logs_name_the_migration_and_hold_the_audit_trail_but_no_secret() {
     sandboxed(|| {
         let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
         log_json(testbed);
-        let id = migrate(testbed, &MigrateVm { destination: Some("b".into()), goals: None }).id;
+        let id =
+            migrate(testbed, &MigrateVm { destination: Some("b".into()), parameters: None }).id;
         let expect = |daemon: &str, wanted: Value| {
             let path = testbed.options.logs.join(format!("{daemon}.log"));
             eventually(&format!("{wanted} from {daemon}"), || {

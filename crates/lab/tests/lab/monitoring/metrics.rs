@@ -80,13 +80,15 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
         await_true(r#"decant_migrations_ended_total{outcome="completed"} == 1"#);
         await_true(r#"count(decant_agent_migrations_ended_total{outcome="completed"} == 1) == 2"#);
         eventually("the source's last figures", || {
-            let report = Curl::agent(testbed, "a", &operator()).json("GET /v1/report");
+            let report = Curl::agent(testbed, "a", &operator()).json("GET /v2/report");
             report["migrations"][0]["phase"] == "completed" && report["vms"][0].is_null()
         });
-        let figures = testbed.insist(async |api| api.migration(id).await).unwrap().figures;
+        let figures = testbed.insist(async |api| api.migration(id).await).unwrap().stats;
         await_true(&format!("sum(decant_agent_sent_bytes_total) == {}", figures.sent_bytes));
-        let pause_us = figures.pause_us.unwrap();
-        await_true(&format!("round(1e6 * sum(decant_agent_pause_seconds_sum)) == {pause_us}"));
+        let downtime_us = figures.downtime_us.unwrap();
+        await_true(&format!(
+            "round(1e6 * sum(decant_agent_downtime_seconds_sum)) == {downtime_us}"
+        ));
         await_true("sum(decant_agent_brownout_seconds_count) == 1");
 
         let policy = Policy { window_ms: Some(1), ..Policy::default() };
@@ -100,11 +102,11 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
         for host in &testbed.hosts {
             host.agent.kill().unwrap();
         }
-        await_true(r#"ALERTS{alertname="DecantHostInTrouble", host="b"}"#);
+        await_true(r#"ALERTS{alertname="DecantHostUnhealthy", host="b"}"#);
         await_true(r#"ALERTS{alertname="DecantRolloutOverran", alertstate="firing"}"#);
         await_true(r#"ALERTS{alertname="DecantRolloutStopped", state="paused"}"#);
         // Host `a` is silent too, but it is being patched.
-        await_true("count(decant_host_trouble) == 1");
+        await_true("count(decant_host_unhealthy) == 1");
 
         names.extend(lint(&controller));
         assert_eq!(names, names_in("monitoring.md"));
@@ -130,11 +132,11 @@ fn a_monitor_gets_metrics_alone_and_a_host_not_even_those() {
                 (Curl::controller(testbed, &who), Curl::agent(testbed, "a", &who));
             for server in [&controller, &agent] {
                 assert_eq!(server.ask("GET /metrics", &[]).status, metrics);
-                for request in ["GET /v1/vms/vm/console/0", "DELETE /v1/vms/vm"] {
+                for request in ["GET /v2/vms/vm/console/0", "DELETE /v2/vms/vm"] {
                     assert_eq!(server.ask(request, &[]).status, 403, "{who}: {request}");
                 }
             }
-            for request in ["GET /", "GET /main.js", "GET /v1/overview", "GET /v1/events/watch"] {
+            for request in ["GET /", "GET /main.js", "GET /v2/overview", "GET /v2/events/watch"] {
                 assert_eq!(controller.ask(request, &[]).status, 403, "{who}: {request}");
             }
         }

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use decant_api::controller::MigrateVm;
-use decant_api::{Goals, MigrationId, Phase};
+use decant_api::{MigrationId, Parameters, Phase};
 use decant_lab::testbed::{Testbed, Trust};
 use decant_trust::Principal;
 use serde_json::Value;
@@ -97,12 +97,12 @@ fn run(command: &mut Command) -> String {
 }
 
 /// With these, a move stays in precopy for minutes, unless it is told otherwise.
-fn crawling() -> Goals {
-    Goals { bandwidth: Some(125_000), ..Goals::default() }
+fn crawling() -> Parameters {
+    Parameters { bandwidth: Some(125_000), ..Parameters::default() }
 }
 
-fn start_moving(testbed: &Testbed, goals: Goals) -> MigrationId {
-    let order = MigrateVm { destination: None, goals: Some(goals) };
+fn start_moving(testbed: &Testbed, parameters: Parameters) -> MigrationId {
+    let order = MigrateVm { destination: None, parameters: Some(parameters) };
     let id = testbed.insist(async |api| api.migrate_vm("vm", &order).await).unwrap().id;
     await_phase(testbed, id, Phase::Active);
     id

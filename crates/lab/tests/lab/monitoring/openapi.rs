@@ -30,10 +30,10 @@ impl Checker {
         let file = format!("{DOCS}/openapi/{name}.json");
         let document = serde_json::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
         let mut this = Self { server, file, document, tried: BTreeSet::new() };
-        assert_eq!(this.call("GET /v1/openapi.json", NONE), this.document);
+        assert_eq!(this.call("GET /openapi.json", NONE), this.document);
         this.call("GET /metrics", NONE);
-        this.call("GET /v1/revocations", NONE);
-        this.exchange("PUT /v1/revocations", json!({ "pem": "nonsense" }), 400);
+        this.call("GET /v2/revocations", NONE);
+        this.exchange("PUT /v2/revocations", json!({ "pem": "nonsense" }), 400);
         this
     }
 
@@ -104,7 +104,7 @@ impl Checker {
             }
         }
         let strings = routes.iter().flat_map(|source| source.split('"'));
-        for route in strings.filter(|string| string.starts_with("/v1/")) {
+        for route in strings.filter(|string| string.starts_with("/v2/")) {
             assert!(self.paths().any(|path| path == route), "{route} is not documented");
         }
     }
@@ -125,48 +125,48 @@ fn the_controller_is_as_its_document_says() {
     sandboxed(|| {
         let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
         let mut api = Checker::new("controller", Curl::controller(testbed, &operator()));
-        api.call("PUT /v1/hosts/c", json!({ "address": "127.0.0.1:1", "rack": "r" }));
+        api.call("PUT /v2/hosts/c", json!({ "address": "127.0.0.1:1", "rack": "r" }));
         for verb in ["cordon", "drain", "uncordon"] {
-            api.call(&format!("POST /v1/hosts/c/{verb}"), NONE);
+            api.call(&format!("POST /v2/hosts/c/{verb}"), NONE);
         }
-        api.call("GET /v1/overview", NONE);
-        api.call("DELETE /v1/hosts/c", NONE);
-        api.exchange("GET /v1/hosts/c", NONE, 404);
-        api.exchange("GET /v1/vms/vm/console/0", NONE, 400);
-        api.exchange("POST /v1/vms/vm/release", json!({ "resume": true }), 409);
-        api.exchange("POST /v1/vms/vm/stop-if-failed", NONE, 409);
+        api.call("GET /v2/overview", NONE);
+        api.call("DELETE /v2/hosts/c", NONE);
+        api.exchange("GET /v2/hosts/c", NONE, 404);
+        api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
+        api.exchange("POST /v2/vms/vm/resolve", json!({ "resume": true }), 409);
+        api.exchange("POST /v2/vms/vm/destroy-if-failed", NONE, 409);
 
         let mut id = String::new();
         for (verb, end) in [("cancel", Phase::Cancelled), ("postcopy", Phase::Completed)] {
             let runs = |vms: Value| vms[0]["state"] == "running";
-            eventually("the VM to run", || runs(api.call("GET /v1/vms", NONE)));
-            eventually("room", || api.call("GET /v1/hosts/b", NONE)["vms"] == 0);
-            let order = json!({ "destination": "b", "goals": crawling() });
-            api.call("POST /v1/vms/vm/migrate/dry-run", order.clone());
-            id = api.call("POST /v1/vms/vm/migrate", order)["id"].as_str().unwrap().into();
-            api.call(&format!("POST /v1/migrations/{id}/{verb}"), NONE);
+            eventually("the VM to run", || runs(api.call("GET /v2/vms", NONE)));
+            eventually("room", || api.call("GET /v2/hosts/b", NONE)["vms"] == 0);
+            let order = json!({ "destination": "b", "parameters": crawling() });
+            api.call("POST /v2/vms/vm/migrate/dry-run", order.clone());
+            id = api.call("POST /v2/vms/vm/migrate", order)["id"].as_str().unwrap().into();
+            api.call(&format!("POST /v2/migrations/{id}/{verb}"), NONE);
             await_phase(testbed, id.clone().try_into().unwrap(), end);
         }
         for path in ["", "/watch", "/samples"] {
-            api.call(&format!("GET /v1/migrations/{id}{path}"), NONE);
+            api.call(&format!("GET /v2/migrations/{id}{path}"), NONE);
         }
 
         let rollout = json!({ "hosts": ["a"], "policy": { "window_ms": 1000 } });
         let dry_run = json!({ "rollout": {}, "link_rate": 1_000_000_000, "patch_ms": 1000 });
-        api.call("POST /v1/rollout/dry-run", dry_run);
-        api.call("POST /v1/rollout", rollout);
+        api.call("POST /v2/rollout/dry-run", dry_run);
+        api.call("POST /v2/rollout", rollout);
         let stage = |rollout: Value| rollout["hosts"][0]["stage"].clone();
-        eventually("the handover", || stage(api.call("GET /v1/rollout", NONE)) == "patching");
+        eventually("the handover", || stage(api.call("GET /v2/rollout", NONE)) == "patching");
         for verb in ["done/a", "pause", "resume", "abort"] {
-            api.call(&format!("POST /v1/rollout/{verb}"), NONE);
+            api.call(&format!("POST /v2/rollout/{verb}"), NONE);
         }
         let hosts = ["hosts", "hosts/b/watch", "hosts/b/drain", "hosts/b/migrations"];
         let others = ["migrations", "rollout/watch", "overview", "events", "events/watch"];
         for path in hosts.into_iter().chain(others) {
-            api.call(&format!("GET /v1/{path}"), NONE);
+            api.call(&format!("GET /v2/{path}"), NONE);
         }
-        api.call("DELETE /v1/vms/vm", NONE);
-        api.call("POST /v1/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
+        api.call("DELETE /v2/vms/vm", NONE);
+        api.call("POST /v2/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
         api.finish(&[
             include_str!("../../../../fleet/src/controller/routes/mod.rs"),
             include_str!("../../../../fleet/src/controller/routes/status.rs"),
@@ -182,28 +182,28 @@ fn an_agent_is_as_its_document_says() {
         testbed.control.kill_controllers().unwrap();
         let agent = |host| Curl::agent(testbed, host, &Principal::controller());
         let mut api = Checker::new("agent", agent("a"));
-        let vm = api.call("GET /v1/watch", NONE)["vms"][0].clone();
-        api.exchange("GET /v1/vms/vm/console/0", NONE, 400);
-        api.exchange("POST /v1/vms/vm/release", json!({ "epoch": 1, "resume": true }), 409);
+        let vm = api.call("GET /v2/watch", NONE)["vms"][0].clone();
+        api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
+        api.exchange("POST /v2/vms/vm/resolve", json!({ "epoch": 1, "resume": true }), 409);
 
         let attempt = |id, spec: &Value, (source, destination)| {
             let (ticket, epoch) = ("0".repeat(32), vm["epoch"].as_u64().unwrap() + 1);
-            json!({ "id": id, "ticket": ticket, "vm": spec, "epoch": epoch, "goals": crawling(),
+            json!({ "id": id, "ticket": ticket, "vm": spec, "epoch": epoch, "parameters": crawling(),
                     "source": source, "destination": destination })
         };
         let mut other = vm["spec"].clone();
         other["name"] = "other".into();
-        api.call("POST /v1/incoming", attempt("1", &other, ("b", "a")));
-        api.call("POST /v1/migrations/1/cancel", NONE);
+        api.call("POST /v2/incoming", attempt("1", &other, ("b", "a")));
+        api.call("POST /v2/migrations/1/cancel", NONE);
         // Nobody listens there, so it is still trying to connect.
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
-        api.call("POST /v1/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
-        api.call("POST /v1/migrations/2/postcopy", NONE);
-        api.call("DELETE /v1/vms/vm", NONE);
+        api.call("POST /v2/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
+        api.call("POST /v2/migrations/2/postcopy", NONE);
+        api.call("DELETE /v2/vms/vm", NONE);
         other["name"] = "third".into();
-        api.call("POST /v1/vms", other);
-        for path in ["report", "deltas", "stamp"] {
-            api.call(&format!("GET /v1/{path}"), NONE);
+        api.call("POST /v2/vms", other);
+        for path in ["report", "deltas", "watermark"] {
+            api.call(&format!("GET /v2/{path}"), NONE);
         }
         api.finish(&[include_str!("../../../../agent/src/routes.rs")]);
     });

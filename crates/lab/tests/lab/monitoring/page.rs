@@ -6,7 +6,7 @@ use decant_api::agent::Report;
 use decant_api::controller::AddHost;
 use decant_api::overview::{Condition, Overview};
 use decant_api::rollout::{Policy, StartRollout};
-use decant_api::{Goals, Vm, VmSpec, VmState};
+use decant_api::{Parameters, Vm, VmSpec, VmState};
 use decant_fleet::simulator::{FleetSimulator, Work};
 use decant_fleet::state::{HostIntent, Intent, Order};
 use decant_lab::testbed::Testbed;
@@ -54,8 +54,8 @@ fn follow_a_move(testbed: &Testbed, browser: &Browser) {
     browser.await_text("#migration", "The VM stayed on its source.");
     assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
 
-    let id = start_moving(testbed, Goals::default());
-    browser.await_text("#migration svg", "pause, ");
+    let id = start_moving(testbed, Parameters::default());
+    browser.await_text("#migration svg", "downtime, ");
     browser.await_text("#migration .completed", "completed");
     browser.await_text("#migration svg", "precopy");
     browser.await_text("#migration", "goal 100 ms");
@@ -86,7 +86,7 @@ fn show_400_hosts(browser: &Browser) {
     let night = simulated_night();
     let count = |condition| night.hosts.iter().filter(|it| it.condition == condition).count();
     let stand_in = "(real, night) => (path, options) =>
-        path == 'v1/overview' ? Promise.resolve(Response.json(night)) : real(path, options)";
+        path == 'v2/overview' ? Promise.resolve(Response.json(night)) : real(path, options)";
     browser.evaluate(&format!("void (fetch = ({stand_in})(fetch.bind(window), {}))", json!(night)));
     browser.await_text("#rollout", &format!("{} of 400 patched", count(Condition::Patched)));
     browser.await_text("#rollout", "1 h 40 min of 5 h");
@@ -118,7 +118,7 @@ fn simulated_night() -> Overview {
     let work = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut night = FleetSimulator::new(intent, names().map(report).collect(), 3_125_000_000, work);
     let policy =
-        Policy { max_out: Some(36), window_ms: Some(300 * MINUTE_MS), ..Policy::default() };
+        Policy { max_unavailable: Some(36), window_ms: Some(300 * MINUTE_MS), ..Policy::default() };
     night.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
     let mut rebooting = VecDeque::new();
     while night.now_ms() < 100 * MINUTE_MS {
@@ -142,10 +142,10 @@ fn simulated_night() -> Overview {
 
 /// The browser shows its certificate whichever site is asking.
 fn refuse_another_sites_command(testbed: &Testbed, browser: &Browser) {
-    let path = "/v1/hosts/a/uncordon";
+    let path = "/v2/hosts/a/uncordon";
     let url = format!("https://controller.decant:{}{path}", Testbed::CONTROLLER.port());
     browser.visit(&format!("data:text/html,<form method=post action={url}></form>"));
     browser.evaluate("document.forms[0].submit()");
     browser.await_text("body", "a web page may not give commands");
-    assert_eq!(Curl::controller(testbed, &operator()).json("GET /v1/hosts/a")["cordoned"], true);
+    assert_eq!(Curl::controller(testbed, &operator()).json("GET /v2/hosts/a")["cordoned"], true);
 }

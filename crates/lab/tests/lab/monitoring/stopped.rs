@@ -41,7 +41,7 @@ fn a_guest_stopped_by_full_storage_is_listed_as_paused_and_runs_again_by_itself(
         };
         let reason = await_state(VmState::Paused)?.reason.unwrap();
         assert!(reason.contains("io-error: the storage of disk 0 is full"), "{reason}");
-        let trouble = r#"decant_vm_trouble{host="a",state="paused",vm="qemu"} 1"#;
+        let trouble = r#"decant_vm_unhealthy{host="a",state="paused",vm="qemu"} 1"#;
         let operator = Principal::Operator("ann".into());
         let controller = Curl::controller(testbed, &operator);
         let metrics = controller.ask("GET /metrics", &[]).body;
@@ -54,13 +54,13 @@ fn a_guest_stopped_by_full_storage_is_listed_as_paused_and_runs_again_by_itself(
         assert!(first.contains(r#""state":"running""#) && first.contains(&reason), "{first}");
 
         testbed.insist(async |api| api.drain("a").await)?;
-        let obstacles = poll("the drain to be blocked", || {
+        let blockers = poll("the drain to be blocked", || {
             Ok(match testbed.insist(async |api| api.host("a").await)?.drain {
-                Some(Drain::Blocked { obstacles }) => Some(obstacles),
+                Some(Drain::Blocked { blockers }) => Some(blockers),
                 _ => None,
             })
         })?;
-        assert!(obstacles[0].reason.contains("has stopped the guest"), "{obstacles:?}");
+        assert!(blockers[0].reason.contains("has stopped the guest"), "{blockers:?}");
 
         // It is the next agent that finds the guest stopped, and resumes it.
         let blow = testbed.host("a").kill_agent()?;

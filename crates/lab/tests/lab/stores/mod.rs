@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use decant_api::agent::Fence;
+use decant_api::agent::FencingToken;
 use decant_api::controller::{Drain, MigrateVm};
 use decant_api::rollout::{Stage, StartRollout, State};
 use decant_api::{MigrationId, Phase, VmState};
@@ -108,7 +108,7 @@ fn stage(testbed: &Testbed, host: &str) -> Stage {
 
 /// Returns once the VM is being copied to `b`.
 fn start_slow_move(testbed: &Testbed) -> MigrationId {
-    let order = MigrateVm { destination: None, goals: None };
+    let order = MigrateVm { destination: None, parameters: None };
     let id = call(testbed, async |api| api.migrate_vm("vm", &order).await).id;
     let phase = || call(testbed, async |api| api.migration(id).await).phase;
     eventually("precopy", || phase() == Phase::Active);
@@ -148,7 +148,7 @@ fn a_vm_that_died_with_its_host_is_listed_by_every_leader_until_it_is_stopped(st
     };
     power_cut(&testbed, || reboot(&testbed, "a"));
     eventually("the VM to be missed", || states() == [VmState::Failed]);
-    call(&testbed, async |api| api.stop_vm("vm").await);
+    call(&testbed, async |api| api.destroy_vm("vm").await);
     power_cut(&testbed, || ());
     assert_eq!(states(), []);
 }
@@ -158,7 +158,7 @@ fn a_vm_is_unknown_while_it_is_out_of_sight_and_cleared_away_only_once_failed(st
     let states = || -> Vec<_> {
         call(&testbed, async |api| api.vms().await).iter().map(|vm| vm.state).collect()
     };
-    let stop = || testbed.runtime.block_on(testbed.api.stop_vm_if_failed("vm"));
+    let stop = || testbed.runtime.block_on(testbed.api.destroy_vm_if_failed("vm"));
     start_slow_move(&testbed);
     power_cut(&testbed, || {
         eventually("the move to end", || testbed.log.read().reports["a"].vms.is_empty());
@@ -206,8 +206,13 @@ fn agents_refuse_an_earlier_leader(store: Store) {
     let identity = testbed.trust.identity(&Principal::controller()).unwrap();
     let agent = AgentClient::new("a", testbed.host("a").address, identity.as_ref());
     let report = testbed.runtime.block_on(agent.report()).unwrap();
-    let fence = Fence { term: report.stamp.term, saves: 0, boot: report.boot, until_us: u64::MAX };
-    let stop = |vm| testbed.runtime.block_on(agent.fenced(&fence).stop_vm(vm));
+    let fence = FencingToken {
+        term: report.watermark.term,
+        store_revision: 0,
+        boot_id: report.boot_id,
+        until_us: u64::MAX,
+    };
+    let stop = |vm| testbed.runtime.block_on(agent.fenced(&fence).destroy_vm(vm));
     stop("another").unwrap();
 
     kill_leader(&testbed);

@@ -1,6 +1,6 @@
 //! Says why VMs cannot move, and what to do about it.
 
-use decant_api::controller::Obstacle;
+use decant_api::controller::Blocker;
 
 use super::rooms::{Rooms, Standard, Traveller};
 use super::snapshot::{Motion, Setback, Vm};
@@ -10,28 +10,28 @@ const EXAMPLES: usize = 3;
 
 impl<'a> Rooms<'a> {
     /// What keeps a host from being emptied, given which of its VMs are `stuck`.
-    pub(super) fn obstacles(&self, index: usize, stuck: impl Fn(&Vm) -> bool) -> Vec<Obstacle> {
+    pub(super) fn blockers(&self, index: usize, stuck: impl Fn(&Vm) -> bool) -> Vec<Blocker> {
         let host = &self.snapshot.hosts[index];
         let silent = format!("host `{}` does not answer; bring its agent back", host.name);
         if !host.reachable && host.vms.is_empty() {
-            return vec![Obstacle { vm: None, reason: silent }];
+            return vec![Blocker { vm: None, reason: silent }];
         }
         let reason = |vm: &'a Vm| match vm.motion {
             _ if !host.reachable => silent.clone(),
             Motion::Held => format!(
                 "it is held paused, as it may have run elsewhere; bring its last destination back, \
-                 or settle it with `decant vm release {}`",
+                 or settle it with `decant vm resolve {}`",
                 vm.spec.name
             ),
             Motion::Paused => format!(
                 "its VMM has stopped the guest, and `decant vm list` says why; remove the cause, \
-                 or `decant vm stop {}`",
+                 or `decant vm destroy {}`",
                 vm.spec.name
             ),
             _ => self.why_homeless(Traveller { vm, source: Some(index) }),
         };
-        let obstacle = |vm: &'a Vm| Obstacle { vm: Some(vm.spec.name.clone()), reason: reason(vm) };
-        host.vms.iter().filter(|vm| stuck(vm)).map(obstacle).collect()
+        let blocker = |vm: &'a Vm| Blocker { vm: Some(vm.spec.name.clone()), reason: reason(vm) };
+        host.vms.iter().filter(|vm| stuck(vm)).map(blocker).collect()
     }
 
     /// The failure for which a VM may go nowhere just now.

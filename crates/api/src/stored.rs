@@ -1,0 +1,407 @@
+//! The on-disk format of the values that daemons store, declared apart from the HTTP API's.
+//!
+//! A record's field takes this format with `#[serde(with = "decant_api::stored")]`. Each definition
+//! is a serde [remote derive](https://serde.rs/remote-derive.html), so no serde attribute of the API
+//! reaches the disk, and a field that the API gains or renames does not compile until it is given
+//! its place here.
+//!
+//! **Never change a key or a word.** Older releases read these records too: after a rollback, and
+//! when an old controller takes the lead. Give a new field `#[serde(default)]`. Older releases refuse
+//! unknown keys in `VmSpec`, `Parameters` and `Policy`, so there also skip the default when writing.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::agent::Attempt;
+use crate::migration::{is_default_brownout, is_default_throttle};
+use crate::rollout::{Policy, State};
+use crate::{
+    BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationId, Milestone,
+    Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome, VmSpec, VmState,
+};
+
+/// A value that has an on-disk format.
+pub trait Storable: Sized {
+    /// Writes the on-disk format.
+    fn store<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error>;
+    /// Reads the on-disk format.
+    fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error>;
+}
+
+/// For `#[serde(with)]`.
+pub fn serialize<T: Storable, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+    value.store(to)
+}
+
+/// For `#[serde(with)]`.
+pub fn deserialize<'de, T: Storable, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    T::load(from)
+}
+
+/// Gives a value that is not a record's field its on-disk format.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "T: Storable")]
+pub struct Stored<T>(#[serde(with = "self")] pub T);
+
+impl<T: Storable + Clone> Storable for Option<T> {
+    fn store<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.clone().map(Stored).serialize(to)
+    }
+
+    fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(Option::deserialize(from)?.map(|Stored(value)| value))
+    }
+}
+
+impl<T: Storable + Clone> Storable for Vec<T> {
+    fn store<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(self.iter().cloned().map(Stored))
+    }
+
+    fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(Vec::deserialize(from)?.into_iter().map(|Stored(value)| value).collect())
+    }
+}
+
+macro_rules! storable {
+    ($($type:ty => $format:ty,)*) => {$(
+        impl Storable for $type {
+            fn store<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                <$format>::serialize(self, to)
+            }
+
+            fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                <$format>::deserialize(from)
+            }
+        }
+    )*};
+}
+
+storable! {
+    VmSpec => StoredVmSpec,
+    Vm => StoredVm,
+    VmState => StoredVmState,
+    Parameters => StoredParameters,
+    Postcopy => StoredPostcopy,
+    Attempt => StoredAttempt,
+    Migration => StoredMigration,
+    Phase => StoredPhase,
+    Failure => StoredFailure,
+    FailureKind => StoredFailureKind,
+    VmOutcome => StoredVmOutcome,
+    StallCause => StoredStallCause,
+    Channels => StoredChannels,
+    Mark => StoredMark,
+    Milestone => StoredMilestone,
+    Stats => StoredStats,
+    Round => StoredRound,
+    Latency => StoredLatency,
+    BrownoutMiss => StoredBrownoutMiss,
+    Policy => StoredPolicy,
+    State => StoredState,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "VmSpec")]
+struct StoredVmSpec {
+    name: String,
+    memory_mib: u64,
+    vmm: String,
+    #[serde(default, rename = "group")]
+    anti_affinity_group: Option<String>,
+    #[serde(default)]
+    settings: serde_json::Value,
+    #[serde(default, rename = "goals", with = "self")]
+    parameters: Parameters,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Vm")]
+struct StoredVm {
+    #[serde(with = "self")]
+    spec: VmSpec,
+    host: String,
+    epoch: u64,
+    #[serde(with = "self")]
+    state: VmState,
+    reason: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "VmState", rename_all = "kebab-case")]
+enum StoredVmState {
+    Starting,
+    Running,
+    Paused,
+    Leaving,
+    Incoming,
+    #[serde(rename = "arriving")]
+    Postcopy,
+    Held,
+    Failed,
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Parameters")]
+struct StoredParameters {
+    #[serde(with = "self")]
+    postcopy: Postcopy,
+    #[serde(rename = "max_pause_ms")]
+    max_downtime_ms: u64,
+    #[serde(default = "default_throttle", skip_serializing_if = "is_default_throttle")]
+    max_throttle_percent: u8,
+    #[serde(default = "default_brownout", skip_serializing_if = "is_default_brownout")]
+    max_brownout_ms: u64,
+    #[serde(rename = "grace_ms")]
+    postcopy_timeout_ms: Option<u64>,
+    streams: u8,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bandwidth: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Postcopy", rename_all = "kebab-case")]
+enum StoredPostcopy {
+    Auto,
+    Force,
+    Never,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Attempt")]
+struct StoredAttempt {
+    id: MigrationId,
+    ticket: String,
+    #[serde(with = "self")]
+    vm: VmSpec,
+    epoch: u64,
+    source: String,
+    destination: String,
+    #[serde(rename = "goals", with = "self")]
+    parameters: Parameters,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Migration")]
+struct StoredMigration {
+    id: MigrationId,
+    vm: String,
+    epoch: u64,
+    source: String,
+    destination: String,
+    #[serde(rename = "goals", with = "self")]
+    parameters: Parameters,
+    #[serde(with = "self")]
+    phase: Phase,
+    #[serde(default, with = "self")]
+    failure: Option<Failure>,
+    #[serde(default, rename = "hindrance")]
+    resume_error: Option<String>,
+    #[serde(default)]
+    stalled_s: Option<u64>,
+    #[serde(default, with = "self")]
+    stall_cause: Option<StallCause>,
+    #[serde(with = "self")]
+    timeline: Vec<Mark>,
+    #[serde(rename = "figures", serialize_with = "store_stats", deserialize_with = "deserialize")]
+    stats: Stats,
+    #[serde(rename = "streams")]
+    stream_addresses: Vec<SocketAddr>,
+    #[serde(default, with = "self")]
+    channels: Channels,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Phase", rename_all = "kebab-case")]
+enum StoredPhase {
+    Setup,
+    Queued,
+    Active,
+    Handover,
+    PostcopyActive,
+    PostcopyPaused,
+    Completed,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Failure")]
+struct StoredFailure {
+    #[serde(with = "self")]
+    kind: FailureKind,
+    #[serde(rename = "fate", with = "self")]
+    vm_outcome: VmOutcome,
+    message: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "FailureKind", rename_all = "kebab-case")]
+enum StoredFailureKind {
+    Cancelled,
+    Incompatible,
+    NotConverging,
+    PeerLost,
+    GuestExited,
+    Host,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "VmOutcome", rename_all = "kebab-case")]
+enum StoredVmOutcome {
+    Stayed,
+    InDoubt,
+    Lost,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "StallCause", rename_all = "kebab-case")]
+enum StoredStallCause {
+    Disks,
+    Vmm,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Channels")]
+struct StoredChannels {
+    control: Option<SocketAddr>,
+    urgent: Option<SocketAddr>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Mark")]
+struct StoredMark {
+    #[serde(with = "self")]
+    milestone: Milestone,
+    at_us: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Milestone", rename_all = "kebab-case")]
+enum StoredMilestone {
+    Started,
+    Copying,
+    Paused,
+    Committed,
+    Resumed,
+    Postcopy,
+    Ended,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Stats")]
+struct StoredStats {
+    total_bytes: u64,
+    sent_bytes: u64,
+    remaining_bytes: u64,
+    zero_pages: u64,
+    #[serde(default)]
+    delta_pages: u64,
+    #[serde(default)]
+    delta_saved_bytes: u64,
+    transfer_rate: u64,
+    #[serde(default)]
+    path_rate: u64,
+    dirty_rate: u64,
+    #[serde(default)]
+    throttle_percent: u8,
+    #[serde(default)]
+    peak_throttle_percent: u8,
+    #[serde(default)]
+    throttle_refusal: Option<String>,
+    #[serde(default)]
+    disk_wait_us: u64,
+    #[serde(default)]
+    longest_disk_wait_us: u64,
+    #[serde(with = "self")]
+    rounds: Vec<Round>,
+    streams_replaced: u64,
+    #[serde(default)]
+    stalls: u64,
+    #[serde(rename = "switchover")]
+    switchover_reason: Option<String>,
+    #[serde(rename = "pause_us")]
+    downtime_us: Option<u64>,
+    #[serde(default)]
+    brownout_forecast_us: Option<u64>,
+    #[serde(default, with = "self")]
+    brownout_miss: Option<BrownoutMiss>,
+    postcopy_us: Option<u64>,
+    remote_faults: u64,
+    #[serde(default, with = "self")]
+    fault_latency: Option<Latency>,
+    stale_pages: u64,
+    #[serde(default)]
+    refused_deltas: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Round")]
+struct StoredRound {
+    pages: u64,
+    duration_us: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Latency")]
+struct StoredLatency {
+    p50_us: u64,
+    p99_us: u64,
+    max_us: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "BrownoutMiss", rename_all = "kebab-case")]
+enum StoredBrownoutMiss {
+    DirtyRate,
+    NoProgress,
+    Forced,
+    SlowPostcopy,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Policy")]
+struct StoredPolicy {
+    #[serde(rename = "max_out")]
+    max_unavailable: Option<usize>,
+    #[serde(rename = "max_out_per_rack")]
+    max_unavailable_per_rack: Option<usize>,
+    moves_per_host: Option<usize>,
+    max_failures: Option<usize>,
+    patch_timeout_ms: u64,
+    reboot: bool,
+    window_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_brownout_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "State", tag = "state", rename_all = "kebab-case")]
+enum StoredState {
+    Running,
+    Blocked,
+    Paused { reason: String },
+    Aborted,
+    Finished,
+}
+
+/// Adds `fences`, which is no longer counted, but without which c4d8218 cannot load the record.
+fn store_stats<S: Serializer>(stats: &Stats, to: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct WithFences<'a> {
+        #[serde(flatten, with = "StoredStats")]
+        stats: &'a Stats,
+        fences: u64,
+    }
+    WithFences { stats, fences: 0 }.serialize(to)
+}
+
+fn default_throttle() -> u8 {
+    Parameters::default().max_throttle_percent
+}
+
+fn default_brownout() -> u64 {
+    Parameters::default().max_brownout_ms
+}
