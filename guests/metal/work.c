@@ -4,6 +4,9 @@
  * by itself. A stale page is whole, but has lost writes: the versions of a vCPU's pages then no
  * longer add up to the writes that it made. Every page is checked before each rewrite, and on demand.
  *
+ * The host may instead preload RAM with real memory. A page then holds its version and a checksum,
+ * and a write rotates the rest, which changes every line and leaves the page as easy to compress.
+ *
  * KVM writes to RAM too: each vCPU has a kvmclock record and a steal time record, on pages that the
  * guest only reads. KVM raises a record's version from what it finds there, so a stale one goes back.
  *
@@ -15,6 +18,9 @@ typedef uint64_t u64;
 
 enum { PAGE_WORDS = 512, FIRST_PAGE = 2048, FIRST_HIGH_PAGE = 1 << 20 };
 
+/* The words of a preloaded page. */
+enum { VERSION, CHECKSUM, DATA };
+
 struct orders {
     u64 cpus;           /* written last; vCPU n owns every page whose number is n modulo this */
     u64 pages;          /* all of RAM */
@@ -25,7 +31,8 @@ struct orders {
     u64 sweeps;         /* raise it to have every page checked */
     u64 parts;          /* a write changes the version, and one of this many parts of the page; a power of two */
     u64 reads;          /* for each write, this many pages are read, anywhere in RAM */
-    u64 unused[7];
+    u64 preloaded;      /* the pages hold the host's data; then parts must be 1, and reads 0 */
+    u64 unused[6];
 };
 
 struct tally {
@@ -108,6 +115,40 @@ static void read_page(u64 number, u64 parts, volatile struct tally *tally)
         tally->wrong_pages++;
 }
 
+static u64 checksum(u64 number)
+{
+    const u64 *page = locate(number);
+    u64 sum = word(number, page[VERSION], 0);
+    for (u64 index = DATA; index < PAGE_WORDS; index++)
+        sum += scramble(page[index] + index * 0x9e3779b97f4a7c15);
+    return sum;
+}
+
+static void stamp_preloaded(u64 number, u64 version)
+{
+    locate(number)[VERSION] = version;
+    locate(number)[CHECKSUM] = checksum(number);
+}
+
+static void write_preloaded(u64 number, u64 version)
+{
+    /* Volatile, or the compiler would call a memmove that is not there. */
+    volatile u64 *page = locate(number);
+    u64 first = page[DATA];
+    for (u64 index = DATA; index < PAGE_WORDS - 1; index++)
+        page[index] = page[index + 1];
+    page[PAGE_WORDS - 1] = first;
+    stamp_preloaded(number, version);
+}
+
+/* Returns the page's version. */
+static u64 check_preloaded(u64 number, volatile struct tally *tally)
+{
+    if (locate(number)[CHECKSUM] != checksum(number))
+        tally->wrong_pages++;
+    return locate(number)[VERSION];
+}
+
 static void check_version(u64 version, volatile u64 *last, volatile struct tally *tally)
 {
     if (version < *last)
@@ -125,10 +166,14 @@ void work(u64 cpu)
 
     const u64 cpus = orders->cpus, pages = orders->pages, first = FIRST_PAGE + cpu;
     const u64 hot = orders->hot_pages / cpus, parts = orders->parts;
-    const u64 own = (pages - FIRST_PAGE) / cpus, reads = orders->reads;
+    const u64 own = (pages - FIRST_PAGE) / cpus, reads = orders->reads, preloaded = orders->preloaded;
     const int64_t pace = orders->ticks_a_write, slack = orders->ticks_of_slack;
-    for (u64 number = first; number < pages; number += cpus)
-        write_words(number, 0, 0, PAGE_WORDS);
+    for (u64 number = first; number < pages; number += cpus) {
+        if (preloaded)
+            stamp_preloaded(number, 0);
+        else
+            write_words(number, 0, 0, PAGE_WORDS);
+    }
 
     for (u64 writes = 0, due = 0, before = 0;;) {
         u64 sweeps = orders->sweeps;
@@ -137,7 +182,7 @@ void work(u64 cpu)
         if (tally->sweeps < sweeps) {
             u64 versions = 0;
             for (u64 number = first; number < pages; number += cpus)
-                versions += check_page(number, parts, tally);
+                versions += preloaded ? check_preloaded(number, tally) : check_page(number, parts, tally);
             if (versions != writes)
                 tally->wrong_pages++;
             tally->sweeps++;
@@ -159,7 +204,10 @@ void work(u64 cpu)
         u64 draw = scramble(scramble(writes * cpus + cpu + 1)), number = first + draw % hot * cpus;
         for (u64 read = 1; read <= reads; read++)
             read_page(first + scramble(draw + read * 0x9e3779b97f4a7c15) % own * cpus, parts, tally);
-        write_page(number, check_page(number, parts, tally) + 1, parts);
+        if (preloaded)
+            write_preloaded(number, check_preloaded(number, tally) + 1);
+        else
+            write_page(number, check_page(number, parts, tally) + 1, parts);
         tally->writes = ++writes;
     }
 }

@@ -20,6 +20,10 @@ use crate::qemu::metal::Work;
 use crate::run::progress;
 use crate::sandbox::Sandbox;
 use crate::testbed::Options;
+use crate::workload::{CORPUS, Contents};
+
+/// How fast the quiet guest writes.
+const QUIET_GB_S: f64 = 0.006;
 
 /// Who moves the guest, and how.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +35,11 @@ pub enum Mover {
     Multifd(u64),
     /// The same with auto-converge, which slows the guest's vCPUs.
     AutoConverge(u64),
+    /// QEMU's precopy with zstd at level 1.
+    Zstd {
+        /// Each has a thread at either end.
+        channels: u8,
+    },
     /// QEMU's precopy with XBZRLE, which allows one channel only, and with that limit on its pause.
     Xbzrle(u64),
     /// One pass of QEMU's precopy, then its postcopy with the urgent socket.
@@ -44,6 +53,10 @@ pub struct Trial {
     pub case: String,
     /// What the guest does.
     pub work: Work,
+    /// What its pages hold.
+    pub contents: Contents,
+    /// How many cores each host has for all but the vCPUs, or 0 for no limit.
+    pub cores: usize,
     /// The links' rate, if they have one.
     pub gbit: Option<f64>,
     /// Who moves it.
@@ -111,6 +124,12 @@ pub struct Selection {
     /// Have QEMU's destination allocate its RAM as it starts, so that `start s` shows both
     #[arg(long)]
     prealloc: bool,
+    /// The dump that the guest of the `real` cases holds
+    #[arg(long, default_value = "pgshop", value_parser = CORPUS)]
+    contents: String,
+    /// In the `real` cases, each host's cores for all but the vCPUs; 0 for no limit
+    #[arg(long, default_value_t = 4)]
+    cores: usize,
 }
 
 impl Selection {
@@ -127,13 +146,19 @@ pub fn bench(
     selection: &Selection,
     options: &Options,
 ) -> Result<Results> {
-    let trials = trials(memory_mib, selection.prealloc).filter(|trial| selection.has(trial));
+    let trials = trials(memory_mib, selection.prealloc).chain(real_trials(memory_mib, selection));
+    let trials = trials.filter(|trial| selection.has(trial));
     let mut rows: Vec<_> =
         trials.map(|trial| Row { trial, samples: Vec::new(), unfinished: 0 }).collect();
     anyhow::ensure!(
         !rows.is_empty(),
-        "no row matches: cases begin with quiet, hot, reading, overrun or small, and movers are \
+        "no row matches: cases begin with quiet, hot, reading, overrun, small or real, and movers are \
          named as in `decant, TLS` or `QEMU postcopy, plain`"
+    );
+    let cores = std::thread::available_parallelism()?.get();
+    anyhow::ensure!(
+        rows.iter().all(|row| 2 * row.trial.cores < cores),
+        "of this machine's {cores} cores, the `real` cases would leave the guest none: lower --cores"
     );
     for repeat in 1..=repeats {
         for row in &mut rows {
@@ -152,7 +177,7 @@ pub fn bench(
 fn trials(memory_mib: u64, prealloc: bool) -> impl Iterator<Item = Trial> {
     use Mover::{AutoConverge, Decant, Multifd, Postcopy, Xbzrle};
     let hot = Work::new(memory_mib, memory_mib / 4, 2.0);
-    let quiet = Work { gb_s: 0.006, ..hot };
+    let quiet = Work { gb_s: QUIET_GB_S, ..hot };
     let small = Work { write_bytes: 128, ..hot };
     let reading = Work { reads: 10, ..hot };
     let cases: [(_, _, _, &[Mover]); 10] = [
@@ -176,6 +201,8 @@ fn trials(memory_mib: u64, prealloc: bool) -> impl Iterator<Item = Trial> {
         let trial = move |mover, tls| Trial {
             case: case.into(),
             work,
+            contents: Contents::Random,
+            cores: 0,
             gbit,
             mover,
             tls,
@@ -184,6 +211,28 @@ fn trials(memory_mib: u64, prealloc: bool) -> impl Iterator<Item = Trial> {
         };
         [true, false].into_iter().flat_map(move |tls| movers.clone().map(move |it| trial(it, tls)))
     })
+}
+
+/// The quiet guest holding real memory, as in `workloads/real`. Compression is bound by the cores,
+/// so every mover gets the same few.
+fn real_trials(memory_mib: u64, selection: &Selection) -> Vec<Trial> {
+    use Mover::{Decant, Multifd, Zstd};
+    let mut trials = Vec::new();
+    for (gbit, tls) in [(25.0, true), (25.0, false), (10.0, true), (10.0, false)] {
+        let movers = [Decant, Zstd { channels: 4 }, Zstd { channels: 16 }, Multifd(10)];
+        trials.extend(movers.map(|mover| Trial {
+            case: format!("real, {gbit} Gbit"),
+            work: Work::new(memory_mib, memory_mib / 4, QUIET_GB_S),
+            contents: selection.contents.clone().into(),
+            cores: selection.cores,
+            gbit: Some(gbit),
+            mover,
+            tls,
+            prealloc: selection.prealloc,
+            postcopy: decant_api::Postcopy::Auto,
+        }));
+    }
+    trials
 }
 
 /// Each run has fresh hosts, in a sandbox of its own.
@@ -211,6 +260,7 @@ impl Trial {
             Mover::Decant => "decant".into(),
             Mover::Multifd(limit) => format!("QEMU multifd, {limit} ms"),
             Mover::AutoConverge(_) => "QEMU auto-converge".into(),
+            Mover::Zstd { channels } => format!("QEMU zstd, {channels} channels"),
             Mover::Xbzrle(limit) => format!("QEMU XBZRLE, {limit} ms"),
             Mover::Postcopy => "QEMU postcopy".into(),
         };

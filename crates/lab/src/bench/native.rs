@@ -9,9 +9,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use decant_trust::Principal;
 use decant_vmm::Monitor;
+use rustix::process::Pid;
 use serde_json::json;
 
-use super::trial::{Contender, connect, events_socket, listen_at, time_of};
+use super::trial::{Contender, connect, events_socket, fill, listen_at, time_of, unpin_vcpus};
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
 use crate::qemu::Rig;
@@ -21,6 +22,7 @@ use crate::sandbox::DIRECTORY;
 use crate::testbed::{Host, cpu, kib, tool};
 
 const PORT: u16 = 4444;
+const ZSTD_LIMIT_MS: u64 = 30;
 /// The id of QEMU's credentials.
 const TLS: &str = "tls";
 
@@ -40,7 +42,7 @@ pub(super) struct Native<'a> {
 struct Qemu {
     pid: u32,
     monitor: Monitor,
-    vcpu_threads: Vec<u64>,
+    vcpu_threads: Vec<Pid>,
     mailbox_address: u64,
 }
 
@@ -50,7 +52,7 @@ impl<'a> Native<'a> {
         let source = Qemu::launch(rig, a, trial, &prepare_tls(rig, a, "client")?, None)?;
         let incoming = format!("-incoming defer {}", prepare_tls(rig, b, "server")?);
         let mailbox = source.mailbox()?;
-        mailbox.set_to(trial.work)?;
+        fill(&mailbox, trial)?;
         // Postcopy discards the dirty pages, and allocates them again.
         let again_mib = if trial.mover == Mover::Postcopy { trial.work.hot_mib } else { 0 };
         let reserve = Reserve::of((trial.work.memory_mib + again_mib) << 20, 0)?;
@@ -112,7 +114,7 @@ impl Qemu {
         command.args(arguments.split_whitespace()).arg("-kernel").arg(metal::image(rig)?);
         command.stdin(Stdio::null()).stdout(Stdio::null());
         // It ends with the sandbox.
-        let pid = host.enter(|| Ok(tune_tcp().and_then(|()| command.spawn())?.id()))?;
+        let pid = host.enter_pinned(|| Ok(tune_tcp().and_then(|()| command.spawn())?.id()))?;
         if let Some(reserve) = reserve {
             let status = format!("/proc/{pid}/status");
             let resident = move || kib(&fs::read_to_string(&status).ok()?, "RssAnon");
@@ -121,9 +123,7 @@ impl Qemu {
 
         let mut monitor = connect(&socket)?;
         configure(&mut monitor, trial)?;
-        let vcpus = monitor.call("query-cpus-fast", json!({}))?;
-        let vcpus = vcpus.as_array().into_iter().flatten();
-        let vcpu_threads = vcpus.filter_map(|vcpu| vcpu["thread-id"].as_u64()).collect();
+        let vcpu_threads = unpin_vcpus(host, &mut monitor)?;
         let question = json!({ "command-line": format!("gpa2hva {MAILBOX}") });
         let answer = monitor.call("human-monitor-command", question)?;
         let (_, address) = answer.as_str().and_then(|it| it.rsplit_once("0x")).context("no RAM")?;
@@ -172,18 +172,25 @@ fn tune_tcp() -> std::io::Result<()> {
 fn configure(monitor: &mut Monitor, trial: &Trial) -> Result<()> {
     let (capabilities, limit_ms): (&[&str], _) = match trial.mover {
         Mover::Multifd(limit_ms) => (&["events", "multifd"], limit_ms),
+        Mover::Zstd { .. } => (&["events", "multifd"], ZSTD_LIMIT_MS),
         Mover::AutoConverge(limit_ms) => (&["events", "multifd", "auto-converge"], limit_ms),
         Mover::Xbzrle(limit_ms) => (&["events", "xbzrle"], limit_ms),
         // The low limit keeps the first pass whole.
         _ => (&["events", "postcopy-ram", "postcopy-preempt"], 1),
     };
     monitor.enable(capabilities)?;
+    let (compression, channels) = match trial.mover {
+        Mover::Zstd { channels } => ("zstd", channels),
+        _ => ("none", 16),
+    };
     let parameters = json!({
         "max-bandwidth": 1_u64 << 40,
         "max-postcopy-bandwidth": 0,
         "tls-creds": if trial.tls { TLS } else { "" },
         "tls-hostname": Principal::Host("b".into()).server_name().to_str(),
-        "multifd-channels": 16,
+        "multifd-channels": channels,
+        "multifd-compression": compression,
+        "multifd-zstd-level": 1,
         "downtime-limit": limit_ms,
         // The cache is direct-mapped, so this size has room for every page that the guest rewrites.
         "xbzrle-cache-size": (2 * trial.work.hot_mib).next_power_of_two() << 20,

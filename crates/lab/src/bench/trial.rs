@@ -9,11 +9,12 @@ use anyhow::{Context, Result};
 use decant_api::{Milestone, Parameters, Phase, Postcopy};
 use decant_vmm::Monitor;
 use rustix::process::Pid;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::native::Native;
 use super::{Mover, Sample, Trial};
 use crate::clock::{self, Seconds};
+use crate::corpus;
 use crate::qemu::metal::{self, Mailbox};
 use crate::qemu::{Rig, poll, poll_every, reached};
 use crate::run::Reserve;
@@ -47,19 +48,42 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
     let monitor = format!("-qmp {}", listen_at(Path::new(SANDBOXED_EVENTS)));
     let hosts: [(_, &[&str]); 2] = [("a", &[&monitor]), ("b", &[&monitor])];
     let options = Options { plaintext, unthrottled, ..options };
-    let rig = Rig::start(&hosts, trial.gbit.unwrap_or(1.0), options)?;
+    corpus::load(DIRECTORY.as_ref(), [&trial.contents])?;
+    let rig = Rig::start_pinned(&hosts, trial.gbit.unwrap_or(1.0), trial.cores, options)?;
     match trial.mover {
         Mover::Decant => {
-            let mailbox = metal::boot(&rig, trial.work)?;
+            let (mailbox, source) =
+                (metal::launch(&rig, trial.work.memory_mib)?, rig.testbed.host("a"));
+            unpin_vcpus(source, &mut connect_to_events(source)?)?;
+            fill(&mailbox, trial)?;
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
             let parameters = Parameters { postcopy: trial.postcopy, ..Parameters::default() };
             measure(&rig, trial, mailbox, &mut Decant { rig: &rig, parameters, reserve, id: None })
         }
-        Mover::Multifd(_) | Mover::AutoConverge(_) | Mover::Xbzrle(_) | Mover::Postcopy => {
+        _qemu => {
             let (mut native, mailbox) = Native::boot(&rig, trial)?;
             measure(&rig, trial, mailbox, &mut native)
         }
     }
+}
+
+/// Gives a booting guest its contents and its orders.
+pub(super) fn fill(mailbox: &Mailbox, trial: &Trial) -> Result<()> {
+    if let Some(dump) = corpus::open(DIRECTORY.as_ref(), &trial.contents)? {
+        mailbox.preload(trial.work, &dump)?;
+    }
+    mailbox.set_to(trial.work)
+}
+
+/// Leaves a host's own cores to whatever moves the guest. Returns the vCPUs' threads.
+pub(super) fn unpin_vcpus(host: &Host, qemu: &mut Monitor) -> Result<Vec<Pid>> {
+    let vcpus = qemu.call("query-cpus-fast", json!({}))?;
+    let unpin = |vcpu: &Value| {
+        let thread = vcpu["thread-id"].as_i64().and_then(|id| Pid::from_raw(id as i32));
+        let thread = thread.context("a vCPU has no thread")?;
+        host.unpin(thread).map(|()| thread)
+    };
+    vcpus.as_array().into_iter().flatten().map(unpin).collect()
 }
 
 fn measure(
@@ -116,7 +140,12 @@ impl Contender for Decant<'_> {
             reserve.release(Arc::clone(&self.rig.testbed));
         }
         self.id = Some(self.rig.send_with("b", self.parameters)?);
-        connect_to_events(self.rig.testbed.host("b"))
+        let destination = self.rig.testbed.host("b");
+        let mut events = connect_to_events(destination)?;
+        if self.rig.testbed.fleet.hosts.iter().any(|host| host.cores > 0) {
+            unpin_vcpus(destination, &mut events)?;
+        }
+        Ok(events)
     }
 
     fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)> {

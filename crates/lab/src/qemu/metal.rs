@@ -12,6 +12,8 @@ use serde_json::json;
 
 use super::{Rig, poll};
 use crate::clock::{self, Seconds};
+use crate::corpus::{Dump, RUN_PAGES};
+use crate::draw;
 
 /// Where the mailbox is in the guest's RAM.
 pub const MAILBOX: u64 = 4 << 20;
@@ -32,6 +34,7 @@ const TICKS_OF_SLACK: u64 = 5;
 const SWEEPS_ORDERED: u64 = 6;
 const PARTS: u64 = 7;
 const READS: u64 = 8;
+const PRELOADED: u64 = 9;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
@@ -84,12 +87,17 @@ pub fn boot(rig: &Rig, work: Work) -> Result<Mailbox> {
 
 /// The same in a VM of `memory_mib`, whose RAM beyond the guest's own stays untouched.
 pub fn boot_sparse(rig: &Rig, memory_mib: u64, work: Work) -> Result<Mailbox> {
+    let mailbox = launch(rig, memory_mib)?;
+    mailbox.set_to(work)?;
+    Ok(mailbox)
+}
+
+/// Starts the guest under an agent. It then waits for its orders.
+pub fn launch(rig: &Rig, memory_mib: u64) -> Result<Mailbox> {
     let settings =
         json!({ "vcpus": VCPUS, "cpu": "host", "kernel": image(rig)?, "args": ["-no-reboot"] });
     rig.boot(memory_mib, settings)?;
-    let mailbox = Mailbox::on(rig, &rig.testbed.hosts[0].name)?;
-    mailbox.set_to(work)?;
-    Ok(mailbox)
+    Mailbox::on(rig, &rig.testbed.hosts[0].name)
 }
 
 /// The guest's image, if this machine can run it.
@@ -109,11 +117,26 @@ impl Mailbox {
         Self::at(&rig.ram(host)?, MAILBOX)
     }
 
+    /// Fills a booting guest with runs of a dump, which it keeps in place of random pages.
+    /// Call it before [`Self::set_to`].
+    pub fn preload(&self, work: Work, dump: &Dump) -> Result<()> {
+        let is_plain = work.write_bytes == PAGE_BYTES && work.reads == 0;
+        ensure!(is_plain, "a preloaded guest writes whole pages, and makes no other reads");
+        // The firmware has the use of RAM until then.
+        self.await_boot()?;
+        let (mut random, end) = (draw::generator([1]), work.memory_mib << 20);
+        let mut run = vec![0; (RUN_PAGES * PAGE_BYTES) as usize];
+        for start in (UNCHECKED_PAGES * PAGE_BYTES..end).step_by(run.len()) {
+            dump.read(dump.draw(RUN_PAGES, &mut random), 0, &mut run);
+            let bytes = run.len().min((end - start) as usize);
+            self.file.write_all_at(&run[..bytes], self.offset - MAILBOX + start)?;
+        }
+        self.write(PRELOADED, 1)
+    }
+
     /// Gives a booting guest its orders, and returns once it has filled its memory.
     pub fn set_to(&self, work: Work) -> Result<()> {
-        poll("the guest to boot", || {
-            Ok(self.tallies(CLOCK)?.iter().all(|&it| it > 0).then_some(()))
-        })?;
+        self.await_boot()?;
         let ticks_a_second = self.measure_clock()?;
         // A Q35 machine splits RAM only if it does not fit below the hole.
         let low_mib = if work.memory_mib < 2816 { work.memory_mib } else { 2048 };
@@ -159,6 +182,12 @@ impl Mailbox {
             self.write(slot * SLOT_BYTES / 8 + LONGEST_STALL, 0)?;
         }
         Ok(ticks as f64 * SLACK / self.read(TICKS_OF_SLACK * 8)? as f64)
+    }
+
+    fn await_boot(&self) -> Result<()> {
+        poll("the guest to boot", || {
+            Ok(self.tallies(CLOCK)?.iter().all(|&it| it > 0).then_some(()))
+        })
     }
 
     /// A vCPU that is not running shows an old time, so the newest counts.

@@ -43,13 +43,24 @@ pub struct Rig {
 
 impl Rig {
     /// Starts a host for each name, with links of `gbit` and its QEMU given those arguments.
-    pub fn start(hosts: &[(&str, &[&str])], gbit: f64, mut options: Options) -> Result<Self> {
+    pub fn start(hosts: &[(&str, &[&str])], gbit: f64, options: Options) -> Result<Self> {
+        Self::start_pinned(hosts, gbit, 0, options)
+    }
+
+    /// The same, with a workload's `cores` for each host.
+    pub fn start_pinned(
+        hosts: &[(&str, &[&str])],
+        gbit: f64,
+        cores: usize,
+        mut options: Options,
+    ) -> Result<Self> {
         let images = build_images()?;
         let directories = [DIRECTORY.into(), images.display().to_string()].to_vec();
         let mut fleet = String::from("drain = []\n");
         for &(name, args) in hosts {
             fleet +=
                 &format!("[[host]]\nname = '{name}'\ncapacity_mib = 1048576\nlink_gbit = {gbit}\n");
+            fleet += &format!("cores = {cores}\n");
             let qemu = toml::toml! {
                 kind = "qemu"
                 args = (args.to_vec())

@@ -1,6 +1,7 @@
 //! Sets cores aside for the agents of hosts that have `cores`.
 
 use anyhow::{Result, ensure};
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::workload::Host;
@@ -24,14 +25,19 @@ pub(super) fn set_aside(hosts: &[Host]) -> Result<Vec<Pinning>> {
         shared.len()
     );
     let own: Vec<_> = hosts.iter().map(|it| shared.split_off(shared.len() - it.cores)).collect();
-    keep_to(&shared)?;
+    keep_to(None, &shared)?;
     Ok(own.into_iter().map(|own| Pinning { own, shared: shared.clone() }).collect())
 }
 
 impl Pinning {
     /// Moves the calling thread, and all that it starts, to the agent's cores.
     pub fn enter(&self) -> Result<()> {
-        keep_to(self.agent())
+        keep_to(None, self.agent())
+    }
+
+    /// Moves a thread to the shared cores.
+    pub fn release(&self, thread: Pid) -> Result<()> {
+        keep_to(Some(thread), &self.shared)
     }
 
     /// The cores that the agent runs on.
@@ -48,8 +54,9 @@ impl Pinning {
     }
 }
 
-fn keep_to(cores: &[usize]) -> Result<()> {
+/// `None` is the calling thread.
+fn keep_to(thread: Option<Pid>, cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
+    Ok(sched_setaffinity(thread, &set)?)
 }

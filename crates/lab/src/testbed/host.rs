@@ -164,6 +164,16 @@ impl Host {
         })
     }
 
+    /// The same, on its agent's cores.
+    pub fn enter_pinned<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        self.enter(|| self.pinning.enter().and_then(|()| work()))
+    }
+
+    /// Moves a guest's thread off the cores that it inherited from the agent.
+    pub fn unpin(&self, thread: Pid) -> Result<()> {
+        self.pinning.release(thread)
+    }
+
     /// Notes that it suffers `harm` from now until it is healed.
     pub fn suffer(&self, harm: Harm) -> Heal<'_> {
         let outage =
@@ -317,7 +327,7 @@ impl Host {
     }
 
     pub(super) fn start_agent(&self) -> Result<()> {
-        self.enter(|| self.pinning.enter().and_then(|()| self.agent.start()))
+        self.enter_pinned(|| self.agent.start())
     }
 
     /// Twice, for a process that was being started the first time.

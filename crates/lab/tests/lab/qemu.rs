@@ -8,14 +8,18 @@ use std::time::Duration;
 use anyhow::Result;
 use decant_api::controller::{Drain, StartVm};
 use decant_api::{Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome, VmState};
-use decant_lab::clock;
 use decant_lab::history::Harm;
 use decant_lab::qemu::linux::Linux;
 use decant_lab::qemu::metal::{self, Work};
 use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
+use decant_lab::sandbox::DIRECTORY;
 use decant_lab::testbed::{Host, Options};
+use decant_lab::workload::Contents;
+use decant_lab::{clock, corpus};
 
-use crate::support::{BUSY, Cores, PATIENCE, fleet, lab, options, sandboxed_on, text, two_hosts};
+use crate::support::{
+    BUSY, Cores, LAB, PATIENCE, eventually, fleet, lab, options, sandboxed_on, text, two_hosts,
+};
 
 pub const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 
@@ -292,6 +296,58 @@ fn the_benchmark_moves_its_guest_with_decant_and_with_qemu_under_tls() {
         assert!(0.0 < figure("start_s") && figure("start_s") < figure("total_s"), "{row}");
         assert!(figure("stall_ms") > 0.0 && figure("cpu_s_per_gib") > 0.0, "{row}");
     }
+}
+
+/// zstd sends less than the guest holds, which random pages would not allow.
+#[test]
+fn the_benchmark_moves_real_memory_with_decant_and_with_zstd() {
+    let _cores = Cores::take(8);
+    let cores = ((std::thread::available_parallelism().unwrap().get() - 1) / 2).min(4).to_string();
+    let rows = ["--only", "real, 10", "--mover", "decant, TLS", "--mover", "4 channels, TLS"];
+    let mut bench = lab(&["bench", "--json", "--repeats", "1", "--memory-mib", "512"]);
+    let output =
+        bench.args(rows).args(["--contents", "nginx", "--cores", &cores]).output().unwrap();
+    if !Path::new("/dev/kvm").exists() {
+        return assert!(text(&output).contains("no KVM"), "{}", text(&output));
+    }
+    assert!(output.status.success(), "{}", text(&output));
+    let results: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let [decant, zstd] = [0, 1].map(|row| &results["rows"][row]["samples"][0]);
+    assert!(decant["wrong_pages"] == 0 && zstd["wrong_pages"] == 0, "{results}");
+    let figure = |key| zstd[key].as_f64().unwrap();
+    assert!(figure("wire_gb") < 0.5 + figure("dirty_gb_s") * figure("total_s"), "{zstd}");
+}
+
+#[test]
+fn a_preloaded_kvm_guest_keeps_its_data_and_notices_a_flipped_bit_or_a_stale_page() {
+    sandboxed_on(6, || {
+        let rig = Rig::start(TWO_HOSTS, 10.0, options()).unwrap();
+        if !has_kvm(&rig) {
+            return;
+        }
+        let (lab, contents) = (Path::new(DIRECTORY), Contents::File(LAB.into()));
+        corpus::load(lab, [&contents]).unwrap();
+        let (mailbox, work) = (metal::launch(&rig, 64).unwrap(), Work::new(64, 1, 0.01));
+        mailbox.preload(work, &corpus::open(lab, &contents).unwrap().unwrap()).unwrap();
+        mailbox.set_to(work).unwrap();
+
+        let ram = File::options().read(true).write(true).open(rig.ram("a").unwrap()).unwrap();
+        let page = |offset| {
+            let mut page = [0; 4096];
+            ram.read_exact_at(&mut page, offset).map(|()| page).unwrap()
+        };
+        let (cold, program) = (page(32 << 20), fs::read(LAB).unwrap());
+        assert!(program.chunks(4096).any(|it| it.ends_with(&cold[16..])));
+        ram.write_all_at(&[cold[2000] ^ 1], (32 << 20) + 2000).unwrap();
+        assert_eq!(mailbox.sweep().unwrap(), 1);
+        ram.write_all_at(&cold, 32 << 20).unwrap();
+
+        let hot = page(8 << 20);
+        eventually("two writes", || page(8 << 20)[0].wrapping_sub(hot[0]) >= 2);
+        assert_eq!(mailbox.sweep().unwrap(), 1);
+        ram.write_all_at(&hot, 8 << 20).unwrap();
+        assert!(mailbox.sweep().unwrap() > 1);
+    });
 }
 
 /// As if write tracking had missed KVM's own writes since the guest booted.
