@@ -64,13 +64,13 @@ impl Agent {
 
     /// Resumes the copies that recovery left [`CopyState::Resuming`], each on its own thread,
     /// since a VMM may not answer.
-    pub async fn resume_released(self: &Arc<Self>) {
+    pub async fn resume_resolved(self: &Arc<Self>) {
         let entries = self.host.lock().inventory.entries.clone();
         let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
         let resumes = released.map(|(vm, Entry { epoch, .. })| {
             let agent = self.clone();
             tokio::task::spawn_blocking(move || {
-                if let Err(error) = agent.release(&vm, Resolve { epoch, resume: true }) {
+                if let Err(error) = agent.resolve(&vm, Resolve { epoch, resume: true }) {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
             })
@@ -153,7 +153,7 @@ impl Agent {
         Ok(running.show(&self.config.name))
     }
 
-    pub fn stop(&self, name: &str) {
+    pub fn destroy(&self, name: &str) {
         let kill = || {
             let guest = self.fresh_host().guest(name);
             guest.inspect(|guest| guest.vmm.kill());
@@ -165,10 +165,10 @@ impl Agent {
         self.host.lock().discard(name);
     }
 
-    pub fn release(&self, name: &str, release: Resolve) -> Result<(), Problem> {
+    pub fn resolve(&self, name: &str, resolve: Resolve) -> Result<(), Problem> {
         let _vm_lock = self.vm_locks.lock(name);
         let mut host = self.fresh_host();
-        let (action, guest) = (host.inventory.settle(name, release)?, host.guest(name));
+        let (action, guest) = (host.inventory.resolution_of(name, resolve)?, host.guest(name));
         match (action, guest) {
             (Resolution::Resume, Some(guest)) => {
                 let entry = host.inventory.entries[name].clone();

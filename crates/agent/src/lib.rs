@@ -128,7 +128,7 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         let agent = Arc::downgrade(&agent);
         std::thread::spawn(move || task(&agent));
     }
-    agent.resume_released().await;
+    agent.resume_resolved().await;
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
 }
 

@@ -37,8 +37,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::DELTAS, deltas)
         .on(route::WATERMARK, watermark)
         .on(route::START_VM, start)
-        .on(route::DESTROY_VM, stop)
-        .on(route::RESOLVE_VM, release)
+        .on(route::DESTROY_VM, destroy)
+        .on(route::RESOLVE_VM, resolve)
         .on(route::CONSOLE, console)
         .on(route::INCOMING, incoming)
         .on(route::OUTGOING, outgoing)
@@ -161,20 +161,20 @@ async fn start(access: CommandAccess, Json(spec): Json<VmSpec>) -> Reply<Vm> {
     access.run(move |agent| agent.start(&spec)).await
 }
 
-async fn stop(access: CommandAccess, Path(name): Path<String>) -> Result<(), ErrorResponse> {
-    let stop = move |agent: &Agent| {
-        agent.stop(&name);
+async fn destroy(access: CommandAccess, Path(name): Path<String>) -> Result<(), ErrorResponse> {
+    let destroy = move |agent: &Agent| {
+        agent.destroy(&name);
         Ok(())
     };
-    access.run(stop).await.map(drop)
+    access.run(destroy).await.map(drop)
 }
 
-async fn release(
+async fn resolve(
     access: CommandAccess,
     Path(name): Path<String>,
-    Json(release): Json<Resolve>,
+    Json(resolve): Json<Resolve>,
 ) -> Result<(), ErrorResponse> {
-    access.run(move |agent| agent.release(&name, release)).await.map(drop)
+    access.run(move |agent| agent.resolve(&name, resolve)).await.map(drop)
 }
 
 async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {

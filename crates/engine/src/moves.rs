@@ -326,7 +326,7 @@ impl Move {
     pub(crate) fn save(&self) {
         let _turn = self.0.saving.lock();
         let record = self.0.state.lock().record.clone();
-        if let Err(error) = self.0.files.write_story(&record) {
+        if let Err(error) = self.0.files.write_status(&record) {
             tracing::warn!(%error, "could not save the migration's story");
         }
     }

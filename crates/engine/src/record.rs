@@ -87,7 +87,7 @@ impl Files {
         self.step.lock().take();
     }
 
-    pub fn write_story(&self, record: &Record) -> io::Result<()> {
+    pub fn write_status(&self, record: &Record) -> io::Result<()> {
         let draft = self.json.with_extension("draft");
         private(&draft, true)?.write_all(&serde_json::to_vec(record)?)?;
         fs::rename(draft, &self.json)
@@ -110,7 +110,7 @@ impl Files {
 
 pub fn create(directory: &Path, record: &Record, step: Step) -> io::Result<Files> {
     let files = Files::open(&directory.join(record.attempt.id.to_string()))?;
-    let written = files.write_step(step).and_then(|()| files.write_story(record));
+    let written = files.write_step(step).and_then(|()| files.write_status(record));
     written.inspect_err(|_| files.remove()).map(|()| files)
 }
 

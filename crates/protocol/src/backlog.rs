@@ -19,7 +19,7 @@ use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 /// The number of a wait for the guest's disks. A later ticket covers every earlier one, and the
 /// default has passed from the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct DiskTicket(pub u64);
 
 /// The pages of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,7 +31,7 @@ pub struct Batch {
     /// It was lost or refused before, so its pages must go whole and not as deltas.
     pub is_retransmission: bool,
     /// Until this has passed, a disk read may still be landing in its pages.
-    pub ticket: Ticket,
+    pub ticket: DiskTicket,
     pages: u32,
     data_pages: u32,
 }
@@ -43,7 +43,7 @@ impl Batch {
             round,
             runs: Vec::new(),
             is_retransmission: false,
-            ticket: Ticket::default(),
+            ticket: DiskTicket::default(),
             pages: 0,
             data_pages: 0,
         }
@@ -77,11 +77,11 @@ impl Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Backlog {
     round: Round,
-    owed: PageSet,
+    pending: PageSet,
     /// Holes in the RAM file when tracking began, and not seen written since.
     holes: PageSet,
     /// The stretches that the last scan has yet to cover.
-    unjudged: usize,
+    unscanned_ranges: usize,
     queued: VecDeque<Batch>,
     /// Batches that were lost in flight. They go again before any that is queued.
     retransmissions: VecDeque<Batch>,
@@ -90,7 +90,7 @@ pub struct Backlog {
     in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
     last_batch: BatchId,
     batch_limit: u32,
-    ticket: Ticket,
+    ticket: DiskTicket,
 }
 
 impl Backlog {
@@ -99,16 +99,16 @@ impl Backlog {
         let all = holes.bounds();
         Self {
             round: Round::FIRST,
-            owed: PageSet::of(all.end, [all]),
+            pending: PageSet::of(all.end, [all]),
             holes,
-            unjudged: 0,
+            unscanned_ranges: 0,
             queued: VecDeque::new(),
             retransmissions: VecDeque::new(),
             fetched: Vec::new(),
             in_flight: BTreeMap::new(),
             last_batch: BatchId::default(),
             batch_limit: MAX_DATA_PAGES,
-            ticket: Ticket::default(),
+            ticket: DiskTicket::default(),
         }
     }
 
@@ -116,8 +116,8 @@ impl Backlog {
     /// session starts after the pause, since it cannot know what became of earlier verdicts.
     pub fn missing(finals: &PageSet, holes: PageSet) -> Self {
         let all = finals.bounds();
-        let owed = PageSet::of(all.end, finals.gaps(all));
-        Self { round: Round::FINAL, owed, ..Self::new(holes) }
+        let pending = PageSet::of(all.end, finals.gaps(all));
+        Self { round: Round::FINAL, pending, ..Self::new(holes) }
     }
 
     /// The round of the batches being cut.
@@ -126,8 +126,8 @@ impl Backlog {
     }
 
     /// The pages that are in no batch yet.
-    pub fn owed(&self) -> &PageSet {
-        &self.owed
+    pub fn pending(&self) -> &PageSet {
+        &self.pending
     }
 
     /// The pages known to be holes.
@@ -161,22 +161,22 @@ impl Backlog {
     }
 
     /// Whether the last scan has covered every page.
-    pub fn is_judged(&self) -> bool {
-        self.round == Round::FINAL && self.unjudged == 0
+    pub fn is_last_scan_done(&self) -> bool {
+        self.round == Round::FINAL && self.unscanned_ranges == 0
     }
 
     /// Whether the destination has acknowledged a final copy of every page.
     pub fn is_settled(&self) -> bool {
-        self.is_judged() && self.is_drained()
+        self.is_last_scan_done() && self.is_drained()
     }
 
     fn is_drained(&self) -> bool {
-        self.owed.is_empty() && self.queued.is_empty() && !self.has_unacknowledged()
+        self.pending.is_empty() && self.queued.is_empty() && !self.has_unacknowledged()
     }
 
     /// A scan found these pages written.
     pub fn mark_dirty(&mut self, span: Span) {
-        self.owed.insert(span);
+        self.pending.insert(span);
         self.holes.remove(span);
     }
 
@@ -187,20 +187,23 @@ impl Backlog {
     }
 
     /// The pages that are cut from now on must not be read until `ticket` has passed.
-    pub fn hold_until(&mut self, ticket: Ticket) {
+    pub fn hold_until(&mut self, ticket: DiskTicket) {
         self.ticket = self.ticket.max(ticket);
     }
 
     /// Queues the pages of `span` that are owed, and says how many of them are to be read.
     /// Each round may cut a page once.
     pub fn cut(&mut self, span: Span) -> u32 {
-        assert_eq!(self.unjudged, 0, "a verdict would take a page that was cut for a clean one");
+        assert_eq!(
+            self.unscanned_ranges, 0,
+            "a verdict would take a page that was cut for a clean one"
+        );
         let mut runs = Vec::new();
-        for owed in self.owed.runs(span) {
-            runs.extend(self.holes.gaps(owed).map(|span| Run { span, fill: Fill::Data }));
-            runs.extend(self.holes.runs(owed).map(|span| Run { span, fill: Fill::Zero }));
+        for pending in self.pending.runs(span) {
+            runs.extend(self.holes.gaps(pending).map(|span| Run { span, fill: Fill::Data }));
+            runs.extend(self.holes.runs(pending).map(|span| Run { span, fill: Fill::Zero }));
         }
-        self.owed.remove(span);
+        self.pending.remove(span);
         let data = runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span.len()).sum();
         for mut run in runs {
             while !run.span.is_empty() {
@@ -218,13 +221,13 @@ impl Backlog {
     }
 
     /// Cuts about one batch of the pages that are owed, from `cursor` on and round the end of memory.
-    pub fn cut_onward(&mut self, cursor: &mut Page) {
-        let all = self.owed.bounds();
+    pub fn cut_from(&mut self, cursor: &mut Page) {
+        let all = self.pending.bounds();
         let mut room = self.batch_limit;
         while room > 0
             && self.queued.len() < 2
             && let Some(first) =
-                self.owed.first(Span::new(*cursor, all.end)).or_else(|| self.owed.first(all))
+                self.pending.first(Span::new(*cursor, all.end)).or_else(|| self.pending.first(all))
         {
             let piece = Span::new(first, first.saturating_add(room)).within(all);
             room -= self.cut(piece);
@@ -232,13 +235,13 @@ impl Backlog {
         }
     }
 
-    /// Takes the next batch off the queue. It must be [launched](Self::launch) at once.
+    /// Takes the next batch off the queue. It must be [launched](Self::on_sent) at once.
     pub fn take(&mut self) -> Option<Batch> {
         self.retransmissions.pop_front().or_else(|| self.queued.pop_front())
     }
 
     /// `batch` is about to be read and sent on `stream`.
-    pub fn launch(&mut self, stream: StreamId, batch: Batch) -> BatchId {
+    pub fn on_sent(&mut self, stream: StreamId, batch: Batch) -> BatchId {
         // Batch 0 marks the answer to a fetch.
         self.last_batch.0 = self.last_batch.0.checked_add(1).unwrap_or(1);
         self.in_flight.insert(self.last_batch, (stream, batch));
@@ -246,12 +249,12 @@ impl Backlog {
     }
 
     /// The destination has placed a batch. Gives it back, unless it had been given up for lost.
-    pub fn placed(&mut self, id: BatchId) -> Option<Batch> {
-        self.placed_except(id, &[])
+    pub fn on_ack(&mut self, id: BatchId) -> Option<Batch> {
+        self.on_partial_ack(id, &[])
     }
 
     /// The same, but the deltas for some pages were `refused`. Those go again as if they had been lost.
-    pub fn placed_except(&mut self, id: BatchId, refused: &[Page]) -> Option<Batch> {
+    pub fn on_partial_ack(&mut self, id: BatchId, refused: &[Page]) -> Option<Batch> {
         let (_, batch) = self.in_flight.remove(&id)?;
         if !refused.is_empty() {
             let mut again = Batch { is_retransmission: true, ..Batch::empty(batch.round) };
@@ -261,7 +264,7 @@ impl Backlog {
             }
             self.retransmissions.push_back(again);
         }
-        self.owe_fetched_if_drained();
+        self.requeue_fetched_if_drained();
         Some(batch)
     }
 
@@ -280,49 +283,49 @@ impl Backlog {
     }
 
     /// The guest is paused: whatever has not been acknowledged is missing. Gives the stretches to
-    /// scan a last time and [judge](Self::judge), each once, in any order.
+    /// scan a last time and [judge](Self::finalize_range), each once, in any order.
     pub fn pause(&mut self) -> Vec<Span> {
         assert!(self.round.is_precopy());
         self.round = Round::FINAL;
         self.retransmit(|_| true);
         let unacknowledged = self.retransmissions.drain(..).chain(self.queued.drain(..));
         for run in unacknowledged.flat_map(|batch| batch.runs) {
-            self.owed.insert(run.span);
+            self.pending.insert(run.span);
         }
-        let stretches: Vec<_> = self.owed.bounds().split(MAX_PAGES).collect();
-        self.unjudged = stretches.len();
-        stretches
+        let ranges: Vec<_> = self.pending.bounds().split(MAX_PAGES).collect();
+        self.unscanned_ranges = ranges.len();
+        ranges
     }
 
     /// The last scan found `written` in a stretch. Queues the verdict: the batch that tells the
     /// destination which staged copies to keep.
-    pub fn judge(&mut self, stretch: Span, written: &[Span]) {
-        self.unjudged -= 1;
+    pub fn finalize_range(&mut self, range: Span, written: &[Span]) {
+        self.unscanned_ranges -= 1;
         written.iter().for_each(|&span| self.mark_dirty(span));
-        let mut verdict = Batch::empty(Round::FINAL);
-        for span in self.owed.gaps(stretch) {
+        let mut clean_list = Batch::empty(Round::FINAL);
+        for span in self.pending.gaps(range) {
             assert!(
-                verdict.add(Run { span, fill: Fill::Keep }, 0).is_empty(),
+                clean_list.add(Run { span, fill: Fill::Keep }, 0).is_empty(),
                 "a verdict fits a frame"
             );
         }
-        self.queued.extend((!verdict.runs.is_empty()).then_some(verdict));
+        self.queued.extend((!clean_list.runs.is_empty()).then_some(clean_list));
     }
 
     /// These pages went in answer to a fetch. If that arrives, the destination completes before
     /// their turn comes again.
     pub fn fetched(&mut self, span: Span) {
         // Until its verdict, a page that is not owed would pass for clean.
-        if self.is_judged() {
-            self.fetched.extend(self.owed.runs(span));
-            self.owed.remove(span);
-            self.owe_fetched_if_drained();
+        if self.is_last_scan_done() {
+            self.fetched.extend(self.pending.runs(span));
+            self.pending.remove(span);
+            self.requeue_fetched_if_drained();
         }
     }
 
-    fn owe_fetched_if_drained(&mut self) {
+    fn requeue_fetched_if_drained(&mut self) {
         if self.is_drained() {
-            self.fetched.drain(..).for_each(|span| self.owed.insert(span));
+            self.fetched.drain(..).for_each(|span| self.pending.insert(span));
         }
     }
 }
@@ -334,19 +337,19 @@ mod tests {
     const ALL: Span = Span::new(0, 200);
     const STREAM: StreamId = StreamId(0);
 
-    fn launch_all(backlog: &mut Backlog) -> Vec<BatchId> {
+    fn send_all(backlog: &mut Backlog) -> Vec<BatchId> {
         backlog.limit_batches(64);
         backlog.cut(ALL);
-        std::iter::from_fn(|| backlog.take().map(|batch| backlog.launch(STREAM, batch))).collect()
+        std::iter::from_fn(|| backlog.take().map(|batch| backlog.on_sent(STREAM, batch))).collect()
     }
 
-    fn judge(backlog: &mut Backlog, stretch: Span, written: &[Span]) -> Batch {
-        backlog.judge(stretch, written);
+    fn finalize_range(backlog: &mut Backlog, range: Span, written: &[Span]) -> Batch {
+        backlog.finalize_range(range, written);
         backlog.take().unwrap()
     }
 
-    fn kept(verdict: &Batch) -> Vec<Span> {
-        verdict.runs.iter().map(|run| run.span).collect()
+    fn kept(clean_list: &Batch) -> Vec<Span> {
+        clean_list.runs.iter().map(|run| run.span).collect()
     }
 
     #[test]
@@ -363,16 +366,16 @@ mod tests {
     #[test]
     fn only_pages_that_were_acknowledged_and_not_written_are_kept() {
         let mut backlog = Backlog::new(PageSet::empty(200));
-        let sent = launch_all(&mut backlog);
+        let sent = send_all(&mut backlog);
         for id in [sent[0], sent[2], sent[3]] {
-            backlog.placed(id);
+            backlog.on_ack(id);
         }
         assert_eq!(backlog.pause(), [ALL]);
-        assert_eq!(backlog.placed(sent[1]), None, "too late: it may have been dropped");
+        assert_eq!(backlog.on_ack(sent[1]), None, "too late: it may have been dropped");
         backlog.fetched(Span::page(70));
-        let verdict = judge(&mut backlog, ALL, &[Span::page(199)]);
-        assert_eq!(kept(&verdict), [Span::new(0, 64), Span::new(128, 199)]);
-        assert_eq!(backlog.owed().len(), 65);
+        let clean_list = finalize_range(&mut backlog, ALL, &[Span::page(199)]);
+        assert_eq!(kept(&clean_list), [Span::new(0, 64), Span::new(128, 199)]);
+        assert_eq!(backlog.pending().len(), 65);
     }
 
     #[test]
@@ -381,7 +384,7 @@ mod tests {
         backlog.limit_batches(64);
         for (ticket, span) in [(1, Span::new(0, 70)), (3, Span::new(70, 128)), (2, Span::page(128))]
         {
-            backlog.hold_until(Ticket(ticket));
+            backlog.hold_until(DiskTicket(ticket));
             backlog.cut(span);
         }
         let tickets: Vec<_> = std::iter::from_fn(|| backlog.take()).map(|it| it.ticket.0).collect();
@@ -394,52 +397,55 @@ mod tests {
         let mut backlog = Backlog::new(PageSet::of(all.end, [all]));
         backlog.cut(all);
         let holes = backlog.take().unwrap();
-        let id = backlog.launch(STREAM, holes);
-        backlog.placed(id);
+        let id = backlog.on_sent(STREAM, holes);
+        backlog.on_ack(id);
         backlog.pause();
         let written: Vec<_> = all.split(1).step_by(2).collect();
-        assert_eq!(judge(&mut backlog, all, &written).runs.len(), MAX_RUNS);
+        assert_eq!(finalize_range(&mut backlog, all, &written).runs.len(), MAX_RUNS);
     }
 
     #[test]
     fn a_lost_batch_goes_again_as_it_was_and_nothing_is_settled_until_then() {
         let mut backlog = Backlog::new(PageSet::empty(200));
-        launch_all(&mut backlog).into_iter().for_each(|id| drop(backlog.placed(id)));
+        send_all(&mut backlog).into_iter().for_each(|id| drop(backlog.on_ack(id)));
         backlog.pause();
-        let verdict = judge(&mut backlog, ALL, &[]);
-        let lost = backlog.launch(STREAM, verdict.clone());
+        let clean_list = finalize_range(&mut backlog, ALL, &[]);
+        let lost = backlog.on_sent(STREAM, clean_list.clone());
         backlog.retransmit(|stream| stream == STREAM);
-        let again = Batch { is_retransmission: true, ..verdict };
-        assert_eq!((backlog.placed(lost), backlog.peek()), (None, Some(&again)));
+        let again = Batch { is_retransmission: true, ..clean_list };
+        assert_eq!((backlog.on_ack(lost), backlog.peek()), (None, Some(&again)));
         assert!(!backlog.is_settled());
 
-        let resent = launch_all(&mut backlog);
+        let resent = send_all(&mut backlog);
         assert!(!backlog.is_settled());
-        resent.into_iter().for_each(|id| drop(backlog.placed(id)));
+        resent.into_iter().for_each(|id| drop(backlog.on_ack(id)));
         assert!(backlog.is_settled());
     }
 
     #[test]
     fn a_refused_page_goes_again_whole_in_its_round_and_is_not_kept_until_that_is_placed() {
         let mut backlog = Backlog::new(PageSet::empty(200));
-        let sent = launch_all(&mut backlog);
+        let sent = send_all(&mut backlog);
         backlog.next_round();
-        backlog.placed_except(sent[0], &[7, 199]);
-        sent[1..].iter().for_each(|&id| drop(backlog.placed(id)));
+        backlog.on_partial_ack(sent[0], &[7, 199]);
+        sent[1..].iter().for_each(|&id| drop(backlog.on_ack(id)));
         let again = backlog.peek().unwrap();
         assert_eq!((again.round, again.is_retransmission), (Round::FIRST, true));
         assert_eq!(again.runs, [Run { span: Span::page(7), fill: Fill::Data }]);
         backlog.pause();
-        assert_eq!(kept(&judge(&mut backlog, ALL, &[])), [Span::new(0, 7), Span::new(8, 200)]);
+        assert_eq!(
+            kept(&finalize_range(&mut backlog, ALL, &[])),
+            [Span::new(0, 7), Span::new(8, 200)]
+        );
     }
 
     #[test]
     fn a_fetched_page_goes_last_and_is_owed_until_it_is_acknowledged() {
         let mut backlog = Backlog::missing(&PageSet::empty(200), PageSet::empty(200));
         backlog.fetched(Span::page(70));
-        let placed = launch_all(&mut backlog).into_iter().flat_map(|id| backlog.placed(id));
-        assert_eq!(placed.map(|batch| batch.pages).sum::<u32>(), 199);
-        assert_eq!(backlog.owed().runs(ALL).collect::<Vec<_>>(), [Span::page(70)]);
+        let on_ack = send_all(&mut backlog).into_iter().flat_map(|id| backlog.on_ack(id));
+        assert_eq!(on_ack.map(|batch| batch.pages).sum::<u32>(), 199);
+        assert_eq!(backlog.pending().runs(ALL).collect::<Vec<_>>(), [Span::page(70)]);
         backlog.fetched(Span::page(70));
         assert!(!backlog.is_settled());
     }

@@ -52,7 +52,7 @@ pub enum ToSource {
     /// The destination's step, and why if it has given up.
     Step(destination::Step, Option<Reason>),
     /// Every page of this batch has been placed, or was superseded.
-    Placed(BatchId),
+    Ack(BatchId),
     /// This stream has broken.
     StreamLost(StreamId),
     /// The bitmap of final pages. It follows the first `Step` of each control connection if that
@@ -62,8 +62,8 @@ pub enum ToSource {
     Fetch(Page),
     /// With [`FAILOVER`]: the urgent connection has stopped answering, and should be replaced.
     UrgentStalled,
-    /// With [deltas](crate::delta): as `Placed`, but the deltas for these pages were refused.
-    Refused(BatchId, Vec<Page>),
+    /// With [deltas](crate::delta): as `Ack`, but the deltas for these pages were refused.
+    PartialAck(BatchId, Vec<Page>),
     /// With [`SHARING`]: answers a `Ping` that follows a `Demand`.
     PongWith(Advice),
 }

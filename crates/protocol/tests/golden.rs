@@ -126,12 +126,12 @@ fn messages() {
         ToSource::Pong { has_arrivals: true },
         ToSource::Step(destination::Step::Loaded, None),
         ToSource::Step(destination::Step::Renounced, reason(false)),
-        ToSource::Placed(BatchId(300)),
+        ToSource::Ack(BatchId(300)),
         ToSource::StreamLost(StreamId(17)),
         ToSource::Finals(finals),
         ToSource::Fetch(1000),
         ToSource::UrgentStalled,
-        ToSource::Refused(BatchId(300), vec![4, 1000]),
+        ToSource::PartialAck(BatchId(300), vec![4, 1000]),
         ToSource::PongWith(Advice {
             share: Some(FairShare { rate: 1000, is_full: true }),
             ..Advice::of_pong(true)

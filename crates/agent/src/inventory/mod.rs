@@ -186,13 +186,13 @@ impl Inventory {
         }
     }
 
-    pub fn settle(&self, name: &str, release: Resolve) -> Result<Resolution, RequestError> {
+    pub fn resolution_of(&self, name: &str, resolve: Resolve) -> Result<Resolution, RequestError> {
         let Some(entry) = self.entries.get(name) else {
             let unknown = RequestError::Unknown(name.into());
-            return if release.resume { Err(unknown) } else { Ok(Resolution::DoneAlready) };
+            return if resolve.resume { Err(unknown) } else { Ok(Resolution::DoneAlready) };
         };
-        match (&entry.state, release.resume) {
-            _ if release.epoch != entry.epoch => Err(entry.stale(release.epoch)),
+        match (&entry.state, resolve.resume) {
+            _ if resolve.epoch != entry.epoch => Err(entry.stale(resolve.epoch)),
             (CopyState::Held(_) | CopyState::Resuming, true) => Ok(Resolution::Resume),
             (CopyState::Running, true) => Ok(Resolution::DoneAlready),
             (CopyState::Held(_) | CopyState::Failed(_), false) => Ok(Resolution::Discard),

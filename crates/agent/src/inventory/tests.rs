@@ -143,15 +143,16 @@ fn only_a_running_vm_leaves_and_only_with_a_higher_epoch() {
 
 #[test]
 fn a_release_touches_only_the_held_copy_that_it_names() {
-    let settle = |state, epoch, resume| holding(state).settle("vm", Resolve { epoch, resume }).ok();
+    let resolution_of =
+        |state, epoch, resume| holding(state).resolution_of("vm", Resolve { epoch, resume }).ok();
     let held = || CopyState::Held(String::new());
-    assert_eq!(settle(held(), 5, true), Some(Resolution::Resume));
-    assert_eq!(settle(held(), 5, false), Some(Resolution::Discard));
-    assert_eq!(settle(held(), 4, false), None);
-    assert_eq!(settle(CopyState::Running, 5, true), Some(Resolution::DoneAlready));
-    assert_eq!(settle(CopyState::Leaving, 5, true), None);
+    assert_eq!(resolution_of(held(), 5, true), Some(Resolution::Resume));
+    assert_eq!(resolution_of(held(), 5, false), Some(Resolution::Discard));
+    assert_eq!(resolution_of(held(), 4, false), None);
+    assert_eq!(resolution_of(CopyState::Running, 5, true), Some(Resolution::DoneAlready));
+    assert_eq!(resolution_of(CopyState::Leaving, 5, true), None);
     for state in [CopyState::Running, CopyState::Resuming, CopyState::Leaving] {
-        assert_eq!(settle(state, 5, false), None);
+        assert_eq!(resolution_of(state, 5, false), None);
     }
 }
 

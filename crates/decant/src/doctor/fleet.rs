@@ -61,8 +61,8 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
     let summary = match all.len() {
         0 => warning("there are none; see `decant host add`"),
         count => {
-            let verdict = if well.len() == count { ok } else { warning };
-            verdict(format!("{} of {count} passed every check", well.len()))
+            let severity = if well.len() == count { ok } else { warning };
+            severity(format!("{} of {count} passed every check", well.len()))
         }
     };
     findings.push(summary.of("hosts"));
@@ -133,7 +133,7 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     probe_port(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
     })?;
-    if certificate.verdict == Severity::Ok { Ok(report) } else { Err(certificate) }
+    if certificate.severity == Severity::Ok { Ok(report) } else { Err(certificate) }
 }
 
 async fn check_connection(

@@ -47,7 +47,7 @@ enum Severity {
 /// The result of one check. Unless that is `Ok`, `detail` gives the remedy.
 #[derive(Serialize)]
 struct Outcome {
-    verdict: Severity,
+    severity: Severity,
     detail: String,
 }
 
@@ -75,11 +75,11 @@ impl Args {
             ));
         }
         let row = |Finding { check, outcome }: &Finding| {
-            [word(outcome.verdict), check.clone(), outcome.detail.clone()]
+            [word(outcome.severity), check.clone(), outcome.detail.clone()]
         };
         let output = session.output();
         output.result(&findings, |all| table(["VERDICT", "CHECK", "DETAIL"], all.iter().map(row)));
-        match findings.iter().filter(|it| it.outcome.verdict == Severity::Failed).count() {
+        match findings.iter().filter(|it| it.outcome.severity == Severity::Failed).count() {
             0 => Ok(()),
             count => Err(Error::Failed(format!("{count} of {} checks failed", findings.len()))),
         }
@@ -93,15 +93,15 @@ impl Outcome {
 }
 
 fn ok(detail: impl Display) -> Outcome {
-    Outcome { verdict: Severity::Ok, detail: detail.to_string() }
+    Outcome { severity: Severity::Ok, detail: detail.to_string() }
 }
 
 fn warning(detail: impl Display) -> Outcome {
-    Outcome { verdict: Severity::Warning, ..ok(detail) }
+    Outcome { severity: Severity::Warning, ..ok(detail) }
 }
 
 fn failed(detail: impl Display) -> Outcome {
-    Outcome { verdict: Severity::Failed, ..ok(detail) }
+    Outcome { severity: Severity::Failed, ..ok(detail) }
 }
 
 fn check_expiry(expiry: SystemTime) -> Outcome {

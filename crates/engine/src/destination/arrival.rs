@@ -165,8 +165,8 @@ impl Arrival {
     }
 
     /// The source says that these stretches hold data.
-    pub fn allocate_ahead(&self, stretches: &[Span]) {
-        *self.prealloc.lock() = Prealloc::new(stretches, self.stage.all());
+    pub fn allocate_ahead(&self, ranges: &[Span]) {
+        *self.prealloc.lock() = Prealloc::new(ranges, self.stage.all());
         self.keep_ahead(0);
     }
 

@@ -21,9 +21,9 @@ pub struct Prealloc {
 }
 
 impl Prealloc {
-    /// For a guest of `all` pages, of which the source says that `stretches` hold data.
-    pub fn new(stretches: &[Span], all: Span) -> Self {
-        let chunks = stretches.iter().flat_map(|stretch| stretch.within(all).split(CHUNK_PAGES));
+    /// For a guest of `all` pages, of which the source says that `ranges` hold data.
+    pub fn new(ranges: &[Span], all: Span) -> Self {
+        let chunks = ranges.iter().flat_map(|range| range.within(all).split(CHUNK_PAGES));
         // An honest source names each chunk about once. The streams allocate whatever is left out.
         let most = all.len().div_ceil(CHUNK_PAGES) as usize;
         Self { chunks: chunks.map(|chunk| chunk.start).take(most).collect(), credit: LEAD_PAGES }

@@ -320,9 +320,7 @@ impl Session {
                     self.close();
                 }
             }
-            (ToDestination::Allocate(stretches), Some(arrival)) => {
-                arrival.allocate_ahead(&stretches)
-            }
+            (ToDestination::Allocate(ranges), Some(arrival)) => arrival.allocate_ahead(&ranges),
             (ToDestination::State(state), Some(arrival)) => arrival.load(state),
             (ToDestination::Allocate(_) | ToDestination::State(_), None) => {}
         }
@@ -352,8 +350,8 @@ impl Session {
         let pages = Pages::parse(body, header.round, arrival.stage.all().end)?;
         if header.batch != BatchId::default() {
             self.tell(&match arrival.place(&pages, self.hasher.as_ref())? {
-                refused if refused.is_empty() => ToSource::Placed(header.batch),
-                refused => ToSource::Refused(header.batch, refused),
+                refused if refused.is_empty() => ToSource::Ack(header.batch),
+                refused => ToSource::PartialAck(header.batch, refused),
             });
             return Ok(());
         }

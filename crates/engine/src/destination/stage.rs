@@ -10,9 +10,9 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use decant_memory::Error as MemoryError;
-use decant_protocol::claims::{Base, Claim, Claims};
 use decant_protocol::delta::Hasher;
 use decant_protocol::frame::Malformed;
+use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::{Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
 use decant_sabotage::Sabotage;
@@ -59,7 +59,7 @@ pub enum Error {
 
 /// What came of a frame.
 #[derive(Debug, Default)]
-pub struct Placed {
+pub struct Placement {
     /// Pages that it made final, and that wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
     /// The final copies that are to be published at once. `None` if they wait too.
@@ -79,7 +79,7 @@ pub struct Stage<M> {
 }
 
 struct Chunk {
-    claims: Claims,
+    versions: PageVersions,
     allocated: bool,
     /// Final pages that were not published when they became so.
     unpublished: Vec<Span>,
@@ -88,20 +88,20 @@ struct Chunk {
 impl<M: Memory> Stage<M> {
     /// The stage of a guest whose file is empty.
     pub fn fresh(memory: M) -> Self {
-        Self::new(memory, |_| Claims::fresh())
+        Self::new(memory, |_| PageVersions::fresh())
     }
 
     /// The stage of a guest that an earlier agent was filling.
     pub fn recovered(memory: M) -> Self {
-        Self::new(memory, |finals| Claims::recovered(finals.iter().copied()))
+        Self::new(memory, |finals| PageVersions::recovered(finals.iter().copied()))
     }
 
-    fn new(memory: M, claims: impl Fn(&[Span]) -> Claims) -> Self {
+    fn new(memory: M, versions: impl Fn(&[Span]) -> PageVersions) -> Self {
         let mut missing = memory.all().len();
         let chunk = |span| {
             let finals = memory.finals(span);
             missing -= finals.iter().map(|span| span.len()).sum::<u32>();
-            Mutex::new(Chunk { claims: claims(&finals), allocated: false, unpublished: finals })
+            Mutex::new(Chunk { versions: versions(&finals), allocated: false, unpublished: finals })
         };
         let chunks = memory.all().split(CHUNK_PAGES).map(chunk).collect();
         Self { memory, chunks, missing: missing.into() }
@@ -128,8 +128,8 @@ impl<M: Memory> Stage<M> {
     }
 
     /// Places a frame, and publishes the final copies in it. Deltas need the session's `hasher`.
-    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
-        let mut placed = Placed { filled: Some(Vec::new()), ..Placed::default() };
+    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
+        let mut placed = Placement { filled: Some(Vec::new()), ..Placement::default() };
         let outcome = self.place_runs(pages, hasher, &mut placed);
         // Even if the frame failed half way, since no later copy of a final page is placed.
         self.memory.publish_all(&placed.filled.take().unwrap_or_default())?;
@@ -137,8 +137,8 @@ impl<M: Memory> Stage<M> {
     }
 
     /// The same, but it publishes nothing.
-    pub fn place_hidden(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placed, Error> {
-        let mut placed = Placed::default();
+    pub fn place_hidden(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
+        let mut placed = Placement::default();
         self.place_runs(pages, hasher, &mut placed).map(|()| placed)
     }
 
@@ -146,7 +146,7 @@ impl<M: Memory> Stage<M> {
         &self,
         pages: &Pages,
         hasher: Option<&Hasher>,
-        placed: &mut Placed,
+        placed: &mut Placement,
     ) -> Result<(), Error> {
         let round = pages.round();
         for (run, contents) in pages.runs().filter(|(run, _)| run.fill != Fill::Delta) {
@@ -181,7 +181,7 @@ impl<M: Memory> Stage<M> {
 
     fn base(&self, page: Page, round: Round) -> Base {
         let chunk = self.chunks[Span::page(page).chunk()].lock();
-        match chunk.claims.base(page, round) {
+        match chunk.versions.base(page, round) {
             // Reading a hole would fill it, or raise SIGBUS if the tmpfs is full.
             Base::Staged if !chunk.allocated => Base::Missing,
             base => base,
@@ -193,7 +193,7 @@ impl<M: Memory> Stage<M> {
         run: Run,
         round: Round,
         contents: &[u8],
-        placed: &mut Placed,
+        placed: &mut Placement,
     ) -> Result<(), Error> {
         for span in run.span.split(CHUNK_PAGES) {
             let contents = |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
@@ -224,7 +224,7 @@ impl<M: Memory> Stage<M> {
         if !chunk.allocated && (run.fill == Fill::Data || !self.memory.is_hole(run.span)?) {
             self.allocate_locked(chunk, run.span.start)?;
         }
-        let claims = chunk.claims.claim(run, round)?;
+        let claims = chunk.versions.claim(run, round)?;
         let last = round == Round::FINAL && run.fill == Fill::Data;
         Sabotage::PublishedEarly.strike(last, || self.memory.publish(run.span));
         Sabotage::BulkOverFinal.strike(last, || self.memory.write(run.span, contents(run.span)));

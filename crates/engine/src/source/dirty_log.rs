@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use decant_memory::{Error as MemoryError, Ram, Tracker};
-use decant_protocol::backlog::Ticket;
+use decant_protocol::backlog::DiskTicket;
 use decant_protocol::{CHUNK_PAGES, Span};
 use decant_sabotage::Sabotage;
 
@@ -75,13 +75,13 @@ impl DirtyLog {
 
     /// The dirty pages of `chunks`, which it write-protects, so that they count as clean from now
     /// on. They may be read once the ticket has passed. Two threads must not take one chunk at once.
-    pub fn take_dirty(&self, chunks: &[Span]) -> Result<(Vec<Span>, Ticket), MemoryError> {
+    pub fn take_dirty(&self, chunks: &[Span]) -> Result<(Vec<Span>, DiskTicket), MemoryError> {
         let mut dirty = Vec::new();
         // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
         for (run, is_armed) in self.runs(chunks.iter().copied()) {
             dirty.extend(if is_armed { self.tracker.take_dirty(run)? } else { self.arm(run)? });
         }
-        let ticket = if dirty.is_empty() { Ticket::default() } else { self.disks.request() };
+        let ticket = if dirty.is_empty() { DiskTicket::default() } else { self.disks.request() };
         Ok((dirty, ticket))
     }
 

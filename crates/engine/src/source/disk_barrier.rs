@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_protocol::backlog::Ticket;
+use decant_protocol::backlog::DiskTicket;
 use decant_vmm::Vmm;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -39,8 +39,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// The latest ticket that was given out, and the latest that has passed.
-    requested: Ticket,
-    passed: Ticket,
+    requested: DiskTicket,
+    passed: DiskTicket,
     /// When drain `passed + 1` began, while it lasts.
     draining_since: Option<Instant>,
     /// Of the drains that have ended.
@@ -56,28 +56,29 @@ impl DiskBarrier {
     }
 
     /// Never blocks. The ticket of a VMM that has no disks has passed already.
-    pub fn request(&self) -> Ticket {
+    pub fn request(&self) -> DiskTicket {
         if !self.0.vmm.has_untracked_writes() {
-            return Ticket::default();
+            return DiskTicket::default();
         }
         let mut state = self.0.state.lock();
-        if state.requested == Ticket::default() {
+        if state.requested == DiskTicket::default() {
             let shared = self.0.clone();
             crate::spawn("disks", move || shared.serve());
         }
         // A drain that is under way began too early for this caller.
-        state.requested = Ticket(state.passed.0 + 1 + u64::from(state.draining_since.is_some()));
+        state.requested =
+            DiskTicket(state.passed.0 + 1 + u64::from(state.draining_since.is_some()));
         self.0.requested.notify_one();
         state.requested
     }
 
     /// Whether the pages that were protected before `ticket` was requested may be read.
-    pub fn is_passed(&self, ticket: Ticket) -> bool {
-        ticket == Ticket::default() || ticket <= self.0.state.lock().passed
+    pub fn is_passed(&self, ticket: DiskTicket) -> bool {
+        ticket == DiskTicket::default() || ticket <= self.0.state.lock().passed
     }
 
     /// Says whether `ticket` passed within `timeout`. Fails if it never will.
-    pub fn wait(&self, ticket: Ticket, timeout: Duration) -> Result<bool, Error> {
+    pub fn wait(&self, ticket: DiskTicket, timeout: Duration) -> Result<bool, Error> {
         let mut state = self.0.state.lock();
         let is_waiting = |state: &mut State| state.passed < ticket && !state.is_closed;
         self.0.drained.wait_while_for(&mut state, is_waiting, timeout);

@@ -318,7 +318,7 @@ impl Driver {
             if self.running || self.paused_at.is_none_or(|at| at.elapsed() > TICK) {
                 outbox.push_missing();
             }
-            let remaining = outbox.owed_bytes();
+            let remaining = outbox.pending_bytes();
             self.this.stats(|stats| stats.remaining_bytes = remaining);
         }
     }

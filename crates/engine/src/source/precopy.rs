@@ -12,8 +12,8 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 
 use super::deltas::Encoder;
-use super::outbox::{Outbox, Survey, Totals};
-use super::policy::{Decision, Outlook, Policy};
+use super::outbox::{DirtySnapshot, Outbox, Totals};
+use super::policy::{Decision, Policy, PrecopyStats};
 use super::rounds::Planned;
 use super::sampler::Sampler;
 use super::throttle::Throttle;
@@ -26,7 +26,7 @@ use crate::{Error, Move};
 const FIRST_GAP: u64 = 4096;
 
 /// About how many surveys a pass over all memory has, which keeps their cost in proportion.
-const SURVEYS_A_PASS: u64 = 32;
+const PEEKS_PER_PASS: u64 = 32;
 
 /// On a slow link there is a survey at least this often, for the people who watch.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -49,11 +49,11 @@ pub struct Precopy<'a> {
     /// When the round began, and how many pages had been sent.
     round_began: (Instant, u64),
     /// Pages that can be sent before another survey is likely to change anything.
-    leeway: u64,
+    pages_until_peek: u64,
 }
 
 /// What a survey makes of one chunk.
-struct Estimate {
+struct ChunkEstimate {
     planned: Planned,
     /// How many of its pages the guest has dirtied: since it was sent, or since precopy began.
     dirty: u32,
@@ -95,7 +95,7 @@ pub fn run(
         scan: Duration::MAX,
         began,
         round_began: (began, 0),
-        leeway: 0,
+        pages_until_peek: 0,
     };
     let reason = precopy.rounds();
     precopy.end_round();
@@ -111,7 +111,7 @@ pub fn run(
 
 impl Precopy<'_> {
     fn rounds(&mut self) -> Result<String, Error> {
-        let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / SURVEYS_A_PASS);
+        let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / PEEKS_PER_PASS);
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
             let progress = self.outbox.await_progress(due, self.round, TICK)?;
@@ -126,12 +126,13 @@ impl Precopy<'_> {
             }
             let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
             if is_due {
-                due = progress.sent + progress.sent.clamp(FIRST_GAP, longest_gap.max(self.leeway));
+                due = progress.sent
+                    + progress.sent.clamp(FIRST_GAP, longest_gap.max(self.pages_until_peek));
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
                 self.sampler.update(began, |page, into| self.outbox.reader.copy(page, into));
-                if let Some(reason) = self.review(progress.is_drained)? {
+                if let Some(reason) = self.check_convergence(progress.is_drained)? {
                     return Ok(reason);
                 }
                 if let Some(deltas) = self.deltas.filter(|_| progress.sent > FIRST_GAP) {
@@ -145,14 +146,15 @@ impl Precopy<'_> {
     }
 
     /// Surveys the guest, and either plans what to send next or gives the reason to stop.
-    fn review(&mut self, round_over: bool) -> Result<Option<String>, Error> {
+    fn check_convergence(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // If the pause is promised, it is worth an idle link to know it exactly.
         let parameters = self.this.attempt().parameters;
         let postcopy = parameters.postcopy;
         let is_promised = postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_acks();
         let (elapsed, round) = (self.began.elapsed(), self.round);
-        let Survey { stale, unsent_holes, unsent, queued, totals } = self.outbox.survey()?;
+        let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
+            self.outbox.peek_dirty()?;
         let Totals { sent, delivered, first, resent } = totals;
         // In the first round there is more to scan each time, as more is armed.
         let scan = self.began.elapsed() - elapsed;
@@ -162,7 +164,7 @@ impl Precopy<'_> {
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty: u64 = chunks.iter().map(|it| u64::from(it.dirty)).sum();
         // Later rounds of deltas are bound by the CPU, which surveys take from them.
-        self.leeway = if round == Round::FIRST {
+        self.pages_until_peek = if round == Round::FIRST {
             missing.saturating_sub(16 * dirty) / 4
         } else {
             missing / 3
@@ -172,7 +174,7 @@ impl Precopy<'_> {
             .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));
         let cold_left = round == Round::FIRST
             && coldest.is_some_and(|it| chunks[it.chunk()].dirty < it.len() / 4);
-        let outlook = Outlook {
+        let stats = PrecopyStats {
             elapsed,
             sent,
             delivered,
@@ -195,7 +197,7 @@ impl Precopy<'_> {
             yielded: self.flow.has_yielded(),
             straggling,
         };
-        let decision = self.policy.decide(outlook);
+        let decision = self.policy.decide(stats);
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
         }
@@ -230,7 +232,7 @@ impl Precopy<'_> {
         Ok(None)
     }
 
-    fn estimate(&self, chunk: Span, stale: &PageSet) -> Estimate {
+    fn estimate(&self, chunk: Span, stale: &PageSet) -> ChunkEstimate {
         let pages = stale.count(chunk);
         let dirty = match self.outbox.dirty_log().is_armed(chunk) {
             true => pages,
@@ -238,7 +240,7 @@ impl Precopy<'_> {
         };
         let heat =
             (dirty + 1).ilog2() + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
-        Estimate { planned: Planned { chunk, pages }, dirty, heat }
+        ChunkEstimate { planned: Planned { chunk, pages }, dirty, heat }
     }
 
     fn end_round(&mut self) {
@@ -253,7 +255,7 @@ impl Precopy<'_> {
 }
 
 /// The chunks that have anything to send.
-fn coldest_first(mut chunks: Vec<Estimate>, unsent_holes: &PageSet) -> Vec<Planned> {
+fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<Planned> {
     chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
     chunks.sort_by_key(|it| it.heat);
     chunks.into_iter().map(|it| it.planned).collect()

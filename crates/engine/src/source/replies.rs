@@ -74,8 +74,8 @@ impl<'a> Replies<'a> {
         match message {
             ToSource::Fetch(page) if page < outbox.all().end => self.fetches.push(page),
             ToSource::Fetch(_) => return invalid("it asks for a page outside the guest"),
-            ToSource::Placed(batch) => self.on_ack(batch, &[]),
-            ToSource::Refused(batch, pages) => self.on_ack(batch, &pages),
+            ToSource::Ack(batch) => self.on_ack(batch, &[]),
+            ToSource::PartialAck(batch, pages) => self.on_ack(batch, &pages),
             ToSource::Pong { has_arrivals } => self.on_pong(Advice::of_pong(has_arrivals)),
             ToSource::PongWith(advice) => self.on_pong(advice),
             ToSource::Step(..) if dialer.is_inbox_full() => {

@@ -1,7 +1,7 @@
 //! Which chunks precopy scans next, and how far ahead of the sends. No I/O.
 
 use decant_protocol::Span;
-use decant_protocol::backlog::Ticket;
+use decant_protocol::backlog::DiskTicket;
 
 /// The fewest batches that are kept queued, so that workers seldom wait for a scan.
 const MIN_LOOKAHEAD: u64 = 16;
@@ -26,7 +26,7 @@ pub struct Rounds {
     /// A scan starts when no more than this many batches are queued, and adds about as many.
     lookahead: u64,
     /// A wait for the disks that is being timed, and how many pages had been sent when it began.
-    timed: Option<(Ticket, u64)>,
+    timed: Option<(DiskTicket, u64)>,
 }
 
 impl Default for Rounds {
@@ -91,7 +91,7 @@ impl Rounds {
     }
 
     /// A scan has ended, and its pages wait for `ticket`.
-    pub fn on_ticket(&mut self, ticket: Ticket, sent_pages: u64) {
+    pub fn on_ticket(&mut self, ticket: DiskTicket, sent_pages: u64) {
         self.timed.get_or_insert((ticket, sent_pages));
     }
 
@@ -99,7 +99,7 @@ impl Rounds {
     /// during the wait, so the lookahead doubles.
     pub fn time_disks(
         &mut self,
-        has_passed: impl Fn(Ticket) -> bool,
+        has_passed: impl Fn(DiskTicket) -> bool,
         sent_pages: u64,
         batch_pages: u32,
     ) {
@@ -148,7 +148,7 @@ mod tests {
         let mut rounds = Rounds::default();
         let mut after_waits = |link_could_send: u64| {
             for _ in 0..16 {
-                rounds.on_ticket(Ticket(1), 0);
+                rounds.on_ticket(DiskTicket(1), 0);
                 rounds.time_disks(|_| true, 128 * link_could_send.min(rounds.lookahead), 128);
             }
             rounds.lookahead
@@ -159,7 +159,7 @@ mod tests {
     #[test]
     fn pages_that_were_sent_before_a_wait_never_lengthen_the_lookahead() {
         let mut rounds = Rounds::default();
-        rounds.on_ticket(Ticket::default(), 1_000_000);
+        rounds.on_ticket(DiskTicket::default(), 1_000_000);
         rounds.time_disks(|_| true, 1_000_008, 8);
         assert_eq!(rounds.lookahead, MIN_LOOKAHEAD);
     }

@@ -108,7 +108,7 @@ impl<'a> Workers<'a> {
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
         match self.outbox.next_task(batch_pages.min(MAX_DATA_PAGES as usize) as u32) {
             Some(Task::Scan(chunks)) => self.outbox.scan(&chunks),
-            Some(Task::LastScan(stretch)) => self.outbox.last_scan(stretch),
+            Some(Task::LastScan(range)) => self.outbox.last_scan(range),
             Some(Task::AwaitDisks(ticket)) => {
                 self.set_sockets_full(false);
                 // The driver ends a move whose disks fail.
@@ -136,7 +136,7 @@ impl<'a> Workers<'a> {
             self.connections.lock().lease(is_retransmission, Instant::now());
         self.set_sockets_full(backpressure.is_full);
         let Some(lease) = lease else { return false };
-        if let Some((id, batch, has_more)) = self.outbox.launch(lease.stream) {
+        if let Some((id, batch, has_more)) = self.outbox.take_batch(lease.stream) {
             if has_more && backpressure.is_starving && self.waiting_frames.load(Relaxed) == 0 {
                 self.outbox.parking.wake_one();
             }

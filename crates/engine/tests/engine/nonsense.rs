@@ -104,7 +104,7 @@ fn a_frame_has_no_more_deltas_than_it_could_have_pages() {
         }
         peer.send_batch(BatchId(1), Round(2), body.finish());
         let is_acknowledged = std::iter::from_fn(|| peer.listen())
-            .any(|(_, body)| matches!(message::decode(&body), Ok(ToSource::Refused(..))));
+            .any(|(_, body)| matches!(message::decode(&body), Ok(ToSource::PartialAck(..))));
         assert_eq!(is_acknowledged, is_allowed, "{pages} deltas");
     }
 }
@@ -169,8 +169,8 @@ fn assert_runs_on(pair: &Pair, out: &Move) -> String {
 #[test]
 fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
     let control = [
-        ToSource::Placed(BatchId(u32::MAX)),
-        ToSource::Refused(BatchId(1), vec![0, 0, PAGES, u32::MAX]),
+        ToSource::Ack(BatchId(u32::MAX)),
+        ToSource::PartialAck(BatchId(1), vec![0, 0, PAGES, u32::MAX]),
         ToSource::StreamLost(StreamId(u32::MAX)),
         ToSource::Finals(vec![u64::MAX; 3]),
     ];

@@ -10,7 +10,7 @@ use shuttle::sync::mpsc;
 use shuttle::thread;
 
 use crate::machine::{ALL, Handle, Machine};
-use crate::stage::{Placed, Stage};
+use crate::stage::{Placement, Stage};
 use crate::{Bug, Rare};
 
 /// Sent in round 2 and not written since, so the verdict keeps it.
@@ -209,7 +209,7 @@ impl Agent {
         self.place_body(round, body, None).stale
     }
 
-    fn place_body(&self, round: Round, mut body: Builder, hasher: Option<&Hasher>) -> Placed {
+    fn place_body(&self, round: Round, mut body: Builder, hasher: Option<&Hasher>) -> Placement {
         let placed =
             self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap(), hasher).unwrap();
         if self.0.is_whole() {

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use decant_api::controller::Blocker;
 
-use super::rooms::{Fit, Rooms, Standard, Traveller};
-use super::snapshot::{Limits, Motion, Patch};
+use super::capacity::{CapacityTable, Fit, Strictness, VmToPlace};
+use super::snapshot::{Limits, Mobility, Patch};
 
 /// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before
 /// any at the next.
 #[derive(Clone, Copy, Debug)]
-enum Price {
+enum Cost {
     /// They go to patched hosts, and stay.
     OneMove,
     /// Some go to unpatched hosts, and move again.
@@ -27,7 +27,7 @@ enum Price {
 /// search.
 const EVICTION_TRIES: usize = 32;
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     pub(super) fn admit(&mut self, limits: Limits) -> Vec<usize> {
         let hosts = &self.snapshot.hosts;
         let mut out: HashMap<Option<&str>, usize> = HashMap::new();
@@ -37,24 +37,28 @@ impl<'a> Rooms<'a> {
         let mut total: usize = out.values().sum();
         let mut queue: Vec<_> = (0..hosts.len()).filter(|&host| self.is_ready(host)).collect();
         let mut admitted = Vec::new();
-        for price in [Price::OneMove, Price::TwoMoves, Price::Evictions] {
-            self.rank(&mut queue, price);
-            let mut in_vain = 0;
+        for cost in [Cost::OneMove, Cost::TwoMoves, Cost::Evictions] {
+            self.rank(&mut queue, cost);
+            let mut failed_tries = 0;
             queue.retain(|&host| {
                 let in_rack = out.entry(hosts[host].rack).or_default();
                 let rack_full =
                     hosts[host].rack.is_some() && *in_rack >= limits.max_unavailable_per_rack;
-                let tired =
-                    matches!(price, Price::Evictions) && total > 0 && in_vain >= EVICTION_TRIES;
-                if total >= limits.max_unavailable || rack_full || tired || !self.is_ready(host) {
+                let out_of_tries =
+                    matches!(cost, Cost::Evictions) && total > 0 && failed_tries >= EVICTION_TRIES;
+                if total >= limits.max_unavailable
+                    || rack_full
+                    || out_of_tries
+                    || !self.is_ready(host)
+                {
                     return true;
                 }
-                let taken = self.take_out(host, price);
+                let taken = self.take_out(host, cost);
                 if taken {
                     (total, *in_rack) = (total + 1, *in_rack + 1);
                     admitted.push(host);
                 } else {
-                    in_vain += 1;
+                    failed_tries += 1;
                 }
                 !taken
             });
@@ -64,34 +68,34 @@ impl<'a> Rooms<'a> {
 
     fn is_ready(&self, index: usize) -> bool {
         let host = &self.snapshot.hosts[index];
-        let free_to_go = |vm: &super::Vm| !vm.motion.is_stuck() && self.bar(vm).is_none();
+        let free_to_go = |vm: &super::Vm| !vm.mobility.is_stuck() && self.backoff_of(vm).is_none();
         host.patch == Patch::Due
             && host.reachable
-            && self.room(index).inbound_mib == 0
+            && self.capacity(index).inbound_mib == 0
             && host.vms.iter().all(free_to_go)
     }
 
-    fn rank(&self, queue: &mut [usize], price: Price) {
+    fn rank(&self, queue: &mut [usize], cost: Cost) {
         let sizes = |host: usize| self.snapshot.hosts[host].vms.iter().map(|vm| vm.mib());
-        match price {
+        match cost {
             // Big VMs fit only on hosts fresh from patching, so they get those.
-            Price::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
+            Cost::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
             // Small ones fit in the gaps of other hosts.
             _ => queue.sort_by_cached_key(|&host| sizes(host).map(|mib| mib * mib).sum::<i64>()),
         }
     }
 
-    fn take_out(&mut self, host: usize, price: Price) -> bool {
+    fn take_out(&mut self, host: usize, cost: Cost) -> bool {
         self.set_open(host, false);
         let waiting = self.waiting(host);
         let partner = waiting.first().and_then(|&biggest| self.partner_for(biggest));
-        let placed = self.all_or_none(&waiting, |rooms, traveller| match price {
-            Price::OneMove => {
-                partner.is_some_and(|partner| rooms.send_if_it_fits(traveller, partner))
-                    || rooms.settle(traveller, |patch| patch != Patch::Due)
+        let placed = self.all_or_none(&waiting, |table, subject| match cost {
+            Cost::OneMove => {
+                partner.is_some_and(|partner| table.reserve_if_it_fits(subject, partner))
+                    || table.place_tightest(subject, |patch| patch != Patch::Due)
             }
-            Price::TwoMoves => rooms.settle(traveller, |_| true),
-            Price::Evictions => rooms.squeeze(traveller),
+            Cost::TwoMoves => table.place_tightest(subject, |_| true),
+            Cost::Evictions => table.place_or_evict(subject),
         });
         self.set_open(host, !placed);
         placed
@@ -99,39 +103,40 @@ impl<'a> Rooms<'a> {
 
     /// The roomiest patched host. It takes all of one host's VMs that it can, since two drains that
     /// share a destination wait for its link in turn.
-    fn partner_for(&self, biggest: Traveller<'a>) -> Option<usize> {
-        let mut hosts = self.candidates(biggest, biggest.vm.mib(), Fit::Roomiest, Standard::Proven);
+    fn partner_for(&self, biggest: VmToPlace<'a>) -> Option<usize> {
+        let mut hosts =
+            self.candidates(biggest, biggest.vm.mib(), Fit::Roomiest, Strictness::KnownGood);
         hosts.next().filter(|&host| self.snapshot.hosts[host].patch == Patch::Done)
     }
 
-    fn send_if_it_fits(&mut self, traveller: Traveller<'a>, host: usize) -> bool {
-        let fits = self.room(host).free_mib >= traveller.vm.mib()
-            && self.suits(traveller, host, Standard::Proven).is_ok();
+    fn reserve_if_it_fits(&mut self, subject: VmToPlace<'a>, host: usize) -> bool {
+        let fits = self.capacity(host).free_mib >= subject.vm.mib()
+            && self.check_host(subject, host, Strictness::KnownGood).is_ok();
         if fits {
-            self.send(traveller, host);
+            self.reserve_move(subject, host);
         }
         fits
     }
 
-    fn settle(&mut self, traveller: Traveller<'a>, accept: impl Fn(Patch) -> bool) -> bool {
+    fn place_tightest(&mut self, subject: VmToPlace<'a>, accept: impl Fn(Patch) -> bool) -> bool {
         let best =
-            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, Standard::Proven).next();
+            self.candidates(subject, subject.vm.mib(), Fit::Tightest, Strictness::KnownGood).next();
         let best = best.filter(|&host| accept(self.snapshot.hosts[host].patch));
-        best.inspect(|&host| self.send(traveller, host)).is_some()
+        best.inspect(|&host| self.reserve_move(subject, host)).is_some()
     }
 
     /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to
     /// bring any.
     pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let hosts = &self.snapshot.hosts;
-        let moving = |vm: &super::Vm| matches!(vm.motion, Motion::Leaving | Motion::Arriving);
+        let moving = |vm: &super::Vm| matches!(vm.mobility, Mobility::Leaving | Mobility::Arriving);
         let stalled = admitted.is_empty()
-            && self.bookings().is_empty()
+            && self.reservations().is_empty()
             && !hosts.iter().any(|host| host.patch == Patch::Out)
             && !hosts.iter().any(|host| host.reachable && host.vms.iter().any(moving));
         let mut held_back = BTreeMap::new();
         for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
-            let stuck = |vm: &super::Vm| vm.motion.is_stuck() || self.bar(vm).is_some();
+            let stuck = |vm: &super::Vm| vm.mobility.is_stuck() || self.backoff_of(vm).is_some();
             let blockers = if stalled {
                 self.blockers_after_packing(index)
             } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
@@ -147,10 +152,10 @@ impl<'a> Rooms<'a> {
     /// Blames only the VMs that are left when the others have been placed.
     fn blockers_after_packing(&mut self, host: usize) -> Vec<Blocker> {
         self.set_open(host, false);
-        for traveller in self.waiting_on(&[host]) {
-            self.squeeze(traveller);
+        for subject in self.waiting_on(&[host]) {
+            self.place_or_evict(subject);
         }
-        let blockers = self.blockers(host, |vm| !self.is_booked(vm));
+        let blockers = self.blockers(host, |vm| !self.is_reserved(vm));
         self.roll_back(0);
         self.set_open(host, true);
         blockers

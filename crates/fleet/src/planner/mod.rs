@@ -7,10 +7,10 @@
 
 mod admit;
 mod blockers;
+mod capacity;
 mod pack;
 mod probes;
 mod rates;
-mod rooms;
 mod snapshot;
 mod starts;
 #[cfg(test)]
@@ -22,10 +22,10 @@ use std::collections::{BTreeMap, HashSet};
 use decant_api::VmSpec;
 use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 
+use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
-use rooms::{Booked, Fit, Misfit, Rooms, Standard, Traveller};
 pub use snapshot::{
-    Host, Limits, Motion, Patch, Service, Setback, Snapshot, Transfer, Verdict, Vm,
+    Compatibility, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot, Transfer, Vm,
 };
 
 /// Moves that leave one host at once at full speed. Its agent gives the link to the oldest, and the
@@ -34,7 +34,7 @@ const MOVES_OUT: usize = 4;
 
 /// Room set aside for a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Booking {
+pub struct Reservation {
     /// The VM.
     pub vm: String,
     /// Where it is.
@@ -50,11 +50,11 @@ pub struct Booking {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// Moves to start, in this order.
-    pub starts: Vec<Booking>,
+    pub starts: Vec<Reservation>,
     /// VMs whose moves should be cancelled, so that a later plan can send them down a faster path.
     pub redirects: Vec<String>,
     /// Moves that must wait their turn. Hand these to the next plan.
-    pub bookings: Vec<Booking>,
+    pub reservations: Vec<Reservation>,
     /// Draining hosts where nothing moves and nothing can.
     pub blocked: BTreeMap<String, Vec<Blocker>>,
     /// Hosts that the rollout takes out now. They must be draining in the next snapshot.
@@ -64,39 +64,42 @@ pub struct Plan {
 }
 
 /// Plans every drain, and then takes as many more hosts out as a rollout may.
-pub fn plan(snapshot: &Snapshot, earlier: &[Booking]) -> Plan {
-    let mut rooms = Rooms::new(snapshot);
-    let draining = rooms.book_drains(earlier);
-    let (redirects, on_hold) = rooms.redirects(&draining);
-    let blocked = rooms.blocked(&draining);
-    let admitted = rooms.admit(snapshot.limits);
-    let held_back = rooms.held_back(&admitted);
-    let (starts, bookings) = rooms.schedule(&on_hold);
+pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
+    let mut table = CapacityTable::new(snapshot);
+    let draining = table.reserve_drains(earlier);
+    let (redirects, on_hold) = table.redirects(&draining);
+    let blocked = table.blocked(&draining);
+    let admitted = table.admit(snapshot.limits);
+    let held_back = table.held_back(&admitted);
+    let (starts, reservations) = table.schedule(&on_hold);
     let admitted = admitted.into_iter().map(|host| snapshot.hosts[host].name.into()).collect();
-    Plan { starts, redirects, bookings, blocked, admitted, held_back }
+    Plan { starts, redirects, reservations, blocked, admitted, held_back }
 }
 
 /// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs'
 /// failures.
-pub fn preview(mut snapshot: Snapshot, earlier: &[Booking], host: &str) -> DrainPlan {
+pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> DrainPlan {
     let host = snapshot.find(host).expect("the host is known");
     snapshot.hosts[host].service = Service::Draining;
-    snapshot.hosts[host].vms.iter_mut().for_each(|vm| vm.setbacks = &[]);
-    let mut rooms = Rooms::new(&snapshot);
-    rooms.book_drains(earlier);
+    snapshot.hosts[host].vms.iter_mut().for_each(|vm| vm.failed_moves = &[]);
+    let mut table = CapacityTable::new(&snapshot);
+    table.reserve_drains(earlier);
 
-    let booked: Vec<_> = rooms.bookings().iter().filter(|it| it.purpose == host).collect();
-    let stuck = |vm: &Vm| match vm.motion {
-        Motion::Still => booked.iter().all(|it| it.vm.spec.name != vm.spec.name),
-        motion => motion.is_stuck(),
+    let assignment: Vec<_> = table.reservations().iter().filter(|it| it.purpose == host).collect();
+    let stuck = |vm: &Vm| match vm.mobility {
+        Mobility::Movable => assignment.iter().all(|it| it.vm.spec.name != vm.spec.name),
+        mobility => mobility.is_stuck(),
     };
-    let named = |booked: &&Booked| ProposedMove {
-        vm: booked.vm.spec.name.clone(),
-        memory_mib: booked.vm.spec.memory_mib,
-        source: snapshot.hosts[booked.source].name.into(),
-        destination: snapshot.hosts[booked.destination].name.into(),
+    let named = |assignment: &&Assignment| ProposedMove {
+        vm: assignment.vm.spec.name.clone(),
+        memory_mib: assignment.vm.spec.memory_mib,
+        source: snapshot.hosts[assignment.source].name.into(),
+        destination: snapshot.hosts[assignment.destination].name.into(),
     };
-    DrainPlan { moves: booked.iter().map(named).collect(), blockers: rooms.blockers(host, stuck) }
+    DrainPlan {
+        moves: assignment.iter().map(named).collect(),
+        blockers: table.blockers(host, stuck),
+    }
 }
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
@@ -109,91 +112,92 @@ pub fn choose<'a>(
     source: Option<&str>,
     wanted: Option<&str>,
 ) -> Result<&'a str, String> {
-    let rooms = Rooms::new(snapshot);
-    let vm = Vm::new(spec, Motion::Still, None);
-    let traveller = Traveller { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
-    let roomiest = |standard| rooms.candidates(traveller, vm.mib(), Fit::Roomiest, standard).next();
+    let table = CapacityTable::new(snapshot);
+    let vm = Vm::new(spec, Mobility::Movable, None);
+    let subject = VmToPlace { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
+    let roomiest =
+        |strictness| table.candidates(subject, vm.mib(), Fit::Roomiest, strictness).next();
     let host = match wanted {
         Some(name) => {
             let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
-            rooms.why_not(traveller, host).map_or(Ok(host), Err)?
+            table.why_not(subject, host).map_or(Ok(host), Err)?
         }
-        None => roomiest(Standard::Proven)
-            .or_else(|| roomiest(Standard::Any))
-            .ok_or_else(|| rooms.why_homeless(traveller))?,
+        None => roomiest(Strictness::KnownGood)
+            .or_else(|| roomiest(Strictness::Any))
+            .ok_or_else(|| table.why_no_host(subject))?,
     };
     Ok(snapshot.hosts[host].name)
 }
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     /// Books what it can for every draining host, and gives those hosts.
-    fn book_drains(&mut self, earlier: &[Booking]) -> Vec<usize> {
+    fn reserve_drains(&mut self, earlier: &[Reservation]) -> Vec<usize> {
         let hosts = &self.snapshot.hosts;
         let draining: Vec<usize> =
             (0..hosts.len()).filter(|&host| hosts[host].service == Service::Draining).collect();
         self.keep(earlier);
         let (out, asked): (Vec<_>, Vec<_>) =
             draining.iter().partition(|&&host| hosts[host].patch == Patch::Out);
-        self.empty(&asked);
-        self.rebook(&out);
+        self.reserve_all(&asked);
+        self.reserve_again(&out);
         draining
     }
 
     /// Renews bookings in their order, so that a VM which makes room comes before the one that
     /// needs it.
-    fn keep(&mut self, earlier: &[Booking]) {
-        for booking in earlier {
-            if let Some(booked) = self.renewal(booking) {
-                self.book(booked);
+    fn keep(&mut self, earlier: &[Reservation]) {
+        for reservation in earlier {
+            if let Some(assignment) = self.renewal(reservation) {
+                self.reserve(assignment);
             }
         }
     }
 
-    fn renewal(&self, booking: &Booking) -> Option<Booked<'a>> {
+    fn renewal(&self, reservation: &Reservation) -> Option<Assignment<'a>> {
         let snapshot = self.snapshot;
-        let source = snapshot.find(&booking.source)?;
-        let destination = snapshot.find(&booking.destination)?;
-        let purpose = snapshot.find(&booking.purpose)?;
-        let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == booking.vm)?;
-        let verdict =
-            self.suits(Traveller { vm, source: Some(source) }, destination, Standard::Any);
+        let source = snapshot.find(&reservation.source)?;
+        let destination = snapshot.find(&reservation.destination)?;
+        let purpose = snapshot.find(&reservation.purpose)?;
+        let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == reservation.vm)?;
+        let suitability =
+            self.check_host(VmToPlace { vm, source: Some(source) }, destination, Strictness::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
             // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is
             // put back.
-            matches!(verdict, Ok(()) | Err(Misfit::Unreachable))
+            matches!(suitability, Ok(()) | Err(Unsuitable::Unreachable))
         } else {
-            verdict.is_ok() && snapshot.hosts[source].reachable
+            suitability.is_ok() && snapshot.hosts[source].reachable
         };
         let valid = suits
-            && vm.motion == Motion::Still
+            && vm.mobility == Mobility::Movable
             && snapshot.hosts[purpose].service == Service::Draining
-            && self.room(destination).free_soon_mib() >= vm.mib();
-        valid.then_some(Booked { vm, source, destination, purpose })
+            && self.capacity(destination).free_soon_mib() >= vm.mib();
+        valid.then_some(Assignment { vm, source, destination, purpose })
     }
 
     /// Books as many VMs of these hosts as can be, by the gentlest means that place them all.
-    fn empty(&mut self, hosts: &[usize]) {
-        if hosts.is_empty() || self.retime(hosts) {
+    fn reserve_all(&mut self, hosts: &[usize]) {
+        if hosts.is_empty() || self.replace_by_rates(hosts) {
             return;
         }
         let waiting = self.waiting_on(hosts);
         if self.search(&waiting) || self.repack(hosts) {
             return;
         }
-        for traveller in waiting {
-            self.squeeze(traveller);
+        for subject in waiting {
+            self.place_or_evict(subject);
         }
     }
 
     /// Places all their VMs afresh, by the latest rates. The earlier bookings stand if that fails.
-    fn retime(&mut self, hosts: &[usize]) -> bool {
-        let earlier = self.bookings().to_vec();
-        self.unbook(|booked| hosts.contains(&booked.purpose));
-        let others = self.bookings().len();
+    fn replace_by_rates(&mut self, hosts: &[usize]) -> bool {
+        let earlier = self.reservations().to_vec();
+        self.unreserve(|assignment| hosts.contains(&assignment.purpose));
+        let others = self.reservations().len();
         for &host in hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable) {
-            self.book_probes(host);
+            self.reserve_probes(host);
         }
-        let probes = self.bookings()[others..].to_vec();
+        let probes = self.reservations()[others..].to_vec();
         if self.place_by_time(&self.waiting_on(hosts)) {
             self.probes = probes;
             return true;
@@ -224,80 +228,83 @@ impl<'a> Rooms<'a> {
     ///
     /// Spreading would break the spare room into useless pieces. Nor is room made after a failed
     /// move: what that move had is likely to come free again.
-    fn rebook(&mut self, hosts: &[usize]) {
-        for traveller in self.waiting_on(hosts) {
-            if traveller.vm.setbacks.is_empty() {
-                self.squeeze(traveller);
+    fn reserve_again(&mut self, hosts: &[usize]) {
+        for subject in self.waiting_on(hosts) {
+            if subject.vm.failed_moves.is_empty() {
+                self.place_or_evict(subject);
             } else {
-                self.fit(traveller);
+                self.fit(subject);
             }
         }
     }
 
     /// Starts afresh, in case it is only the earlier bookings that are in the way.
     fn repack(&mut self, hosts: &[usize]) -> bool {
-        let earlier = self.bookings().to_vec();
+        let earlier = self.reservations().to_vec();
         self.roll_back(0);
         let packed = !earlier.is_empty() && self.search(&self.waiting_on(hosts));
         if !packed {
-            earlier.into_iter().for_each(|booked| self.book(booked));
+            earlier.into_iter().for_each(|assignment| self.reserve(assignment));
         }
         packed
     }
 
-    fn waiting_on(&self, hosts: &[usize]) -> Vec<Traveller<'a>> {
+    fn waiting_on(&self, hosts: &[usize]) -> Vec<VmToPlace<'a>> {
         let reachable = hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable);
         let mut waiting: Vec<_> = reachable.flat_map(|&host| self.waiting(host)).collect();
-        waiting.sort_by_key(|traveller| -traveller.vm.mib());
+        waiting.sort_by_key(|subject| -subject.vm.mib());
         waiting
     }
 
     fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let served: HashSet<usize> = self
-            .bookings()
+            .reservations()
             .iter()
             .filter(|it| self.is_connected(it))
             .map(|it| it.purpose)
             .collect();
-        let soon = |setback: &Setback| setback.passing && setback.until_ms > self.snapshot.now_ms;
+        let soon =
+            |failed: &FailedMoves| failed.is_transient && failed.until_ms > self.snapshot.now_ms;
         // A failed move leaves a copy on its destination for a moment, which hides the true obstacle.
         let is_being_cleared = |vm: &Vm| {
             let answering = self.snapshot.hosts.iter().filter(|host| host.reachable);
             let mut copies = answering.flat_map(|host| &host.vms);
-            copies.any(|copy| copy.motion == Motion::Arriving && copy.spec.name == vm.spec.name)
+            copies.any(|copy| copy.mobility == Mobility::Arriving && copy.spec.name == vm.spec.name)
         };
-        let lively = |vm: &Vm| match vm.motion {
-            Motion::Leaving | Motion::Arriving => true,
-            Motion::Still => vm.setbacks.iter().any(soon) || is_being_cleared(vm),
-            Motion::Held | Motion::Paused => false,
+        let may_progress = |vm: &Vm| match vm.mobility {
+            Mobility::Leaving | Mobility::Arriving => true,
+            Mobility::Movable => vm.failed_moves.iter().any(soon) || is_being_cleared(vm),
+            Mobility::Held | Mobility::Paused => false,
         };
         let stalled = |index: &&usize| {
             let host = &self.snapshot.hosts[**index];
-            let hopeful =
-                served.contains(index) || host.vms.is_empty() || host.vms.iter().any(lively);
-            !(host.reachable && hopeful)
+            let is_progressing =
+                served.contains(index) || host.vms.is_empty() || host.vms.iter().any(may_progress);
+            !(host.reachable && is_progressing)
         };
         let explain =
             |&host: &usize| (self.snapshot.hosts[host].name.into(), self.blockers(host, |_| true));
         draining.iter().filter(stalled).map(explain).collect()
     }
 
-    fn is_connected(&self, booked: &Booked) -> bool {
-        [booked.source, booked.destination].iter().all(|&host| self.snapshot.hosts[host].reachable)
+    fn is_connected(&self, assignment: &Assignment) -> bool {
+        [assignment.source, assignment.destination]
+            .iter()
+            .all(|&host| self.snapshot.hosts[host].reachable)
     }
 
     /// Splits the bookings into those that can start now and the rest.
-    fn schedule(&self, on_hold: &[usize]) -> (Vec<Booking>, Vec<Booking>) {
+    fn schedule(&self, on_hold: &[usize]) -> (Vec<Reservation>, Vec<Reservation>) {
         let hosts = &self.snapshot.hosts;
         let awaits_probes = self.awaits_probes();
         let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
         let started: HashSet<_> = starts.iter().map(|it| &it.vm.spec.name).collect();
-        let later = self.bookings().iter().filter(|it| !started.contains(&it.vm.spec.name));
-        let named = |booked: &Booked| Booking {
-            vm: booked.vm.spec.name.clone(),
-            source: hosts[booked.source].name.into(),
-            destination: hosts[booked.destination].name.into(),
-            purpose: hosts[booked.purpose].name.into(),
+        let later = self.reservations().iter().filter(|it| !started.contains(&it.vm.spec.name));
+        let named = |assignment: &Assignment| Reservation {
+            vm: assignment.vm.spec.name.clone(),
+            source: hosts[assignment.source].name.into(),
+            destination: hosts[assignment.destination].name.into(),
+            purpose: hosts[assignment.purpose].name.into(),
         };
         (starts.iter().map(named).collect(), later.map(named).collect())
     }

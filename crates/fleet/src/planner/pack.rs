@@ -1,6 +1,6 @@
 //! Ways to find room for VMs. Each books all that it is given and returns true, or books nothing.
 
-use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
+use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
 
 /// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's
 /// size.
@@ -8,22 +8,18 @@ const SHORTLIST: usize = 8;
 /// How many placements a search may take back before it gives up.
 const SEARCH_BUDGET: usize = 500;
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     /// Packs tightly, and backtracks at a dead end.
-    pub(super) fn search(&mut self, travellers: &[Traveller<'a>]) -> bool {
-        self.search_within(travellers, &mut SEARCH_BUDGET.clone())
+    pub(super) fn search(&mut self, vms: &[VmToPlace<'a>]) -> bool {
+        self.search_within(vms, &mut SEARCH_BUDGET.clone())
     }
 
-    pub(super) fn search_within(
-        &mut self,
-        travellers: &[Traveller<'a>],
-        budget: &mut usize,
-    ) -> bool {
-        let Some((&first, rest)) = travellers.split_first() else { return true };
-        let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Standard::Proven);
+    pub(super) fn search_within(&mut self, vms: &[VmToPlace<'a>], budget: &mut usize) -> bool {
+        let Some((&first, rest)) = vms.split_first() else { return true };
+        let hosts = self.candidates(first, first.vm.mib(), Fit::Tightest, Strictness::KnownGood);
         for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
-            let before = self.bookings().len();
-            self.send(first, host);
+            let before = self.reservations().len();
+            self.reserve_move(first, host);
             if self.search_within(rest, budget) {
                 return true;
             }
@@ -36,45 +32,46 @@ impl<'a> Rooms<'a> {
 
     /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving
     /// others.
-    pub(super) fn squeeze(&mut self, traveller: Traveller<'a>) -> bool {
-        self.fit(traveller) || self.make_room(traveller)
+    pub(super) fn place_or_evict(&mut self, subject: VmToPlace<'a>) -> bool {
+        self.fit(subject) || self.make_room(subject)
     }
 
     /// The same, without moving others.
-    pub(super) fn fit(&mut self, traveller: Traveller<'a>) -> bool {
-        self.tightest(traveller).inspect(|&host| self.send(traveller, host)).is_some()
+    pub(super) fn fit(&mut self, subject: VmToPlace<'a>) -> bool {
+        self.tightest(subject).inspect(|&host| self.reserve_move(subject, host)).is_some()
     }
 
-    fn tightest(&self, traveller: Traveller<'a>) -> Option<usize> {
-        let first = |standard| {
-            self.candidates(traveller, traveller.vm.mib(), Fit::Tightest, standard).next()
+    fn tightest(&self, subject: VmToPlace<'a>) -> Option<usize> {
+        let first = |strictness| {
+            self.candidates(subject, subject.vm.mib(), Fit::Tightest, strictness).next()
         };
-        first(Standard::Proven).or_else(|| first(Standard::Any))
+        first(Strictness::KnownGood).or_else(|| first(Strictness::Any))
     }
 
     /// Clears the host where that takes the fewest moves, and then the fewest bytes.
-    fn make_room(&mut self, traveller: Traveller<'a>) -> bool {
-        let before = self.bookings().len();
-        let hosts = self.candidates(traveller, 0, Fit::Roomiest, Standard::Any);
+    fn make_room(&mut self, subject: VmToPlace<'a>) -> bool {
+        let before = self.reservations().len();
+        let hosts = self.candidates(subject, 0, Fit::Roomiest, Strictness::Any);
         let mut cheapest = None;
         for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
-            if self.clear(host, traveller) {
-                let moves = &self.bookings()[before..];
-                let cost = (moves.len(), moves.iter().map(|booked| booked.vm.mib()).sum::<i64>());
+            if self.evict_for(host, subject) {
+                let moves = &self.reservations()[before..];
+                let cost =
+                    (moves.len(), moves.iter().map(|assignment| assignment.vm.mib()).sum::<i64>());
                 cheapest = Some(cheapest.unwrap_or((cost, host)).min((cost, host)));
             }
             self.roll_back(before);
         }
-        cheapest.is_some_and(|(_, host)| self.clear(host, traveller))
+        cheapest.is_some_and(|(_, host)| self.evict_for(host, subject))
     }
 
     /// Evicts VMs from a host until the traveller fits. They go only where there is room already,
     /// so no two moves can wait for each other. On failure the caller rolls back.
-    fn clear(&mut self, host: usize, traveller: Traveller<'a>) -> bool {
-        let purpose = traveller.source();
+    fn evict_for(&mut self, host: usize, subject: VmToPlace<'a>) -> bool {
+        let purpose = subject.source();
         let mut residents = self.waiting(host);
-        while self.room(host).free_soon_mib() < traveller.vm.mib() {
-            let lacking = traveller.vm.mib() - self.room(host).free_soon_mib();
+        while self.capacity(host).free_soon_mib() < subject.vm.mib() {
+            let lacking = subject.vm.mib() - self.capacity(host).free_soon_mib();
             // The smallest that is enough; failing that, the biggest.
             residents.sort_by_key(|it| (it.vm.mib() < lacking, (it.vm.mib() - lacking).abs()));
             if residents.is_empty() {
@@ -82,25 +79,25 @@ impl<'a> Rooms<'a> {
             }
             let resident = residents.remove(0);
             if let Some(destination) = self.tightest(resident) {
-                self.book(Booked { vm: resident.vm, source: host, destination, purpose });
+                self.reserve(Assignment { vm: resident.vm, source: host, destination, purpose });
             }
         }
-        self.send(traveller, host);
+        self.reserve_move(subject, host);
         true
     }
 
-    pub(super) fn send(&mut self, traveller: Traveller<'a>, destination: usize) {
-        let source = traveller.source();
-        self.book(Booked { vm: traveller.vm, source, destination, purpose: source });
+    pub(super) fn reserve_move(&mut self, subject: VmToPlace<'a>, destination: usize) {
+        let source = subject.source();
+        self.reserve(Assignment { vm: subject.vm, source, destination, purpose: source });
     }
 
     pub(super) fn all_or_none(
         &mut self,
-        travellers: &[Traveller<'a>],
-        mut place: impl FnMut(&mut Self, Traveller<'a>) -> bool,
+        vms: &[VmToPlace<'a>],
+        mut place: impl FnMut(&mut Self, VmToPlace<'a>) -> bool,
     ) -> bool {
-        let before = self.bookings().len();
-        let placed = travellers.iter().all(|&traveller| place(self, traveller));
+        let before = self.reservations().len();
+        let placed = vms.iter().all(|&subject| place(self, subject));
         if !placed {
             self.roll_back(before);
         }

@@ -5,20 +5,20 @@
 use std::collections::HashMap;
 
 use super::MOVES_OUT;
-use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
+use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
 use super::snapshot::Patch;
 use super::timing::overload;
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     /// Books a source's smallest VMs, one to each untried path, unless its best rate is
     /// confirmed, and is enough for all its VMs.
-    pub(super) fn book_probes(&mut self, source: usize) {
+    pub(super) fn reserve_probes(&mut self, source: usize) {
         let waiting = self.waiting(source);
         let Some(&biggest) = waiting.first() else { return };
         let best = self.path(source, source).best;
-        let is_content =
+        let is_fast_enough =
             self.is_confirmed(source) && waiting.iter().all(|it| overload(it.vm, best) == 0.0);
-        if is_content || !self.has_choice(source) {
+        if is_fast_enough || !self.has_choice(source) {
             return;
         }
         let under_way = self.probes_under_way().filter(|probe| probe.source == source);
@@ -30,29 +30,29 @@ impl<'a> Rooms<'a> {
         smallest_first.sort_by_key(|it| (self.is_hot(it.vm, source), it.vm.mib()));
         for probe in smallest_first.into_iter().take(MOVES_OUT.saturating_sub(probed.len())) {
             let untried = self
-                .candidates(probe, probe.vm.mib(), Fit::Roomiest, Standard::Proven)
+                .candidates(probe, probe.vm.mib(), Fit::Roomiest, Strictness::KnownGood)
                 .filter(|&host| !self.path(source, host).is_tried && !probed.contains(&host))
                 .find(|&host| !self.crowds_out(probe, biggest, host));
             let Some(host) = untried else { break };
             probed.push(host);
-            self.send(probe, host);
+            self.reserve_move(probe, host);
         }
     }
 
     /// Tells whether a booking must wait, since a path is being measured that may suit it better.
-    pub(super) fn awaits_probes(&self) -> impl Fn(&Booked) -> bool {
+    pub(super) fn awaits_probes(&self) -> impl Fn(&Assignment) -> bool {
         let mut probe_mib = HashMap::new();
         for probe in self.probes_under_way().chain(self.probes.iter().copied()) {
             probe_mib.insert(probe.source, probe.vm.mib());
         }
         probe_mib.retain(|&source, _| self.has_choice(source));
-        move |booked| {
-            let Some(probe_mib) = probe_mib.get(&booked.source) else { return false };
-            let is_probe = self.probes.iter().any(|it| it.vm.spec.name == booked.vm.spec.name);
+        move |assignment| {
+            let Some(probe_mib) = probe_mib.get(&assignment.source) else { return false };
+            let is_probe = self.probes.iter().any(|it| it.vm.spec.name == assignment.vm.spec.name);
             // Once the paths look equal, other small VMs keep the link busy meanwhile.
-            let is_filler = booked.vm.mib() <= 2 * probe_mib
-                && self.is_confirmed(booked.source)
-                && self.path(booked.source, booked.destination).is_measured;
+            let is_filler = assignment.vm.mib() <= 2 * probe_mib
+                && self.is_confirmed(assignment.source)
+                && self.path(assignment.source, assignment.destination).is_measured;
             !(is_probe || is_filler)
         }
     }
@@ -62,14 +62,15 @@ impl<'a> Rooms<'a> {
         self.snapshot.hosts[source].patch != Patch::Out && self.roomiest(2).count() > 1
     }
 
-    fn probes_under_way(&self) -> impl Iterator<Item = Booked<'a>> {
+    fn probes_under_way(&self) -> impl Iterator<Item = Assignment<'a>> {
         let probing = self.transfers().filter(|it| it.1.is_probing).map(|it| it.0);
         probing.filter(|route| !self.path(route.source, route.destination).is_tried)
     }
 
     /// Whether a probe would take room that the biggest VM needs, should the path prove fast.
-    fn crowds_out(&self, probe: Traveller, biggest: Traveller, host: usize) -> bool {
-        let (free, probe, biggest) = (self.room(host).free_mib, probe.vm.mib(), biggest.vm.mib());
+    fn crowds_out(&self, probe: VmToPlace, biggest: VmToPlace, host: usize) -> bool {
+        let (free, probe, biggest) =
+            (self.capacity(host).free_mib, probe.vm.mib(), biggest.vm.mib());
         probe < biggest && (biggest..biggest + probe).contains(&free)
     }
 }

@@ -54,7 +54,7 @@ pub struct Reading {
 
 /// What the planner assumes of one path.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Estimate {
+pub(super) struct PathEstimate {
     pub rate: f64,
     /// The rate of the source's best path.
     pub best: f64,
@@ -65,7 +65,7 @@ pub(super) struct Estimate {
     pub dropped_ms: u64,
 }
 
-impl Estimate {
+impl PathEstimate {
     pub fn is_slow(&self) -> bool {
         self.rate < self.best
     }
@@ -103,7 +103,7 @@ impl PathRates {
         self.0.get(source).is_some_and(|source| source.is_confirmed)
     }
 
-    pub(super) fn estimate(&self, source: &str, destination: &str) -> Estimate {
+    pub(super) fn estimate(&self, source: &str, destination: &str) -> PathEstimate {
         let source = self.0.get(source);
         let known = source.and_then(|source| source.paths.get(destination));
         let path = known.copied().unwrap_or_default();
@@ -116,7 +116,7 @@ impl PathRates {
             rate => rate,
         };
         let (is_tried, is_measured) = (known.is_some(), path.rate > 0.0);
-        Estimate { rate, best, is_tried, is_measured, dropped_ms: path.dropped_ms }
+        PathEstimate { rate, best, is_tried, is_measured, dropped_ms: path.dropped_ms }
     }
 }
 

@@ -8,7 +8,7 @@ use super::PathRates;
 /// The fleet at one moment.
 #[derive(Clone, Debug)]
 pub struct Snapshot<'a> {
-    /// The time, on the scale of [`Setback::until_ms`].
+    /// The time, on the scale of [`FailedMoves::until_ms`].
     pub now_ms: u64,
     /// Every host, sorted by name.
     pub hosts: Vec<Host<'a>>,
@@ -17,7 +17,7 @@ pub struct Snapshot<'a> {
     /// What moves have shown of the paths between hosts.
     pub rates: &'a PathRates,
     /// What handshakes between unlike hosts have shown.
-    pub verdicts: &'a [Verdict],
+    pub compatibility: &'a [Compatibility],
     /// What a rollout may do.
     pub limits: Limits,
 }
@@ -101,27 +101,34 @@ pub struct Vm<'a> {
     /// What it needs.
     pub spec: &'a VmSpec,
     /// Whether it may be moved.
-    pub motion: Motion,
+    pub mobility: Mobility,
     /// How much it has to send, and how fast it dirties that.
     pub stats: MemoryStats,
     /// Whether its goals forbid a long postcopy.
     pub must_converge: bool,
     /// Its failed moves since the last that worked.
-    pub setbacks: &'a [Setback],
+    pub failed_moves: &'a [FailedMoves],
     /// The destination of its last move, if the planner cancelled that.
     pub redirected_from: Option<&'a str>,
 }
 
 impl<'a> Vm<'a> {
     /// With no failures. Until it is sampled, it counts as full and idle.
-    pub fn new(spec: &'a VmSpec, motion: Motion, stats: Option<&MemoryStats>) -> Self {
+    pub fn new(spec: &'a VmSpec, mobility: Mobility, stats: Option<&MemoryStats>) -> Self {
         let bytes = spec.memory_mib << 20;
         let stats = MemoryStats {
             // Even a sample of nothing but zeros has missed something.
             nonzero_bytes: stats.map_or(bytes, |it| it.nonzero_bytes.clamp(bytes / 64, bytes)),
             dirty_rate: stats.map_or(0, |it| it.dirty_rate),
         };
-        Self { spec, motion, stats, must_converge: true, setbacks: &[], redirected_from: None }
+        Self {
+            spec,
+            mobility,
+            stats,
+            must_converge: true,
+            failed_moves: &[],
+            redirected_from: None,
+        }
     }
 
     pub(super) fn mib(&self) -> i64 {
@@ -160,9 +167,9 @@ impl Transfer<'_> {
 
 /// Whether a copy may be moved, or why not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Motion {
+pub enum Mobility {
     /// It may.
-    Still,
+    Movable,
     /// It is on its way out.
     Leaving,
     /// It is on its way in.
@@ -173,7 +180,7 @@ pub enum Motion {
     Paused,
 }
 
-impl Motion {
+impl Mobility {
     /// Whether it cannot be moved until something outside the plan changes.
     pub(super) fn is_stuck(self) -> bool {
         matches!(self, Self::Held | Self::Paused)
@@ -182,7 +189,7 @@ impl Motion {
 
 /// The memory of a VM's failed moves to one host, or to any.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Setback {
+pub struct FailedMoves {
     /// None if no other destination would have done better.
     pub destination: Option<String>,
     /// Why the last one failed.
@@ -192,12 +199,12 @@ pub struct Setback {
     /// No new attempt is made before this time.
     pub until_ms: u64,
     /// The retry is near and may well work, so the wait does not make a drain `blocked`.
-    pub passing: bool,
+    pub is_transient: bool,
 }
 
 /// Whether hosts with these features can move a VM, as their engines found.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verdict {
+pub struct Compatibility {
     /// The source's features.
     pub from: Vec<String>,
     /// The destination's.

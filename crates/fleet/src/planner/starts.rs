@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use super::MOVES_OUT;
-use super::rooms::{Booked, Rooms};
-use super::snapshot::{Host, Motion};
+use super::capacity::{Assignment, CapacityTable};
+use super::snapshot::{Host, Mobility};
 
 /// The most moves that leave one host at once, when its paths are too slow to fill its link.
 const MAX_MOVES_OUT: usize = 12;
@@ -32,22 +32,25 @@ impl Outflow {
     }
 }
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     /// The bookings to start now.
-    pub(super) fn starts(&self, is_on_hold: impl Fn(&Booked) -> bool) -> Vec<Booked<'a>> {
+    pub(super) fn starts(&self, is_on_hold: impl Fn(&Assignment) -> bool) -> Vec<Assignment<'a>> {
         let (hosts, limit) = (&self.snapshot.hosts, self.snapshot.limits.moves_out);
-        let count = |motion| -> Vec<usize> {
-            hosts.iter().map(|h| h.vms.iter().filter(|vm| vm.motion == motion).count()).collect()
+        let count = |mobility| -> Vec<usize> {
+            hosts
+                .iter()
+                .map(|h| h.vms.iter().filter(|vm| vm.mobility == mobility).count())
+                .collect()
         };
-        let (mut leaving, mut arriving) = (count(Motion::Leaving), count(Motion::Arriving));
+        let (mut leaving, mut arriving) = (count(Mobility::Leaving), count(Mobility::Arriving));
         let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
         let mut outflows = self.outflows();
         let has_spare_link: HashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
         let mut queue = self.in_starting_order();
-        queue.retain(|booked| {
-            let &Booked { vm, source, destination, .. } = booked;
+        queue.retain(|assignment| {
+            let &Assignment { vm, source, destination, .. } = assignment;
             let outflow = outflows.entry(source).or_default();
             let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
             let path = self.path(source, destination);
@@ -61,7 +64,7 @@ impl<'a> Rooms<'a> {
             };
             // More may arrive than leave, since a VM still counts as arriving while it tidies up.
             let can_start = is_wanted
-                && !is_on_hold(booked)
+                && !is_on_hold(assignment)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < limit.unwrap_or(MOVES_OUT).saturating_mul(2)
                 && free_mib[destination] >= vm.mib();
@@ -78,19 +81,19 @@ impl<'a> Rooms<'a> {
     }
 
     /// The slowest paths first, since they need the most time; then the biggest VMs.
-    fn in_starting_order(&self) -> Vec<Booked<'a>> {
-        let mut queue = self.bookings().to_vec();
-        queue.retain(|booked| self.is_connected(booked));
-        queue.sort_by_cached_key(|booked| {
-            let path = self.path(booked.source, booked.destination);
-            ((path.rate / path.best).min(1.0).to_bits(), Reverse(booked.vm.mib()))
+    fn in_starting_order(&self) -> Vec<Assignment<'a>> {
+        let mut queue = self.reservations().to_vec();
+        queue.retain(|assignment| self.is_connected(assignment));
+        queue.sort_by_cached_key(|assignment| {
+            let path = self.path(assignment.source, assignment.destination);
+            ((path.rate / path.best).min(1.0).to_bits(), Reverse(assignment.vm.mib()))
         });
         queue
     }
 
     fn outflows(&self) -> HashMap<usize, Outflow> {
         let mut outflows: HashMap<usize, Outflow> = HashMap::new();
-        for (Booked { source, destination, .. }, transfer) in self.transfers() {
+        for (Assignment { source, destination, .. }, transfer) in self.transfers() {
             let outflow = outflows.entry(source).or_default();
             *outflow.on_path.entry(destination).or_default() += 1;
             outflow.on_slow_paths += usize::from(self.path(source, destination).is_slow());

@@ -9,19 +9,19 @@ struct Machine {
     capacity_mib: u64,
     service: Service,
     features: Vec<String>,
-    vms: Vec<(VmSpec, Motion)>,
+    vms: Vec<(VmSpec, Mobility)>,
 }
 
 #[derive(Default)]
-struct Room {
+struct HostCapacity {
     machines: Vec<Machine>,
     vmms: Vec<String>,
-    verdicts: Vec<Verdict>,
-    setbacks: Vec<Setback>,
+    compatibility: Vec<Compatibility>,
+    failed_moves: Vec<FailedMoves>,
     rates: PathRates,
 }
 
-impl Room {
+impl HostCapacity {
     /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is
     /// draining. Their paths are known to be equal.
     fn new(hosts: &[(u64, &[u64])]) -> Self {
@@ -31,7 +31,7 @@ impl Room {
             service: if name == 'a' { Service::Draining } else { Service::Open },
             features: Vec::new(),
             vms: (sizes.iter().enumerate())
-                .map(|(index, &mib)| (spec(format!("{name}{index}"), mib), Motion::Still))
+                .map(|(index, &mib)| (spec(format!("{name}{index}"), mib), Mobility::Movable))
                 .collect(),
         };
         let machines = ('a'..).zip(hosts).map(machine).collect();
@@ -47,7 +47,7 @@ impl Room {
         Self { machines, rates, vmms: vec!["vmm".into()], ..Self::default() }
     }
 
-    fn plan(&self, earlier: &[Booking]) -> Plan {
+    fn plan(&self, earlier: &[Reservation]) -> Plan {
         let hosts = self.machines.iter().map(|machine| Host {
             name: &machine.name,
             reachable: true,
@@ -58,15 +58,16 @@ impl Room {
             features: &machine.features,
             vmms: &self.vmms,
             vms: (machine.vms.iter())
-                .map(|(spec, motion)| Vm {
-                    setbacks: &self.setbacks,
-                    ..Vm::new(spec, *motion, None)
+                .map(|(spec, mobility)| Vm {
+                    failed_moves: &self.failed_moves,
+                    ..Vm::new(spec, *mobility, None)
                 })
                 .collect(),
         });
         let (hosts, limits) = (hosts.collect(), Limits::default());
-        let (transfers, rates, verdicts) = (self.transfers(), &self.rates, &self.verdicts);
-        plan(&Snapshot { now_ms: 1000, hosts, transfers, rates, verdicts, limits }, earlier)
+        let (transfers, rates, compatibility) =
+            (self.transfers(), &self.rates, &self.compatibility);
+        plan(&Snapshot { now_ms: 1000, hosts, transfers, rates, compatibility, limits }, earlier)
     }
 
     fn transfers(&self) -> Vec<Transfer<'_>> {
@@ -75,41 +76,41 @@ impl Room {
             all.filter(move |(_, vm)| vm.1 == wanted).map(|(host, vm)| (&*host.name, &*vm.0.name))
         };
         let transfer = |(source, vm)| {
-            let (destination, _) = copies(Motion::Arriving).find(|it| it.1 == vm)?;
+            let (destination, _) = copies(Mobility::Arriving).find(|it| it.1 == vm)?;
             Some(Transfer { vm, source, destination, ..Transfer::default() })
         };
-        copies(Motion::Leaving).filter_map(transfer).collect()
+        copies(Mobility::Leaving).filter_map(transfer).collect()
     }
 
     fn machine(&mut self, name: &str) -> &mut Machine {
         self.machines.iter_mut().find(|machine| machine.name == name).unwrap()
     }
 
-    fn vm(&mut self, host: &str, vm: &str) -> &mut (VmSpec, Motion) {
+    fn vm(&mut self, host: &str, vm: &str) -> &mut (VmSpec, Mobility) {
         self.machine(host).vms.iter_mut().find(|(spec, _)| spec.name == vm).unwrap()
     }
 
     /// Runs moves until none is left, checking every rule on the way. Returns them and the last
     /// plan.
-    fn play(&mut self) -> (Vec<Booking>, Plan) {
+    fn play(&mut self) -> (Vec<Reservation>, Plan) {
         let (mut moves, mut finished, mut plan) = (Vec::new(), 0, Plan::default());
         loop {
-            plan = self.plan(&plan.bookings);
+            plan = self.plan(&plan.reservations);
             plan.starts.iter().for_each(|start| self.start(start));
             moves.extend(plan.starts.clone());
             assert!(moves.len() < 200, "the moves never end");
             let Some(oldest) = moves.get(finished) else { return (moves, plan) };
             self.machine(&oldest.source).vms.retain(|(spec, _)| spec.name != oldest.vm);
-            self.vm(&oldest.destination, &oldest.vm).1 = Motion::Still;
+            self.vm(&oldest.destination, &oldest.vm).1 = Mobility::Movable;
             finished += 1;
         }
     }
 
-    fn start(&mut self, Booking { vm, source, destination, .. }: &Booking) {
-        let (spec, motion) = self.vm(source, vm);
-        assert_eq!(std::mem::replace(motion, Motion::Leaving), Motion::Still);
+    fn start(&mut self, Reservation { vm, source, destination, .. }: &Reservation) {
+        let (spec, mobility) = self.vm(source, vm);
+        assert_eq!(std::mem::replace(mobility, Mobility::Leaving), Mobility::Movable);
         let spec = spec.clone();
-        let leaving = self.machine(source).vms.iter().filter(|vm| vm.1 == Motion::Leaving);
+        let leaving = self.machine(source).vms.iter().filter(|vm| vm.1 == Mobility::Leaving);
         assert!(leaving.count() <= MOVES_OUT + 2, "only the two measured paths may add a move");
 
         let host = self.machine(destination);
@@ -118,7 +119,7 @@ impl Room {
             spec.anti_affinity_group.is_none()
                 || host.vms.iter().all(|vm| vm.0.anti_affinity_group != spec.anti_affinity_group)
         );
-        host.vms.push((spec, Motion::Arriving));
+        host.vms.push((spec, Mobility::Arriving));
         assert!(host.vms.iter().map(|vm| vm.0.memory_mib).sum::<u64>() <= host.capacity_mib);
     }
 }
@@ -127,7 +128,7 @@ fn spec(name: String, memory_mib: u64) -> VmSpec {
     VmSpec::new(&name, memory_mib, "vmm")
 }
 
-fn routes(moves: &[Booking]) -> Vec<String> {
+fn routes(moves: &[Reservation]) -> Vec<String> {
     moves.iter().map(|it| format!("{}>{}", it.vm, it.destination)).collect()
 }
 
@@ -137,36 +138,38 @@ fn reason(plan: &Plan) -> &str {
 
 #[test]
 fn the_biggest_start_first_and_spread_out() {
-    let plan = Room::new(&[(99, &[1, 2, 8, 4, 3]), (500, &[]), (50, &[]), (40, &[])]).plan(&[]);
+    let plan =
+        HostCapacity::new(&[(99, &[1, 2, 8, 4, 3]), (500, &[]), (50, &[]), (40, &[])]).plan(&[]);
     assert_eq!(routes(&plan.starts), ["a2>b", "a3>c", "a4>d", "a1>d"]);
-    assert_eq!(routes(&plan.bookings), ["a0>c"]);
+    assert_eq!(routes(&plan.reservations), ["a0>c"]);
 }
 
 #[test]
 fn a_packing_that_greed_misses_is_found() {
-    let mut room = Room::new(&[(99, &[5, 4, 4, 3, 2, 2]), (10, &[]), (10, &[])]);
-    assert_eq!(room.play().0.len(), 6);
+    let mut capacity = HostCapacity::new(&[(99, &[5, 4, 4, 3, 2, 2]), (10, &[]), (10, &[])]);
+    assert_eq!(capacity.play().0.len(), 6);
 }
 
 #[test]
 fn earlier_bookings_give_way_to_a_second_drain() {
-    let mut room = Room::new(&[(99, &[1; 8]), (9, &[8]), (10, &[]), (6, &[])]);
-    room.machines[1].service = Service::Cordoned;
-    let first = room.plan(&[]);
-    first.starts.iter().for_each(|start| room.start(start));
-    room.machines[1].service = Service::Draining;
-    assert_eq!(routes(&room.plan(&first.bookings).starts), ["b0>c"]);
+    let mut capacity = HostCapacity::new(&[(99, &[1; 8]), (9, &[8]), (10, &[]), (6, &[])]);
+    capacity.machines[1].service = Service::Cordoned;
+    let first = capacity.plan(&[]);
+    first.starts.iter().for_each(|start| capacity.start(start));
+    capacity.machines[1].service = Service::Draining;
+    assert_eq!(routes(&capacity.plan(&first.reservations).starts), ["b0>c"]);
 }
 
 #[test]
 fn room_is_made_by_the_fewest_moves() {
-    let mut room = Room::new(&[(9, &[8]), (10, &[1, 1, 1, 1, 1]), (10, &[2, 4]), (4, &[])]);
-    assert_eq!(routes(&room.play().0), ["c1>d", "a0>c"]);
+    let mut capacity =
+        HostCapacity::new(&[(9, &[8]), (10, &[1, 1, 1, 1, 1]), (10, &[2, 4]), (4, &[])]);
+    assert_eq!(routes(&capacity.play().0), ["c1>d", "a0>c"]);
 }
 
 #[test]
 fn what_fits_leaves_and_the_rest_is_explained() {
-    let (moves, plan) = Room::new(&[(99, &[8, 2]), (6, &[])]).play();
+    let (moves, plan) = HostCapacity::new(&[(99, &[8, 2]), (6, &[])]).play();
     assert_eq!(routes(&moves), ["a1>b"]);
     assert_eq!(
         reason(&plan),
@@ -176,33 +179,33 @@ fn what_fits_leaves_and_the_rest_is_explained() {
 
 #[test]
 fn an_unlike_host_is_tried_last_and_only_until_it_refuses() {
-    let mut room = Room::new(&[(9, &[4, 3]), (99, &[]), (4, &[])]);
-    room.machines[1].features = vec!["other".into()];
-    assert_eq!(routes(&room.plan(&[]).starts), ["a0>c", "a1>b"]);
+    let mut capacity = HostCapacity::new(&[(9, &[4, 3]), (99, &[]), (4, &[])]);
+    capacity.machines[1].features = vec!["other".into()];
+    assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>c", "a1>b"]);
 
     let refusal = Some("zero pages differ".into());
-    room.verdicts.push(Verdict { from: vec![], to: vec!["other".into()], refusal });
-    let (moves, plan) = room.play();
+    capacity.compatibility.push(Compatibility { from: vec![], to: vec!["other".into()], refusal });
+    let (moves, plan) = capacity.play();
     assert_eq!(routes(&moves), ["a0>c"]);
     assert!(reason(&plan).contains("zero pages differ"));
 }
 
 #[test]
 fn a_failed_move_goes_elsewhere_or_waits() {
-    let setback = |until_ms| Setback {
+    let failed = |until_ms| FailedMoves {
         destination: Some("b".into()),
         reason: "it crashed".into(),
         failures: 2,
         until_ms,
-        passing: false,
+        is_transient: false,
     };
-    let mut room = Room::new(&[(9, &[4]), (99, &[]), (4, &[])]);
-    room.setbacks = vec![setback(1000)];
-    assert_eq!(routes(&room.plan(&[]).starts), ["a0>c"]);
-    room.machines.pop();
-    assert_eq!(routes(&room.plan(&[]).starts), ["a0>b"]);
-    room.setbacks = vec![setback(1001)];
-    assert!(reason(&room.plan(&[])).contains("it crashed"));
+    let mut capacity = HostCapacity::new(&[(9, &[4]), (99, &[]), (4, &[])]);
+    capacity.failed_moves = vec![failed(1000)];
+    assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>c"]);
+    capacity.machines.pop();
+    assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>b"]);
+    capacity.failed_moves = vec![failed(1001)];
+    assert!(reason(&capacity.plan(&[])).contains("it crashed"));
 }
 
 proptest! {
@@ -214,15 +217,15 @@ proptest! {
     ) {
         let sized: Vec<_> =
             hosts.iter().map(|(spare, vms)| (spare + vms.iter().sum::<u64>(), &vms[..])).collect();
-        let mut room = Room::new(&sized);
-        for (vm, group) in room.machines.iter_mut().flat_map(|it| &mut it.vms).zip(groups) {
+        let mut capacity = HostCapacity::new(&sized);
+        for (vm, group) in capacity.machines.iter_mut().flat_map(|it| &mut it.vms).zip(groups) {
             vm.0.anti_affinity_group = (group < 2).then(|| group.to_string());
         }
-        room.machines[draining - 1].service = Service::Draining;
+        capacity.machines[draining - 1].service = Service::Draining;
 
-        let (_, plan) = room.play();
-        prop_assert_eq!(plan.bookings, []);
-        for machine in &room.machines[..draining] {
+        let (_, plan) = capacity.play();
+        prop_assert_eq!(plan.reservations, []);
+        for machine in &capacity.machines[..draining] {
             let explained = plan.blocked.get(&machine.name).map_or(0, Vec::len);
             prop_assert_eq!(explained, machine.vms.len());
         }

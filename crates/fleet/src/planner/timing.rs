@@ -6,9 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use super::rates::Estimate;
-use super::rooms::{Booked, Fit, Rooms, Standard, Traveller};
-use super::snapshot::{Host, Motion, Transfer, Vm};
+use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
+use super::rates::PathEstimate;
+use super::snapshot::{Host, Mobility, Transfer, Vm};
 
 /// How many hosts are compared for one VM.
 const SHORTLIST: usize = 24;
@@ -44,8 +44,8 @@ pub(super) fn overload(vm: &Vm, rate: f64) -> f64 {
     if vm.must_converge { vm.stats.nonzero_bytes as f64 / rate * excess.max(0.0) } else { 0.0 }
 }
 
-impl<'a> Rooms<'a> {
-    pub(super) fn path(&self, source: usize, destination: usize) -> Estimate {
+impl<'a> CapacityTable<'a> {
+    pub(super) fn path(&self, source: usize, destination: usize) -> PathEstimate {
         let hosts = &self.snapshot.hosts;
         self.snapshot.rates.estimate(hosts[source].name, hosts[destination].name)
     }
@@ -60,43 +60,41 @@ impl<'a> Rooms<'a> {
     }
 
     /// Books all these VMs, each where it will arrive soonest, or books none.
-    pub(super) fn place_by_time(&mut self, travellers: &[Traveller<'a>]) -> bool {
-        self.place_without(travellers, None)
+    pub(super) fn place_by_time(&mut self, vms: &[VmToPlace<'a>]) -> bool {
+        self.place_without(vms, None)
     }
 
     /// The same, as if the move of the VM `cancelled` were not under way.
-    fn place_without(&mut self, travellers: &[Traveller<'a>], cancelled: Option<&str>) -> bool {
-        let mut travellers = travellers.to_vec();
-        travellers.sort_by_cached_key(|it| Reverse((self.is_hot(it.vm, it.source()), it.vm.mib())));
-        self.place_in_order(&travellers, cancelled, false)
-            || travellers.len() <= MAX_LOOKAHEAD_VMS
-                && self.place_in_order(&travellers, cancelled, true)
+    fn place_without(&mut self, vms: &[VmToPlace<'a>], cancelled: Option<&str>) -> bool {
+        let mut vms = vms.to_vec();
+        vms.sort_by_cached_key(|it| Reverse((self.is_hot(it.vm, it.source()), it.vm.mib())));
+        self.place_in_order(&vms, cancelled, false)
+            || vms.len() <= MAX_LOOKAHEAD_VMS && self.place_in_order(&vms, cancelled, true)
     }
 
     fn place_in_order(
         &mut self,
-        travellers: &[Traveller<'a>],
+        vms: &[VmToPlace<'a>],
         cancelled: Option<&str>,
         look_ahead: bool,
     ) -> bool {
-        let (mut timetable, mut rest) = (self.timetable(cancelled), travellers);
-        self.all_or_none(travellers, |rooms, traveller| {
+        let (mut timetable, mut rest) = (self.timetable(cancelled), vms);
+        self.all_or_none(vms, |table, subject| {
             rest = &rest[1..];
-            let mut hosts = rooms.soonest_first(traveller, &timetable).into_iter();
-            let chosen =
-                hosts.find(|&host| !look_ahead || rooms.leaves_room(traveller, host, rest));
+            let mut hosts = table.soonest_first(subject, &timetable).into_iter();
+            let chosen = hosts.find(|&host| !look_ahead || table.leaves_room(subject, host, rest));
             let Some(host) = chosen else { return false };
-            let rate = rooms.path(traveller.source(), host).rate;
-            timetable.add(host, duration(traveller.vm, traveller.vm.stats.nonzero_bytes, rate));
-            rooms.send(traveller, host);
+            let rate = table.path(subject.source(), host).rate;
+            timetable.add(host, duration(subject.vm, subject.vm.stats.nonzero_bytes, rate));
+            table.reserve_move(subject, host);
             true
         })
     }
 
-    fn soonest_first(&self, traveller: Traveller<'a>, timetable: &Timetable) -> Vec<usize> {
-        let (vm, source) = (traveller.vm, traveller.source());
+    fn soonest_first(&self, subject: VmToPlace<'a>, timetable: &Timetable) -> Vec<usize> {
+        let (vm, source) = (subject.vm, subject.source());
         let is_hot = self.is_hot(vm, source);
-        let hosts = self.candidates(traveller, vm.mib(), Fit::Roomiest, Standard::Proven);
+        let hosts = self.candidates(subject, vm.mib(), Fit::Roomiest, Strictness::KnownGood);
         let mut hosts: Vec<_> = hosts.take(SHORTLIST).collect();
         hosts.sort_by_cached_key(|&host| {
             let path = self.path(source, host);
@@ -105,7 +103,7 @@ impl<'a> Rooms<'a> {
             let shown = if is_hot && path.is_measured { path.rate } else { 0.0 };
             // The bits of floats that are not negative sort as their values do.
             let Host { name, patch, .. } = self.snapshot.hosts[host];
-            let was_left = vm.motion == Motion::Still && vm.redirected_from == Some(name);
+            let was_left = vm.mobility == Mobility::Movable && vm.redirected_from == Some(name);
             (
                 was_left,
                 patch,
@@ -117,46 +115,41 @@ impl<'a> Rooms<'a> {
         hosts
     }
 
-    /// Whether the `rest` can still be packed if `traveller` goes to `host`.
-    fn leaves_room(
-        &mut self,
-        traveller: Traveller<'a>,
-        host: usize,
-        rest: &[Traveller<'a>],
-    ) -> bool {
-        let (before, mut rest) = (self.bookings().len(), rest.to_vec());
+    /// Whether the `rest` can still be packed if `subject` goes to `host`.
+    fn leaves_room(&mut self, subject: VmToPlace<'a>, host: usize, rest: &[VmToPlace<'a>]) -> bool {
+        let (before, mut rest) = (self.reservations().len(), rest.to_vec());
         rest.sort_by_key(|it| -it.vm.mib());
-        self.send(traveller, host);
+        self.reserve_move(subject, host);
         let fits = self.search_within(&rest, &mut LOOKAHEAD_BUDGET.clone());
         self.roll_back(before);
         fits
     }
 
     /// Every move that is started or booked, with the bytes that it has yet to send.
-    fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Booked<'a>, u64)> {
+    fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Assignment<'a>, u64)> {
         let started = self.transfers().filter(move |it| Some(it.1.vm) != cancelled);
-        let booked = self.bookings().iter().map(|it| (*it, it.vm.stats.nonzero_bytes));
-        started.map(|(route, transfer)| (route, transfer.remaining(route.vm))).chain(booked)
+        let assignment = self.reservations().iter().map(|it| (*it, it.vm.stats.nonzero_bytes));
+        started.map(|(route, transfer)| (route, transfer.remaining(route.vm))).chain(assignment)
     }
 
     /// The moves under way, each with its VM and hosts.
     pub(super) fn transfers(
         &self,
-    ) -> impl Iterator<Item = (Booked<'a>, &'a Transfer<'a>)> + use<'a> {
+    ) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> + use<'a> {
         let snapshot = self.snapshot;
         snapshot.transfers.iter().filter_map(move |transfer| {
             let source = snapshot.find(transfer.source)?;
             let destination = snapshot.find(transfer.destination)?;
             let mut leaving = snapshot.hosts[source].vms.iter();
-            let vm =
-                leaving.find(|vm| vm.motion == Motion::Leaving && vm.spec.name == transfer.vm)?;
-            Some((Booked { vm, source, destination, purpose: source }, transfer))
+            let vm = leaving
+                .find(|vm| vm.mobility == Mobility::Leaving && vm.spec.name == transfer.vm)?;
+            Some((Assignment { vm, source, destination, purpose: source }, transfer))
         })
     }
 
     fn timetable(&self, cancelled: Option<&str>) -> Timetable {
         let mut timetable = Timetable::default();
-        for (Booked { vm, source, destination, .. }, bytes) in self.moves(cancelled) {
+        for (Assignment { vm, source, destination, .. }, bytes) in self.moves(cancelled) {
             timetable.add(destination, duration(vm, bytes, self.path(source, destination).rate));
         }
         timetable
@@ -188,7 +181,7 @@ impl<'a> Rooms<'a> {
             || snapshot.hosts[source]
                 .vms
                 .iter()
-                .any(|it| it.motion == Motion::Still && has_copy(it))
+                .any(|it| it.mobility == Mobility::Movable && has_copy(it))
     }
 
     /// The VM whose move from `source` is most worth cancelling, to start it again on another path.
@@ -204,33 +197,35 @@ impl<'a> Rooms<'a> {
         if suspects.is_empty() {
             return None;
         }
-        let (cost, booked) = (self.cost(source, None), self.bookings().to_vec());
-        let waiting = self.unbook(|it| it.source == source && it.purpose == source);
+        let (cost, assignment) = (self.cost(source, None), self.reservations().to_vec());
+        let waiting = self.unreserve(|it| it.source == source && it.purpose == source);
         let savings = suspects.into_iter().filter_map(|(route, transfer)| {
             Some((self.saving(route, transfer, &waiting, cost)?, transfer.vm))
         });
         let best = savings.max_by(|one, other| one.0.total_cmp(&other.0));
-        self.restore(booked);
+        self.restore(assignment);
         best.map(|(_, vm)| vm)
     }
 
     /// What cancelling a move would take off `cost`, if that is worth it.
     fn saving(
         &mut self,
-        route: Booked<'a>,
+        route: Assignment<'a>,
         transfer: &Transfer,
-        waiting: &[Traveller<'a>],
+        waiting: &[VmToPlace<'a>],
         cost: f64,
     ) -> Option<f64> {
-        let (Booked { vm, source, destination, .. }, before) = (route, self.bookings().len());
-        let travellers = [waiting, &[Traveller { vm, source: Some(source) }]].concat();
-        self.take_room(destination, -vm.mib());
-        let placed = self.place_without(&travellers, Some(transfer.vm));
-        self.take_room(destination, vm.mib());
+        let (Assignment { vm, source, destination, .. }, before) =
+            (route, self.reservations().len());
+        let vms = [waiting, &[VmToPlace { vm, source: Some(source) }]].concat();
+        self.take_capacity(destination, -vm.mib());
+        let placed = self.place_without(&vms, Some(transfer.vm));
+        self.take_capacity(destination, vm.mib());
         placed.then_some(())?;
         let saving = cost - self.cost(source, Some(transfer.vm));
-        let rebooked = self.bookings()[before..].iter().find(|it| it.vm.spec.name == transfer.vm);
-        let new_path = self.path(source, rebooked.expect("it was placed").destination);
+        let replanned =
+            self.reservations()[before..].iter().find(|it| it.vm.spec.name == transfer.vm);
+        let new_path = self.path(source, replanned.expect("it was placed").destination);
         self.roll_back(before);
 
         // A dip may pass, so it is borne for as long as it would take to redo what is thrown away.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use decant_api::{FailureKind, Migration, VmSpec};
 
-use crate::planner::{Setback, Verdict};
+use crate::planner::{Compatibility, FailedMoves};
 
 /// The first backoff after a failure that may pass by itself. Each further failure doubles it.
 const SHORT_BACKOFF_MS: u64 = 500;
@@ -15,14 +15,14 @@ const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
-    by_vm: HashMap<String, Vec<Setback>>,
+    by_vm: HashMap<String, Vec<FailedMoves>>,
     /// The destinations that each VM was redirected from, since a move of it last completed.
     redirects: HashMap<String, Vec<String>>,
-    pub compatibility: Vec<Verdict>,
+    pub compatibility: Vec<Compatibility>,
 }
 
 impl Backoff {
-    pub fn of(&self, vm: &VmSpec) -> &[Setback] {
+    pub fn of(&self, vm: &VmSpec) -> &[FailedMoves] {
         self.by_vm.get(&vm.name).map_or(&[], Vec::as_slice)
     }
 
@@ -45,15 +45,15 @@ impl Backoff {
             FailureKind::Incompatible => (here, LONG_BACKOFF_MS),
             FailureKind::NotConverging | FailureKind::Cancelled => (None, LONG_BACKOFF_MS),
         };
-        let setbacks = self.by_vm.entry(ended.vm.clone()).or_default();
-        let earlier = setbacks.iter().position(|setback| setback.destination == destination);
-        let earlier = earlier.map_or(0, |index| setbacks.remove(index).failures);
-        setbacks.push(Setback {
+        let failed_moves = self.by_vm.entry(ended.vm.clone()).or_default();
+        let earlier = failed_moves.iter().position(|failed| failed.destination == destination);
+        let earlier = earlier.map_or(0, |index| failed_moves.remove(index).failures);
+        failed_moves.push(FailedMoves {
             destination,
             reason: failure.message.clone(),
             failures: earlier + 1,
             until_ms: now_ms + (wait_ms << earlier.min(MAX_DOUBLINGS)),
-            passing: earlier == 0 && wait_ms == SHORT_BACKOFF_MS,
+            is_transient: earlier == 0 && wait_ms == SHORT_BACKOFF_MS,
         });
     }
 
@@ -81,7 +81,9 @@ impl Backoff {
     fn record_compatibility(&mut self, from: &[String], to: &[String], refusal: Option<String>) {
         match self.find_compatibility(from, to) {
             Some(index) => self.compatibility[index].refusal = refusal,
-            None => self.compatibility.push(Verdict { from: from.into(), to: to.into(), refusal }),
+            None => {
+                self.compatibility.push(Compatibility { from: from.into(), to: to.into(), refusal })
+            }
         }
     }
 }

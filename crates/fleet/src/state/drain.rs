@@ -50,7 +50,7 @@ impl Fleet {
     /// What a drain of one host would do.
     pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
         self.known(name)?;
-        Ok(planner::preview(self.snapshot(now_ms), &self.plan.bookings, name))
+        Ok(planner::preview(self.snapshot(now_ms), &self.plan.reservations, name))
     }
 
     pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {

@@ -8,7 +8,7 @@ use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
 use super::backoff::Backoff;
 use super::intent::{HostIntent, RolloutStep};
 use super::quota::WriteQuota;
-use crate::planner::{self, Motion, Patch, Service};
+use crate::planner::{self, Mobility, Patch, Service};
 
 #[derive(Debug)]
 pub(super) struct HostRecord {
@@ -89,20 +89,22 @@ impl HostRecord {
 
     /// What takes up the host's capacity: live copies, and those that are ordered but not reported
     /// yet.
-    pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Motion)> {
+    pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Mobility)> {
         let reported = self.live_copies().map(|vm| {
-            let motion = match vm.state {
-                _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Motion::Arriving,
-                VmState::Running if !self.departing.contains(&vm.spec.name) => Motion::Still,
-                VmState::Running | VmState::Leaving => Motion::Leaving,
-                VmState::Starting | VmState::Incoming | VmState::Postcopy => Motion::Arriving,
-                VmState::Paused => Motion::Paused,
-                VmState::Held | VmState::Failed | VmState::Unknown => Motion::Held,
+            let mobility = match vm.state {
+                _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => {
+                    Mobility::Arriving
+                }
+                VmState::Running if !self.departing.contains(&vm.spec.name) => Mobility::Movable,
+                VmState::Running | VmState::Leaving => Mobility::Leaving,
+                VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
+                VmState::Paused => Mobility::Paused,
+                VmState::Held | VmState::Failed | VmState::Unknown => Mobility::Held,
             };
-            (&vm.spec, motion)
+            (&vm.spec, mobility)
         });
         let unreported = self.expected.iter().filter(|spec| self.live_copy(&spec.name).is_none());
-        reported.chain(unreported.map(|spec| (spec, Motion::Arriving)))
+        reported.chain(unreported.map(|spec| (spec, Mobility::Arriving)))
     }
 
     /// Whether the agent confirms that no VM is here, and nothing could still put one here.
@@ -151,16 +153,16 @@ impl HostRecord {
         backoff: &'a Backoff,
         parameters_for: impl Fn(Parameters) -> Parameters,
     ) -> planner::Host<'a> {
-        let vm = |(spec, motion): (&'a VmSpec, _)| {
+        let vm = |(spec, mobility): (&'a VmSpec, _)| {
             let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
             let redirected_from = backoff.redirects(&spec.name).last().map(String::as_str);
             let Parameters { postcopy, max_brownout_ms, .. } = parameters_for(spec.parameters);
             planner::Vm {
                 must_converge: postcopy == Postcopy::Never
                     || postcopy == Postcopy::Auto && max_brownout_ms > 0,
-                setbacks: backoff.of(spec),
+                failed_moves: backoff.of(spec),
                 redirected_from,
-                ..planner::Vm::new(spec, motion, stats)
+                ..planner::Vm::new(spec, mobility, stats)
             }
         };
         planner::Host {

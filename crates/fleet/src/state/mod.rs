@@ -230,7 +230,7 @@ impl Fleet {
         // What has changed so far is in the plan below. What that changes needs another step.
         self.needs_step = false;
         let mut orders = self.order_repairs();
-        self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.bookings);
+        self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.reservations);
         orders.extend(self.follow_plan(now_ms));
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
@@ -318,7 +318,7 @@ impl Fleet {
             hosts: hosts.collect(),
             transfers: self.transfers(),
             rates: &self.rates,
-            verdicts: &self.backoff.compatibility,
+            compatibility: &self.backoff.compatibility,
             limits: self.limits(),
         }
     }

@@ -8,7 +8,7 @@ use decant_trust::Principal;
 use super::liveness::either;
 use super::validation::check_spec;
 use super::{Boot, Change, Fleet, HostIntent, HostRecord};
-use crate::planner::{self, Motion};
+use crate::planner::{self, Mobility};
 
 /// Why a request was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -149,8 +149,8 @@ impl Fleet {
     /// passes as soon as the hosts of its last move have tidied up and said so.
     pub fn is_settling(&self, vm: &str) -> bool {
         let answering = self.hosts.values().filter(|host| host.reachable);
-        let in_motion = answering.flat_map(HostRecord::occupants).any(|(spec, motion)| {
-            spec.name == vm && matches!(motion, Motion::Leaving | Motion::Arriving)
+        let in_motion = answering.flat_map(HostRecord::occupants).any(|(spec, mobility)| {
+            spec.name == vm && matches!(mobility, Mobility::Leaving | Mobility::Arriving)
         });
         let mut moves = self.moves.open().filter(|record| record.attempt.vm == vm);
         in_motion && moves.all(|record| record.outcome(|host| self.is_reachable(host)).0.is_over())
@@ -162,18 +162,20 @@ impl Fleet {
         let occupants = self.hosts.iter().flat_map(|(name, host)| {
             host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
         });
-        let (source, (spec, motion)) = occupants
-            .max_by_key(|(host, (_, motion))| (*motion == Motion::Still, self.is_reachable(host)))
+        let (source, (spec, mobility)) = occupants
+            .max_by_key(|(host, (_, mobility))| {
+                (*mobility == Mobility::Movable, self.is_reachable(host))
+            })
             .ok_or_else(|| {
                 self.check_not_hidden(vm).err().unwrap_or(Error::NotRunning(vm.into()))
             })?;
-        match motion {
+        match mobility {
             _ if !self.is_reachable(source) => {
                 Err(Error::Silent { hosts: vec![source.clone()], vm: vm.into() })
             }
-            Motion::Leaving | Motion::Arriving => Err(Error::Moving(vm.into())),
-            Motion::Held | Motion::Paused => Err(Error::NotRunning(vm.into())),
-            Motion::Still => Ok(ProposedMove {
+            Mobility::Leaving | Mobility::Arriving => Err(Error::Moving(vm.into())),
+            Mobility::Held | Mobility::Paused => Err(Error::NotRunning(vm.into())),
+            Mobility::Movable => Ok(ProposedMove {
                 vm: vm.into(),
                 memory_mib: spec.memory_mib,
                 source: source.clone(),

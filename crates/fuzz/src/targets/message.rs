@@ -20,7 +20,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         encode(&ToDestination::State(vec![1; 9])),
         encode(&ToSource::Step(destination::Step::Renounced, reason)),
         encode(&ToSource::Finals(vec![u64::MAX, 5, 1])),
-        encode(&ToSource::Refused(BatchId(9), vec![3, 70_000])),
+        encode(&ToSource::PartialAck(BatchId(9), vec![3, 70_000])),
         encode(&Fetch(70_000)),
     ]
 }

@@ -3,8 +3,8 @@
 //! A frame lands at once, and a final page counts as seen by the guest. The engine's
 //! `interleavings` test looks at what happens in between.
 
-use decant_protocol::claims::{Base, Claim, Claims};
 use decant_protocol::handover::destination::{Action, Event, Found, Step};
+use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::{Fill, Run};
 use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
 
@@ -33,7 +33,7 @@ pub struct Agent {
     duties: Vec<Duty<Action>>,
     call: Call,
     /// For each chunk. There are none if it takes no pages.
-    claims: Vec<Claims>,
+    claims: Vec<PageVersions>,
 }
 
 /// The VMM is called on another thread, while the driver goes on.
@@ -57,7 +57,7 @@ pub enum Work {
 impl Destination {
     pub fn new(scenario: &Scenario) -> Self {
         let (pages, step) = (scenario.pages(), Step::Receiving);
-        let claims = vec![Claims::fresh(); pages.div_ceil(CHUNK_PAGES) as usize];
+        let claims = vec![PageVersions::fresh(); pages.div_ceil(CHUNK_PAGES) as usize];
         Self {
             host: Host {
                 guest: Process::Paused,
@@ -115,7 +115,7 @@ impl Destination {
 }
 
 impl Agent {
-    fn new(step: Step, claims: Vec<Claims>) -> Self {
+    fn new(step: Step, claims: Vec<PageVersions>) -> Self {
         Self { step, standing: step, duties: Vec::new(), call: Call::None, claims }
     }
 }
@@ -233,7 +233,7 @@ impl World {
         let mut claims = Vec::new();
         if step == Step::Running && this.host.is_alive() {
             let chunks = this.finals.bounds().split(CHUNK_PAGES);
-            claims.extend(chunks.map(|chunk| Claims::recovered(this.finals.runs(chunk))));
+            claims.extend(chunks.map(|chunk| PageVersions::recovered(this.finals.runs(chunk))));
         }
         self.rare = match (step, found) {
             (Step::Running, Found::Waiting) => Some(Rare::DestinationRestartedBeforeResuming),

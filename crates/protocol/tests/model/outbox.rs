@@ -69,7 +69,7 @@ impl World {
             (backlog.round().0 < scenario.rounds).then_some(Work::NextRound)
         } else {
             let may_push = agent.step == Step::Committed || !scenario.postcopy;
-            (may_push && !backlog.owed().is_empty()).then_some(Work::Push)
+            (may_push && !backlog.pending().is_empty()).then_some(Work::Push)
         }
     }
 
@@ -92,24 +92,24 @@ impl World {
                 *unscanned = plan(scenario);
             }
             Work::Judge => {
-                let stretch = unscanned.pop().unwrap();
+                let range = unscanned.pop().unwrap();
                 let written = match alive {
                     _ if scenario.has(Bug::LastScanSkipped) => Vec::new(),
-                    true => dirty_log.dirty(scenario, stretch),
-                    false => vec![stretch],
+                    true => dirty_log.dirty(scenario, range),
+                    false => vec![range],
                 };
                 let was_sent_as_hole =
-                    |&span: &Span| !dirty_log.is_armed(span) && backlog.owed().count(span) == 0;
+                    |&span: &Span| !dirty_log.is_armed(span) && backlog.pending().count(span) == 0;
                 self.rare = (alive && written.iter().any(was_sent_as_hole))
                     .then_some(Rare::UnarmedFilledHoleAtPause);
-                backlog.judge(stretch, &written);
+                backlog.finalize_range(range, &written);
                 if unscanned.is_empty() {
                     dirty_log.forget();
                 }
             }
             Work::Push => {
                 backlog.limit_batches(scenario.stride.min(MAX_DATA_PAGES));
-                backlog.cut_onward(cursor);
+                backlog.cut_from(cursor);
             }
             Work::Send => {
                 let batch = backlog.take().unwrap();
@@ -120,14 +120,14 @@ impl World {
 
     pub fn placed(&mut self, scenario: &Scenario, batch: BatchId, refused: &[Page]) {
         let refused = if scenario.has(Bug::RefusalIgnored) { &[] } else { refused };
-        if self.source.outbox().backlog.placed_except(batch, refused).is_none() {
+        if self.source.outbox().backlog.on_partial_ack(batch, refused).is_none() {
             self.rare = Some(Rare::AcknowledgedTooLate);
         }
     }
 
     pub fn fetch(&mut self, scenario: &Scenario, page: Page) {
         let (span, outbox) = (Span::page(page), self.source.outbox());
-        self.rare = (!outbox.backlog.is_judged()).then_some(Rare::FetchedBeforeVerdict);
+        self.rare = (!outbox.backlog.is_last_scan_done()).then_some(Rare::FetchedBeforeVerdict);
         outbox.backlog.fetched(span);
         outbox.cursor = page;
         let mut batch = Batch::empty(Round::FINAL);
@@ -141,7 +141,7 @@ impl World {
         let first = batch.runs.first().map_or(0, |run| run.span.start / scenario.stride);
         let stream = StreamId((first + u32::from(batch.round.0)) % scenario.streams);
         let frame = self.encode(scenario, &batch);
-        let id = self.source.outbox().backlog.launch(stream, batch);
+        let id = self.source.outbox().backlog.on_sent(stream, batch);
         self.wire.send(Packet::Pages(Frame { batch: Some((stream, id)), ..frame }));
     }
 

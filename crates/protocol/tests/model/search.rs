@@ -76,7 +76,7 @@ fn is_spent(world: &World, packet: &Packet) -> bool {
     match *packet {
         Packet::Placed(_, batch, _) => {
             let outbox = world.source.agent.as_ref().and_then(|agent| agent.outbox.clone());
-            outbox.is_none_or(|mut outbox| outbox.backlog.placed(batch).is_none())
+            outbox.is_none_or(|mut outbox| outbox.backlog.on_ack(batch).is_none())
         }
         Packet::DestinationStep(peer) => {
             let ignores = |step: here::Step| step.on(here::Event::Heard(peer)) == (step, None);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use decant_api::BrownoutMiss;
 
-use super::Outlook;
+use super::PrecopyStats;
 use super::meter::{Meter, Rates, cost};
 
 /// A postcopy this short is not worth another round.
@@ -86,43 +86,43 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub fn new(meter: &Meter, outlook: &Outlook) -> Self {
+    pub fn new(meter: &Meter, stats: &PrecopyStats) -> Self {
         // What was last sent again may have been cheaper than what is stale now: a database's
         // pages go before a nursery's.
-        let sampled_cost = cost(outlook.writes.resent_share * meter.whole_page_bytes());
+        let sampled_cost = cost(stats.writes.resent_share * meter.whole_page_bytes());
         let resend_cost = meter.resend_cost.max(sampled_cost);
-        let stale = outlook.missing.saturating_sub(outlook.unsent) as f64;
-        let owed = outlook.unsent as f64 * meter.first_cost + stale * resend_cost;
+        let stale = stats.missing.saturating_sub(stats.unsent) as f64;
+        let pending = stats.unsent as f64 * meter.first_cost + stale * resend_cost;
         let Rates { transfer, dirty, throughput, fair } = meter.rates;
         let throughput = throughput.max(1.0);
         // The link may have been shared for most of the first round.
         let link = meter.link().max(throughput);
         // Deltas may be too small to fill the link, and then it is the number of pages that counts.
         // Late rounds also wait for scans, which postcopy does not.
-        let (rest, waste) = if outlook.link_bound || outlook.resent.pages == 0 {
-            (owed / throughput, dirty * resend_cost / throughput)
+        let (rest, waste) = if stats.link_bound || stats.resent.pages == 0 {
+            (pending / throughput, dirty * resend_cost / throughput)
         } else {
             let peak = meter.peak_transfer.max(transfer).max(1.0);
-            let rest = (owed / link).max(outlook.missing as f64 / peak);
+            let rest = (pending / link).max(stats.missing as f64 / peak);
             (rest, (dirty * resend_cost / link).max(dirty / transfer.max(1.0)))
         };
         let rest = Duration::from_secs_f64(rest);
-        let is_telling = fair && !outlook.cold_left;
-        let pages = (outlook.first.pages + outlook.unsent) as f64;
-        let written = outlook.writes.pages_per_second * sampled_cost;
+        let is_telling = fair && !stats.cold_left;
+        let pages = (stats.first.pages + stats.unsent) as f64;
+        let written = stats.writes.pages_per_second * sampled_cost;
         Self {
             rest,
-            brownout: rest + outlook.scan,
+            brownout: rest + stats.scan,
             waste: if is_telling { waste } else { 0.0 },
             load: written / link,
-            load_alone: written / link.max(outlook.path_rate),
+            load_alone: written / link.max(stats.path_rate),
             pass: Duration::from_secs_f64(pages * meter.first_cost / link),
         }
     }
 
     /// With postcopy forced, there is one round at most.
-    pub fn forced(&self, outlook: &Outlook) -> Option<Reason> {
-        (outlook.round_over || self.waste > CHEAP_WASTE).then_some(Reason::Forced)
+    pub fn forced(&self, stats: &PrecopyStats) -> Option<Reason> {
+        (stats.round_over || self.waste > CHEAP_WASTE).then_some(Reason::Forced)
     }
 }
 
@@ -145,14 +145,19 @@ impl Brownout {
         Self { goal, best: None }
     }
 
-    pub fn decide(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> Option<Reason> {
-        let is_stuck = self.is_stuck(now, meter, outlook);
+    pub fn decide(
+        &mut self,
+        now: &Forecast,
+        meter: &Meter,
+        stats: &PrecopyStats,
+    ) -> Option<Reason> {
+        let is_stuck = self.is_stuck(now, meter, stats);
         match self.goal {
-            _ if outlook.round_over && now.rest <= BRIEF => Some(Reason::Converged),
-            _ if outlook.round >= MAX_ROUNDS => Some(Reason::NoProgress),
+            _ if stats.round_over && now.rest <= BRIEF => Some(Reason::Converged),
+            _ if stats.round >= MAX_ROUNDS => Some(Reason::NoProgress),
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
-            Some(goal) if now.rest <= allowance(goal, outlook.scan) => Some(Reason::GoalMet),
+            Some(goal) if now.rest <= allowance(goal, stats.scan) => Some(Reason::GoalMet),
             Some(_) if now.load_alone > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => {
                 Some(Reason::Outrun)
             }
@@ -163,19 +168,19 @@ impl Brownout {
 
     /// Whether precopy has gained nothing for two rounds' time. The cause may be a burst of writes, so it
     /// waits longer if a long brownout is at stake, up to half a pass over memory.
-    fn is_stuck(&mut self, now: &Forecast, meter: &Meter, outlook: &Outlook) -> bool {
-        if outlook.yielded {
+    fn is_stuck(&mut self, now: &Forecast, meter: &Meter, stats: &PrecopyStats) -> bool {
+        if stats.yielded {
             self.best = None;
         }
         match self.best {
             _ if !meter.rates.fair => false,
-            Some(best) if outlook.missing as f64 > GAIN * best.missing as f64 => {
+            Some(best) if stats.missing as f64 > GAIN * best.missing as f64 => {
                 let burst = (4 * now.rest).min(now.pass / 2);
                 meter.fair_time - best.at > (2 * best.rest).max(burst)
             }
             _ => {
                 self.best =
-                    Some(Best { missing: outlook.missing, rest: now.rest, at: meter.fair_time });
+                    Some(Best { missing: stats.missing, rest: now.rest, at: meter.fair_time });
                 false
             }
         }

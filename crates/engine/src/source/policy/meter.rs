@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_protocol::PAGE_BYTES;
 
-use super::{Outlook, Traffic};
+use super::{PrecopyStats, Traffic};
 
 /// The shortest time over which a rate is believed.
 const WINDOW: Duration = Duration::from_millis(20);
@@ -38,7 +38,7 @@ pub struct Meter {
     /// The cost acknowledged in the fair windows of the first round, and their length in seconds.
     first_round: (f64, f64),
     /// Where the current window starts.
-    base: Outlook,
+    base: PrecopyStats,
 }
 
 /// What sending a page of `bytes` on the wire takes, in bytes.
@@ -55,7 +55,7 @@ impl Meter {
             peak_transfer: 0.0,
             fair_time: Duration::ZERO,
             first_round: (0.0, 0.0),
-            base: Outlook { missing, ..Outlook::default() },
+            base: PrecopyStats { missing, ..PrecopyStats::default() },
         }
     }
 
@@ -70,7 +70,7 @@ impl Meter {
         self.first_cost - PAGE_OVERHEAD
     }
 
-    pub fn update(&mut self, now: &Outlook) {
+    pub fn update(&mut self, now: &PrecopyStats) {
         self.base.yielded |= now.yielded;
         let base = self.base;
         let time = now.elapsed - base.elapsed;
@@ -102,7 +102,7 @@ impl Meter {
             }
         }
         if believable {
-            self.base = Outlook { yielded: false, ..*now };
+            self.base = PrecopyStats { yielded: false, ..*now };
         }
     }
 }

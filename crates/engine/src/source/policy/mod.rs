@@ -1,6 +1,6 @@
 //! When to stop precopy, from measured rates. It is pure: [`precopy`](super::precopy) does the I/O.
 //!
-//! The [`meter`] makes rates of an [`Outlook`]. [`brownout`] decides if postcopy is allowed, and
+//! The [`meter`] makes rates of an [`PrecopyStats`]. [`brownout`] decides if postcopy is allowed, and
 //! [`mod@never`] if it is not.
 
 mod brownout;
@@ -23,7 +23,7 @@ const HOT_LOAD: f64 = 0.25;
 
 /// How things stand. Pages that are holes count for nothing.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Outlook {
+pub struct PrecopyStats {
     /// Since precopy began.
     pub elapsed: Duration,
     /// Pages sent since then.
@@ -109,15 +109,15 @@ impl Policy {
         }
     }
 
-    pub fn decide(&mut self, outlook: Outlook) -> Decision {
-        self.meter.update(&outlook);
-        self.forecast = Forecast::new(&self.meter, &outlook);
-        tracing::debug!(?outlook, rates = ?self.meter.rates, forecast = ?self.forecast);
+    pub fn decide(&mut self, stats: PrecopyStats) -> Decision {
+        self.meter.update(&stats);
+        self.forecast = Forecast::new(&self.meter, &stats);
+        tracing::debug!(?stats, rates = ?self.meter.rates, forecast = ?self.forecast);
         let rest = self.forecast.rest;
         self.reason = match self.postcopy {
-            Postcopy::Auto => self.brownout.decide(&self.forecast, &self.meter, &outlook),
-            Postcopy::Force => self.forecast.forced(&outlook),
-            Postcopy::Never => return self.never.decide(&outlook),
+            Postcopy::Auto => self.brownout.decide(&self.forecast, &self.meter, &stats),
+            Postcopy::Force => self.forecast.forced(&stats),
+            Postcopy::Never => return self.never.decide(&stats),
         };
         self.reason.map_or(Decision::Continue, |reason| {
             Decision::SwitchOver(format!("{}, with {rest:.1?} of sending left", reason.describe()))

@@ -10,13 +10,13 @@ use std::time::Duration;
 use decant_api::Parameters;
 use decant_protocol::{PAGE_BYTES, Round};
 
-use super::{Decision, Outlook};
+use super::{Decision, PrecopyStats};
 
 /// Stopping, saving, loading and starting a VMM.
 const HANDOVER: Duration = Duration::from_millis(4);
 
 /// The last scan takes about this many surveys' time, since its verdicts have to be sent and applied.
-const LAST_SCAN_SURVEYS: u32 = 2;
+const LAST_SCAN_PEEKS: u32 = 2;
 
 /// In the pause the link starts from idle, and the pages are scattered.
 const SENDING_MARGIN: f64 = 1.5;
@@ -47,7 +47,7 @@ pub struct Never {
     /// Whole pages a second that the link carried in the latest long round.
     link_rate: f64,
     /// How things stood when this round began.
-    base: Outlook,
+    base: PrecopyStats,
     rounds: u8,
     shortest: Duration,
     fruitless: u32,
@@ -64,7 +64,7 @@ struct RoundRates {
 }
 
 impl RoundRates {
-    fn between(base: &Outlook, now: &Outlook) -> Self {
+    fn between(base: &PrecopyStats, now: &PrecopyStats) -> Self {
         let (time, sent) = (now.elapsed - base.elapsed, now.sent - base.sent);
         let bytes = (now.first + now.resent).bytes - (base.first + base.resent).bytes;
         let rate = |count: u64| count as f64 / time.as_secs_f64().max(1e-6);
@@ -88,7 +88,7 @@ impl Never {
             speed: 1.0,
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
-            base: Outlook { missing, ..Outlook::default() },
+            base: PrecopyStats { missing, ..PrecopyStats::default() },
             rounds: 0,
             shortest: Duration::MAX,
             fruitless: 0,
@@ -103,7 +103,7 @@ impl Never {
         (self.speed, self.min_speed) = (1.0, 1.0);
     }
 
-    pub fn decide(&mut self, now: &Outlook) -> Decision {
+    pub fn decide(&mut self, now: &PrecopyStats) -> Decision {
         if !now.round_over {
             return Decision::Continue;
         }
@@ -113,7 +113,7 @@ impl Never {
             self.link_rate = round.wire;
         }
         // The state goes, the last pages are acknowledged, and the commit goes.
-        let fixed = HANDOVER + LAST_SCAN_SURVEYS * now.scan + now.rtt * 3 / 2;
+        let fixed = HANDOVER + LAST_SCAN_PEEKS * now.scan + now.rtt * 3 / 2;
         let pause = fixed + self.sending_time(&round, now);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?pause, self.speed);
         // No pause meets a goal of zero, so that asks for the shortest that there can be.
@@ -139,7 +139,7 @@ impl Never {
     }
 
     /// How long the pages that are missing at the pause would take to send.
-    fn sending_time(&self, round: &RoundRates, now: &Outlook) -> Duration {
+    fn sending_time(&self, round: &RoundRates, now: &PrecopyStats) -> Duration {
         let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
         // A short round is mostly scans and round trips, so its rate is too low. The first round's
         // may be too high, since cold pages are often zero.
@@ -203,7 +203,7 @@ mod tests {
         let Model { hot, scan, rtt, .. } = model;
         let (mut missing, mut worst, mut peak_percent) = (4.0 * hot, 1.0_f64, 0);
         let mut policy = Never::new(parameters, missing as u64);
-        let mut now = Outlook { scan, rtt, round_over: true, ..Outlook::default() };
+        let mut now = PrecopyStats { scan, rtt, round_over: true, ..PrecopyStats::default() };
         for round in 1.. {
             let (link, yielded) = (model.link)(round);
             let speed = 1.0 - f64::from(policy.throttle_percent()) / 100.0;

@@ -75,7 +75,7 @@ fn run(model: Model, parameters: Parameters) -> Outcome {
         stale += clean * (1.0 - (-(model.writes)(now) * STEP / model.hot).exp());
 
         let (first, resent) = (traffic(all - unsent, 1.0), traffic(resent, model.share));
-        let outlook = Outlook {
+        let stats = PrecopyStats {
             elapsed: Duration::from_secs_f64(now),
             sent: first.pages + resent.pages,
             delivered: first.pages + resent.pages,
@@ -92,9 +92,9 @@ fn run(model: Model, parameters: Parameters) -> Outcome {
             round,
             path_rate: pages(model.path) as f64 * WHOLE,
             yielded,
-            ..Outlook::default()
+            ..PrecopyStats::default()
         };
-        if policy.decide(outlook) != Decision::Continue {
+        if policy.decide(stats) != Decision::Continue {
             let (rest, forecast) = (unsent + stale * resend_time, policy.forecast().unwrap());
             let (reason, ratio) = (policy.reason.unwrap(), (now + rest) / all);
             return Outcome { reason, precopy: now, rest, forecast: forecast.as_secs_f64(), ratio };

@@ -4,24 +4,24 @@ use std::collections::{BTreeSet, HashSet};
 
 use decant_api::VmSpec;
 
-use super::snapshot::{Host, Motion, Patch, Service, Snapshot, Vm};
+use super::snapshot::{Host, Mobility, Patch, Service, Snapshot, Vm};
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Traveller<'a> {
+pub(super) struct VmToPlace<'a> {
     pub vm: &'a Vm<'a>,
     /// None for a VM that is yet to boot.
     pub source: Option<usize>,
 }
 
-impl Traveller<'_> {
+impl VmToPlace<'_> {
     pub fn source(&self) -> usize {
         self.source.expect("only a VM that runs somewhere is moved")
     }
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Booked<'a> {
+pub(super) struct Assignment<'a> {
     pub vm: &'a Vm<'a>,
     pub source: usize,
     pub destination: usize,
@@ -30,27 +30,27 @@ pub(super) struct Booked<'a> {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Room<'a> {
+pub(super) struct HostCapacity<'a> {
     /// Neither used nor booked. Negative if a booking counts on room that is still to be vacated.
     pub free_mib: i64,
     /// Taken by VMs that are leaving or booked to.
     pub vacating_mib: i64,
     /// Taken by VMs that are arriving or booked to.
     pub inbound_mib: i64,
-    booked_in: Vec<&'a VmSpec>,
+    reserved_in: Vec<&'a VmSpec>,
 }
 
 /// Whether to consider hosts that have failed this VM before, or whose features are unlike and
 /// untried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standard {
-    Proven,
+pub(super) enum Strictness {
+    KnownGood,
     Any,
 }
 
 /// Why a host cannot take a VM, room aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Misfit<'a> {
+pub(super) enum Unsuitable<'a> {
     #[error("does not answer (`decant host list` says why)")]
     Unreachable,
     #[error("is cordoned (`decant host uncordon` opens it)")]
@@ -66,7 +66,7 @@ pub(super) enum Misfit<'a> {
     #[error("will be tried again after this failure: {0}")]
     BackingOff(&'a str),
     #[error("is not proven")]
-    Unproven,
+    NotKnownGood,
 }
 
 /// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the
@@ -85,29 +85,29 @@ pub(super) enum Fit {
 }
 
 #[derive(Debug)]
-pub(super) struct Rooms<'a> {
+pub(super) struct CapacityTable<'a> {
     pub snapshot: &'a Snapshot<'a>,
-    rooms: Vec<Room<'a>>,
+    hosts: Vec<HostCapacity<'a>>,
     /// Sorted by kind.
     classes: Vec<Class<'a>>,
-    bookings: Vec<Booked<'a>>,
-    booked_vms: HashSet<&'a str>,
+    reservations: Vec<Assignment<'a>>,
+    reserved_vms: HashSet<&'a str>,
     /// Those of the bookings that are to measure a path.
-    pub probes: Vec<Booked<'a>>,
+    pub probes: Vec<Assignment<'a>>,
 }
 
-impl<'a> Rooms<'a> {
+impl<'a> CapacityTable<'a> {
     pub fn new(snapshot: &'a Snapshot<'a>) -> Self {
-        let rooms = snapshot.hosts.iter().map(Room::of).collect();
-        let (classes, bookings, booked_vms, probes) = Default::default();
-        let mut this = Self { snapshot, rooms, classes, bookings, booked_vms, probes };
+        let hosts = snapshot.hosts.iter().map(HostCapacity::of).collect();
+        let (classes, reservations, reserved_vms, probes) = Default::default();
+        let mut this = Self { snapshot, hosts, classes, reservations, reserved_vms, probes };
         (0..snapshot.hosts.len()).for_each(|host| this.set_open(host, true));
         this
     }
 
     /// Withdraws a host from the candidates, or restores it if it takes VMs at all.
     pub fn set_open(&mut self, host: usize, open: bool) {
-        let entry = (self.rooms[host].free_mib, host);
+        let entry = (self.hosts[host].free_mib, host);
         if open && self.snapshot.hosts[host].is_open() {
             self.class_of(host).insert(entry);
         } else {
@@ -115,72 +115,72 @@ impl<'a> Rooms<'a> {
         }
     }
 
-    pub fn is_booked(&self, vm: &Vm) -> bool {
-        self.booked_vms.contains(&*vm.spec.name)
+    pub fn is_reserved(&self, vm: &Vm) -> bool {
+        self.reserved_vms.contains(&*vm.spec.name)
     }
 
-    pub fn room(&self, host: usize) -> &Room<'a> {
-        &self.rooms[host]
+    pub fn capacity(&self, host: usize) -> &HostCapacity<'a> {
+        &self.hosts[host]
     }
 
     /// Oldest first.
-    pub fn bookings(&self) -> &[Booked<'a>] {
-        &self.bookings
+    pub fn reservations(&self) -> &[Assignment<'a>] {
+        &self.reservations
     }
 
     /// A host's VMs that may move and are not booked, biggest first.
-    pub fn waiting(&self, host: usize) -> Vec<Traveller<'a>> {
+    pub fn waiting(&self, host: usize) -> Vec<VmToPlace<'a>> {
         let mut waiting: Vec<_> = (self.snapshot.hosts[host].vms.iter())
-            .filter(|vm| vm.motion == Motion::Still && !self.is_booked(vm))
-            .map(|vm| Traveller { vm, source: Some(host) })
+            .filter(|vm| vm.mobility == Mobility::Movable && !self.is_reserved(vm))
+            .map(|vm| VmToPlace { vm, source: Some(host) })
             .collect();
-        waiting.sort_by_key(|traveller| -traveller.vm.mib());
+        waiting.sort_by_key(|subject| -subject.vm.mib());
         waiting
     }
 
-    pub fn book(&mut self, booked: Booked<'a>) {
-        self.booked_vms.insert(&booked.vm.spec.name);
-        self.rooms[booked.destination].booked_in.push(booked.vm.spec);
-        self.shift(&booked, booked.vm.mib());
-        self.bookings.push(booked);
+    pub fn reserve(&mut self, assignment: Assignment<'a>) {
+        self.reserved_vms.insert(&assignment.vm.spec.name);
+        self.hosts[assignment.destination].reserved_in.push(assignment.vm.spec);
+        self.adjust(&assignment, assignment.vm.mib());
+        self.reservations.push(assignment);
     }
 
     /// Cancels all bookings but the oldest `count`.
     pub fn roll_back(&mut self, count: usize) {
-        for booked in self.bookings.split_off(count) {
-            self.booked_vms.remove(&*booked.vm.spec.name);
-            self.rooms[booked.destination].booked_in.pop();
-            self.shift(&booked, -booked.vm.mib());
+        for assignment in self.reservations.split_off(count) {
+            self.reserved_vms.remove(&*assignment.vm.spec.name);
+            self.hosts[assignment.destination].reserved_in.pop();
+            self.adjust(&assignment, -assignment.vm.mib());
         }
     }
 
     /// Cancels the bookings that are `unwanted`, and gives their VMs.
-    pub fn unbook(&mut self, unwanted: impl Fn(&Booked) -> bool) -> Vec<Traveller<'a>> {
-        let (cancelled, kept): (Vec<_>, _) = self.bookings.iter().partition(|it| unwanted(it));
+    pub fn unreserve(&mut self, unwanted: impl Fn(&Assignment) -> bool) -> Vec<VmToPlace<'a>> {
+        let (cancelled, kept): (Vec<_>, _) = self.reservations.iter().partition(|it| unwanted(it));
         self.restore(kept);
-        cancelled.iter().map(|it| Traveller { vm: it.vm, source: Some(it.source) }).collect()
+        cancelled.iter().map(|it| VmToPlace { vm: it.vm, source: Some(it.source) }).collect()
     }
 
     /// Replaces all bookings.
-    pub fn restore(&mut self, bookings: Vec<Booked<'a>>) {
+    pub fn restore(&mut self, reservations: Vec<Assignment<'a>>) {
         self.roll_back(0);
-        bookings.into_iter().for_each(|booked| self.book(booked));
+        reservations.into_iter().for_each(|assignment| self.reserve(assignment));
     }
 
-    fn shift(&mut self, booked: &Booked, mib: i64) {
-        self.take_room(booked.destination, mib);
-        self.rooms[booked.destination].inbound_mib += mib;
-        self.rooms[booked.source].vacating_mib += mib;
+    fn adjust(&mut self, assignment: &Assignment, mib: i64) {
+        self.take_capacity(assignment.destination, mib);
+        self.hosts[assignment.destination].inbound_mib += mib;
+        self.hosts[assignment.source].vacating_mib += mib;
     }
 
     /// Takes from a host's free room, or gives back to it.
-    pub fn take_room(&mut self, host: usize, mib: i64) {
-        let before = self.rooms[host].free_mib;
+    pub fn take_capacity(&mut self, host: usize, mib: i64) {
+        let before = self.hosts[host].free_mib;
         let class = self.class_of(host);
         if class.remove(&(before, host)) {
             class.insert((before - mib, host));
         }
-        self.rooms[host].free_mib -= mib;
+        self.hosts[host].free_mib -= mib;
     }
 
     fn class_of(&mut self, host: usize) -> &mut BTreeSet<(i64, usize)> {
@@ -197,13 +197,13 @@ impl<'a> Rooms<'a> {
     /// kind by `fit`.
     pub fn candidates(
         &self,
-        traveller: Traveller<'a>,
+        subject: VmToPlace<'a>,
         free_mib: i64,
         fit: Fit,
-        standard: Standard,
+        strictness: Strictness,
     ) -> impl Iterator<Item = usize> {
         (self.classes.iter())
-            .filter(move |class| self.speaks(traveller, class.kind.1, standard).is_ok())
+            .filter(move |class| self.check_features(subject, class.kind.1, strictness).is_ok())
             .flat_map(move |class| {
                 let mut hosts = class.by_room.range((free_mib, 0)..).map(|&(_, host)| host);
                 std::iter::from_fn(move || match fit {
@@ -211,7 +211,7 @@ impl<'a> Rooms<'a> {
                     Fit::Roomiest => hosts.next_back(),
                 })
             })
-            .filter(move |&host| self.suits(traveller, host, standard).is_ok())
+            .filter(move |&host| self.check_host(subject, host, strictness).is_ok())
     }
 
     /// The roomiest open hosts of each kind, whether or not they suit anyone.
@@ -220,71 +220,73 @@ impl<'a> Rooms<'a> {
         classes.flat_map(move |class| class.by_room.iter().rev().take(of_each).map(|entry| entry.1))
     }
 
-    pub fn suits(
+    pub fn check_host(
         &self,
-        traveller: Traveller<'a>,
+        subject: VmToPlace<'a>,
         to: usize,
-        standard: Standard,
-    ) -> Result<(), Misfit<'a>> {
-        let (host, spec) = (&self.snapshot.hosts[to], traveller.vm.spec);
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        let (host, spec) = (&self.snapshot.hosts[to], subject.vm.spec);
         if !host.reachable {
-            return Err(Misfit::Unreachable);
+            return Err(Unsuitable::Unreachable);
         } else if host.service != Service::Open {
-            return Err(Misfit::Cordoned);
+            return Err(Unsuitable::Cordoned);
         } else if !host.vmms.contains(&spec.vmm) {
-            return Err(Misfit::NoVmm(&spec.vmm));
+            return Err(Unsuitable::NoVmm(&spec.vmm));
         }
-        let booked_in = self.rooms[to].booked_in.iter().copied();
-        for other in host.vms.iter().map(|vm| vm.spec).chain(booked_in) {
+        let reserved_in = self.hosts[to].reserved_in.iter().copied();
+        for other in host.vms.iter().map(|vm| vm.spec).chain(reserved_in) {
             if other.name == spec.name {
-                return Err(Misfit::HasCopy);
+                return Err(Unsuitable::HasCopy);
             } else if spec.anti_affinity_group.is_some()
                 && other.anti_affinity_group == spec.anti_affinity_group
             {
-                return Err(Misfit::SameGroup(&other.name));
+                return Err(Unsuitable::SameGroup(&other.name));
             }
         }
-        self.speaks(traveller, host.features, standard)?;
-        for setback in traveller.vm.setbacks {
-            let applies = setback.destination.as_ref().is_none_or(|name| name == host.name);
-            if applies && setback.until_ms > self.snapshot.now_ms {
-                return Err(Misfit::BackingOff(&setback.reason));
-            } else if applies && standard == Standard::Proven {
-                return Err(Misfit::Unproven);
+        self.check_features(subject, host.features, strictness)?;
+        for failed in subject.vm.failed_moves {
+            let applies = failed.destination.as_ref().is_none_or(|name| name == host.name);
+            if applies && failed.until_ms > self.snapshot.now_ms {
+                return Err(Unsuitable::BackingOff(&failed.reason));
+            } else if applies && strictness == Strictness::KnownGood {
+                return Err(Unsuitable::NotKnownGood);
             }
         }
         Ok(())
     }
 
     /// Unlike features may still share a format, as two releases do. Only the engines can tell.
-    fn speaks(
+    fn check_features(
         &self,
-        traveller: Traveller,
+        subject: VmToPlace,
         to: &[String],
-        standard: Standard,
-    ) -> Result<(), Misfit<'a>> {
-        let from = traveller.source.map_or(to, |source| self.snapshot.hosts[source].features);
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        let from = subject.source.map_or(to, |source| self.snapshot.hosts[source].features);
         if from == to {
             return Ok(());
         }
-        match self.snapshot.verdicts.iter().find(|known| known.from == from && known.to == to) {
+        match self.snapshot.compatibility.iter().find(|known| known.from == from && known.to == to)
+        {
             Some(known) => {
-                known.refusal.as_deref().map_or(Ok(()), |r| Err(Misfit::Incompatible(r)))
+                known.refusal.as_deref().map_or(Ok(()), |r| Err(Unsuitable::Incompatible(r)))
             }
-            None if standard == Standard::Proven => Err(Misfit::Unproven),
+            None if strictness == Strictness::KnownGood => Err(Unsuitable::NotKnownGood),
             None => Ok(()),
         }
     }
 }
 
-impl Room<'_> {
+impl HostCapacity<'_> {
     fn of(host: &Host) -> Self {
-        let mib_of = |motion| host.vms.iter().filter(|vm| vm.motion == motion).map(Vm::mib).sum();
+        let mib_of =
+            |mobility| host.vms.iter().filter(|vm| vm.mobility == mobility).map(Vm::mib).sum();
         Self {
             free_mib: host.free_mib(),
-            vacating_mib: mib_of(Motion::Leaving),
-            inbound_mib: mib_of(Motion::Arriving),
-            booked_in: Vec::new(),
+            vacating_mib: mib_of(Mobility::Leaving),
+            inbound_mib: mib_of(Mobility::Arriving),
+            reserved_in: Vec::new(),
         }
     }
 

@@ -21,7 +21,7 @@ const UNKNOWN: Round = Round(Round::FINAL.0 - 1);
 
 /// The round of each page of one chunk. Its holder has the chunk to itself while it copies.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Claims([Round; CHUNK_PAGES as usize]);
+pub struct PageVersions([Round; CHUNK_PAGES as usize]);
 
 /// Pages that a frame may overwrite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub enum Base {
     Superseded,
 }
 
-impl Claims {
+impl PageVersions {
     /// The claims on a chunk of a fresh file.
     pub fn fresh() -> Self {
         Self([BLANK; _])
@@ -51,9 +51,9 @@ impl Claims {
 
     /// The claims on a chunk of which nothing is known but which pages are final.
     pub fn recovered(finals: impl IntoIterator<Item = Span>) -> Self {
-        let mut claims = Self([UNKNOWN; _]);
-        finals.into_iter().for_each(|span| claims.rounds(span).fill(Round::FINAL));
-        claims
+        let mut versions = Self([UNKNOWN; _]);
+        finals.into_iter().for_each(|span| versions.rounds(span).fill(Round::FINAL));
+        versions
     }
 
     /// Claims for `round` those pages of `run`, which lies in this chunk, that hold an older copy.
@@ -102,14 +102,14 @@ impl Claims {
 mod tests {
     use super::*;
 
-    fn claim(claims: &mut Claims, span: Span, fill: Fill, round: Round) -> Option<Vec<Page>> {
+    fn claim(claims: &mut PageVersions, span: Span, fill: Fill, round: Round) -> Option<Vec<Page>> {
         let claimed = claims.claim(Run { span, fill }, round).ok()?;
         Some(claimed.iter().flat_map(|claim| claim.span.pages()).collect())
     }
 
     #[test]
     fn an_older_copy_gets_only_the_pages_that_no_newer_one_has() {
-        let mut claims = Claims::fresh();
+        let mut claims = PageVersions::fresh();
         claim(&mut claims, Span::page(513), Fill::Zero, Round(6));
         let late = claim(&mut claims, Span::new(512, 515), Fill::Data, Round(5));
         assert_eq!(late, Some(vec![512, 514]));
@@ -117,7 +117,7 @@ mod tests {
 
     #[test]
     fn neighbours_from_different_rounds_make_one_claim_unless_one_is_blank() {
-        let mut claims = Claims::fresh();
+        let mut claims = PageVersions::fresh();
         for page in 0..3 {
             claim(&mut claims, Span::page(page), Fill::Data, Round(1 + page as u8));
         }
@@ -128,19 +128,19 @@ mod tests {
 
     #[test]
     fn a_final_page_is_claimed_once() {
-        let mut claims = Claims::fresh();
+        let mut claims = PageVersions::fresh();
         assert_eq!(claim(&mut claims, Span::page(3), Fill::Data, Round::FINAL), Some(vec![3]));
         assert_eq!(claim(&mut claims, Span::page(3), Fill::Data, Round::FINAL), Some(vec![]));
     }
 
     #[test]
     fn only_a_page_that_this_agent_staged_can_be_kept() {
-        let mut claims = Claims::fresh();
+        let mut claims = PageVersions::fresh();
         claim(&mut claims, Span::page(0), Fill::Data, Round::FIRST);
         assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Keep, Round::FINAL), None);
         assert_eq!(claim(&mut claims, Span::page(0), Fill::Keep, Round::FINAL), Some(vec![0]));
 
-        let mut claims = Claims::recovered([Span::page(0)]);
+        let mut claims = PageVersions::recovered([Span::page(0)]);
         assert_eq!(claim(&mut claims, Span::page(1), Fill::Keep, Round::FINAL), None);
         assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Data, Round::LAST), Some(vec![]));
         assert_eq!(claim(&mut claims, Span::new(0, 2), Fill::Data, Round::FINAL), Some(vec![1]));
