@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -37,9 +37,9 @@ try-package: package
 	$(MAKE) -C guests
 	$(SUDO) packaging/try
 
-# Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot', see docs/bench.md.
+# Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot' or DEBIAN=trixie-backports, see docs/bench.md.
 bench: build test-packages
-	$(SUDO) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
+	$(SUDO) $(if $(DEBIAN),scripts/with-debian $(DEBIAN)) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
 
 # Dumps of six real guests, side by side. For some only: make corpus CORPUS='pgshop jvm'. See docs/corpus.md.
 corpus: corpus-packages
@@ -60,7 +60,14 @@ check:
 test: test-packages lint deny sabotage
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+	$(MAKE) try-qemu DEBIAN=trixie-backports TESTS=tracking::
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+
+# Tests the QEMU of one of Debian's suites without installing it: make try-qemu DEBIAN=forky. See docs/qemu.md.
+try-qemu: rust
+	$(MAKE) -C guests
+	cargo test --workspace --locked --test qemu \
+		--config 'target."cfg(all())".runner = "$(SUDO) $(CURDIR)/scripts/with-debian $(DEBIAN)"' -- $(TESTS)
 
 # The programs with deliberate bugs, which the tests expect the lab's checker to catch.
 sabotage: rust

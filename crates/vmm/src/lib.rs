@@ -16,7 +16,7 @@ use std::os::fd::BorrowedFd;
 
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
-pub use qemu::{Installation, Monitor};
+pub use qemu::{Installation, Monitor, is_tested_qemu};
 pub use throttle::Throttle;
 
 /// Why a VMM did not do as asked.

@@ -162,12 +162,13 @@ fn qemu(Installation { binary, directories, bridges, .. }: &Installation) -> Out
         return failed("QEMU's sandbox needs /dev/userfaultfd; in a container, pass it through");
     }
     let Ok(answer) = std::process::Command::new(binary).arg("--version").output() else {
-        return failed(format!("cannot run `{binary}`; install QEMU 10.0, or mend `binary`"));
+        return failed(format!("cannot run `{binary}`; install QEMU, or mend `binary`"));
     };
     let answer = String::from_utf8_lossy(&answer.stdout);
     let version = answer.lines().next().unwrap_or(binary);
-    if !version.contains("version 10.0.") {
-        warning(format!("{version} is untested, and is refused disks; install 10.0"))
+    let mut numbers = version.split([' ', '.']).filter_map(|word| word.parse().ok());
+    if !numbers.next().zip(numbers.next()).is_some_and(decant_vmm::is_tested_qemu) {
+        warning(format!("{version} is untested, and is refused disks; install 10.0 or 11.1"))
     } else if !Path::new("/dev/kvm").exists() {
         warning("without /dev/kvm only emulated VMs can run; load the `kvm` module")
     } else {

@@ -26,14 +26,17 @@ pub struct Installation {
     pub readable: Vec<PathBuf>,
     /// Each QEMU's user and group id is this plus its pid, so the next 4,194,304 must be unused.
     pub first_uid: u32,
+    /// Gives disks to a version that is not tested yet. Only the tests of new versions set this.
+    #[serde(skip)]
+    pub is_on_trial: bool,
 }
 
 impl Default for Installation {
     fn default() -> Self {
-        let (args, allowed_args, directories, bridges, readable) = Default::default();
+        let (args, allowed_args, directories, bridges, readable, is_on_trial) = Default::default();
         // Above the ranges that Debian and systemd hand out.
         let (binary, first_uid) = ("qemu-system-x86_64".into(), 0x7000_0000);
-        Self { binary, args, allowed_args, directories, bridges, readable, first_uid }
+        Self { binary, args, allowed_args, directories, bridges, readable, first_uid, is_on_trial }
     }
 }
 

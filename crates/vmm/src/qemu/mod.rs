@@ -52,8 +52,13 @@ const CALL_TIME: Duration = Duration::from_secs(30);
 /// A QEMU that takes longer than this to say how it is counts as unresponsive.
 const POLL_TIME: Duration = Duration::from_secs(10);
 
-/// The version known to read and drain its disks as [`Vmm::await_device_writes`] needs.
-const DRAINING_VERSION: (u64, u64) = (10, 0);
+/// The versions on which [`Vmm::await_device_writes`] has been seen to work, by `make try-qemu`.
+const TESTED_VERSIONS: [(u64, u64); 2] = [(10, 0), (11, 1)];
+
+/// Whether decant may move a VM with disks under this major and minor version of QEMU.
+pub fn is_tested_qemu(version: (u64, u64)) -> bool {
+    TESTED_VERSIONS.contains(&version)
+}
 
 pub(crate) struct Qemu {
     process: Process,
@@ -102,6 +107,7 @@ impl Qemu {
             started => started?,
         };
         let memory = process.inspect(plan.ram).map_err(|it| process.blame("be inspected", it))?;
+        let version @ (major, minor) = monitor.version;
         let qemu = Self {
             may_be_saving: AtomicBool::new(false),
             monitor: Mutex::new(Some(monitor)),
@@ -109,8 +115,13 @@ impl Qemu {
         };
         qemu.talk("start", configure)?;
         sandbox::reclaim_ram(plan.ram).map_err(failed)?;
-        // Refuses a QEMU whose disks cannot be waited for now, rather than at the first move.
-        qemu.await_device_writes()?;
+        if !matches!(qemu.disks()?, Disks::None) && !is_tested_qemu(version) && !host.is_on_trial {
+            let tested = TESTED_VERSIONS.map(|(major, minor)| format!("{major}.{minor}"));
+            return Err(refused(format!(
+                "QEMU {major}.{minor} is not known to finish its disk reads as a move needs; use {}",
+                tested.join(" or ")
+            )));
+        }
         Ok(qemu)
     }
 
@@ -181,8 +192,6 @@ impl Qemu {
         let disks = self.talk("wait for its disks", |monitor| {
             if monitor.call("query-block", json!({}))? == json!([]) {
                 Ok(Disks::None)
-            } else if monitor.version != DRAINING_VERSION {
-                Err(io::Error::other("only QEMU 10.0 is known to do that safely"))
             } else if disk_io::uses_threads_only(self.process.pid())? {
                 Ok(Disks::Threads { vcpus: monitor.vcpu_threads()? })
             } else {

@@ -64,7 +64,7 @@ impl Guest {
     ) -> Result<Arc<dyn Vmm>, Error> {
         let args = args.iter().map(|it| it.to_string()).collect();
         let directories = vec![self.storage().into(), self.images.clone()];
-        let host = Installation { args, directories, ..Installation::default() };
+        let host = Installation { args, directories, is_on_trial: true, ..Installation::default() };
         let (ram, directory, settings) = (&home.ram(), home.path(), &self.settings);
         let plan = Plan {
             name: "vm",
