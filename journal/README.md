@@ -11,7 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
-- QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md).
+- QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md).
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 

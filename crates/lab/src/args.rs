@@ -223,8 +223,9 @@ pub enum Apart {
 pub enum Libvirt {
     /// Start hosts with libvirt and domains, and leave them for use by hand
     Up {
-        #[command(flatten)]
-        hosts: Hosts,
+        /// How many hosts
+        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=4))]
+        hosts: u8,
         /// The domains to boot on the first host
         #[arg(long, value_enum, value_delimiter = ',', default_value = "plain")]
         domains: Vec<libvirt::Kind>,
@@ -237,13 +238,6 @@ pub enum Libvirt {
         #[command(flatten)]
         testbed: Testbed,
     },
-}
-
-#[derive(Args)]
-pub struct Hosts {
-    /// Each host's suite of Debian, which decides its QEMU; see scripts/unpack-debian
-    #[arg(long, value_name = "SUITES", value_delimiter = ',', default_value = "trixie,trixie")]
-    pub debian: Vec<String>,
 }
 
 #[derive(Args)]
@@ -266,6 +260,9 @@ pub struct Testbed {
     /// Leave receive packet steering off, so that the links reorder packets
     #[arg(long)]
     no_rps: bool,
+    /// Give each host in turn the QEMU of a suite of Debian, such as `trixie,trixie-backports`
+    #[arg(long, value_name = "SUITES", value_delimiter = ',')]
+    debian: Vec<String>,
     /// Keep the daemons' logs in this directory
     #[arg(long, value_name = "DIRECTORY")]
     logs: Option<PathBuf>,
@@ -283,6 +280,12 @@ impl Testbed {
     pub fn options(self) -> Result<Options> {
         let options = self.subject.options()?;
         let logs = self.logs.unwrap_or(options.logs.clone());
-        Ok(Options { logs, unthrottled: self.unthrottled, rps: !self.no_rps, ..options })
+        Ok(Options {
+            logs,
+            unthrottled: self.unthrottled,
+            rps: !self.no_rps,
+            debian: self.debian,
+            ..options
+        })
     }
 }

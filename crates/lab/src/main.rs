@@ -78,7 +78,7 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Libvirt(Libvirt::Up { hosts, domains, memory_mib, no_agents, testbed }) => {
             let domain = |(number, kind)| libvirt::Domain::new(number, kind, memory_mib, 2);
             let domains: Vec<_> = (0..).zip(domains).map(domain).collect();
-            match libvirt::up(&hosts.debian, &domains, !no_agents, testbed.options()?)? {}
+            match libvirt::up(hosts.into(), &domains, !no_agents, testbed.options()?)? {}
         }
         Command::Stalls { memory_gib, repeats, json, testbed } => {
             let report = qemu::stalls::measure(memory_gib, repeats.get(), testbed.options()?)?;

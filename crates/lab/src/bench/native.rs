@@ -73,8 +73,7 @@ impl Contender for Native<'_> {
         let monitor = &mut self.source.monitor;
         monitor.call("migrate", uri)?;
         if self.trial.mover == Mover::Postcopy {
-            // Its second look at the dirty pages marks the end of the first pass.
-            monitor.await_event(|event| event["data"]["pass"] == 2)?;
+            await_first_pass(monitor, self.trial.work.pages())?;
             monitor.call("migrate-start-postcopy", json!({}))?;
         }
         Ok(events)
@@ -138,6 +137,18 @@ impl Qemu {
     fn cpu(&self) -> Seconds {
         let vcpus = self.vcpu_threads.iter().map(|thread| format!("{}/task/{thread}", self.pid));
         cpu(self.pid).unwrap_or(0.0) - vcpus.filter_map(cpu).sum::<Seconds>()
+    }
+}
+
+/// QEMU syncs its dirty bitmap at the end of each pass, and 11.1 does so during the first too.
+fn await_first_pass(monitor: &mut Monitor, pages: u64) -> Result<()> {
+    loop {
+        monitor.await_event(|event| event["data"]["pass"].as_u64() >= Some(2))?;
+        let ram = &monitor.call("query-migrate", json!({}))?["ram"];
+        let count = |kind| ram[kind].as_u64().context("QEMU does not count its pages");
+        if count("normal")? + count("duplicate")? >= pages {
+            return Ok(());
+        }
     }
 }
 

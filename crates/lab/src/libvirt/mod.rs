@@ -32,13 +32,15 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Starts a host for each suite of Debian, with links of `gbit`, and no agent yet.
-    pub fn start(suites: &[impl AsRef<str>], gbit: f64, mut options: Options) -> Result<Self> {
+    /// Starts that many hosts, with links of `gbit`, and no agent yet.
+    pub fn start(hosts: usize, gbit: f64, mut options: Options) -> Result<Self> {
         let (images, mut fleet) = (build_images()?, String::from("drain = []\n"));
-        for (name, suite) in HOSTS.into_iter().zip(suites) {
+        for name in &HOSTS[..hosts] {
             fleet +=
                 &format!("[[host]]\nname = '{name}'\ncapacity_mib = 65536\nlink_gbit = {gbit}\n");
-            options.debian.insert(name.into(), suite.as_ref().into());
+        }
+        if options.debian.is_empty() {
+            options.debian.push(STABLE.into());
         }
         options.libvirt.get_or_insert_with(|| {
             toml::toml! {

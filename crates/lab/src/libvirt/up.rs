@@ -13,14 +13,9 @@ use crate::up::Door;
 
 /// Boots the domains on the first host, and runs until the sandbox is ended. Standard output is
 /// for a shell to evaluate.
-pub fn up(
-    suites: &[String],
-    domains: &[Domain],
-    agents: bool,
-    options: Options,
-) -> Result<Infallible> {
+pub fn up(hosts: usize, domains: &[Domain], agents: bool, options: Options) -> Result<Infallible> {
     let door = Door::open()?;
-    let rig = Rig::start(suites, Guest::Linux.gbit(), options)?;
+    let rig = Rig::start(hosts, Guest::Linux.gbit(), options)?;
     let mut guests = Vec::new();
     for domain in domains {
         progress(format_args!(

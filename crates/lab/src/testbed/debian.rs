@@ -44,7 +44,9 @@ impl Debian {
     pub(super) fn new(host: &str, suite: &str, disk: &Path, options: &Options) -> Result<Self> {
         // What the lab mounts later, such as a disk, then reaches the host.
         mount_change(DIRECTORY, MountPropagationFlags::SHARED)?;
-        let programs = [&options.decant, &options.lab].into_iter().filter_map(|it| it.parent());
+        // The guests' images are in `target` too.
+        let programs = [&options.decant, &options.lab].into_iter();
+        let programs = programs.filter_map(|it| it.ancestors().nth(2));
         let kept = programs.chain([Path::new(DIRECTORY)]).map(PathBuf::from).collect();
         let (host, disk, suite) = (host.into(), disk.into(), Mutex::new(suite.into()));
         Ok(Self {

@@ -108,7 +108,7 @@ impl Host {
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
         }
-        let debian = options.debian.get(&name);
+        let debian = options.debian.get(index as usize).or(options.debian.last());
         let debian = debian.map(|it| Debian::new(&name, it, &directory, options)).transpose()?;
         let mut libvirtd = None;
         if let (Some(vmms), Some(libvirt)) = (config["vmm"].as_table_mut(), &options.libvirt) {

@@ -31,9 +31,10 @@ pub struct Options {
     pub patch_hook: Vec<String>,
     /// The `[vmm.qemu]` table of each host that has one.
     pub qemu: BTreeMap<String, toml::Table>,
-    /// The suite of Debian on each host that does not use this machine's own programs.
-    pub debian: BTreeMap<String, String>,
-    /// If set, those hosts run libvirt, and this is added to their agents' `[vmm]` tables.
+    /// The suite of Debian on each host in turn; the last serves for all the rest. With none, hosts
+    /// use this machine's own programs.
+    pub debian: Vec<String>,
+    /// If set, the hosts run libvirt, and this is added to their agents' `[vmm]` tables.
     pub libvirt: Option<toml::Table>,
 }
 
@@ -51,7 +52,7 @@ impl Options {
             store: Store::default(),
             patch_hook: Vec::new(),
             qemu: BTreeMap::new(),
-            debian: BTreeMap::new(),
+            debian: Vec::new(),
             libvirt: None,
         }
     }

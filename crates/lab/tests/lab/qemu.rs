@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
 use decant_api::controller::{Drain, StartVm};
 use decant_api::{Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome, VmState};
 use decant_lab::history::Harm;
-use decant_lab::qemu::linux::Linux;
+use decant_lab::qemu::linux::{self, Linux};
 use decant_lab::qemu::metal::{self, Work};
 use decant_lab::qemu::{Guest, Rig, poll, to_and_fro};
 use decant_lab::sandbox::DIRECTORY;
@@ -84,6 +85,53 @@ fn linux_moves_to_and_fro() {
             4,
         );
         assert!(report.ok && report.remote_faults > 0, "{report}");
+        Ok(())
+    });
+}
+
+#[test]
+fn linux_moves_to_and_fro_under_the_qemu_of_backports() {
+    in_sandbox(|options| {
+        let options = Options { debian: vec!["trixie-backports".into()], ..options };
+        let rig = Rig::start(TWO_HOSTS, Guest::Linux.gbit(), options)?;
+        let report = to_and_fro(&rig, Guest::Linux, 512, 2);
+        assert!(report.ok && report.remote_faults > 0, "{report}");
+        Ok(())
+    });
+}
+
+/// Its queue has the one size on which Debian's two QEMUs agree: see `journal/newer-qemu.md`.
+#[test]
+fn a_guest_with_a_disk_moves_to_a_newer_qemu() {
+    in_sandbox(|options| {
+        let queues: &[&str] = &["-global virtio-blk-device.queue-size=1024"];
+        let debian = ["trixie", "trixie-backports"].map(String::from).into();
+        let rig = Rig::start(&[("a", queues), ("b", queues)], 10.0, Options { debian, ..options })?;
+        let version = |host| {
+            let ask = || Ok(Command::new("qemu-system-x86_64").arg("--version").output()?.stdout);
+            rig.testbed.host(host).enter(ask)
+        };
+        assert_ne!(version("a")?, version("b")?);
+        let disk = Path::new(DIRECTORY).join("disk");
+        linux::make_disk(&disk)?;
+        let settings = serde_json::json!({
+            "accel": "tcg",
+            "kernel": rig.images.join("linux.kernel"),
+            "initrd": rig.images.join("linux.initrd"),
+            "cmdline": "console=ttyS0 quiet work=write",
+            "disks": [{ "path": disk }],
+        });
+        rig.boot(256, settings)?;
+        let console = || rig.testbed.insist(async |api| api.console("qemu", 0).await);
+        let await_a_write = || {
+            let passes = || console().map(|it| it.text.matches("lab: pass").count());
+            let before = passes()?;
+            poll("a write", || Ok((passes()? > before + 1).then_some(())))
+        };
+        await_a_write()?;
+        assert_eq!(outcome(&rig, rig.send("b", Postcopy::Force)?)?, (Phase::Completed, None));
+        await_a_write()?;
+        assert!(!console()?.text.contains("FAIL"));
         Ok(())
     });
 }
