@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz inquest paging simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak paging simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -74,8 +74,8 @@ sabotage: rust
 	cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
 
 # The independent check of the promises: six fleets side by side, on fresh seeds. See docs/promises.md.
-inquest: build
-	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab inquest --seed {} --logs target/inquest/{}
+soak: build
+	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --logs target/soak/{}
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
 paging: test-packages

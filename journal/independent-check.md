@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The tests were written with the code, so they share its blind spots. This check began by reading the engine, the agent and the controller for
-what those tests never do, and then tried the system with a guest, a recorder and a judge of its own. `make inquest` repeats it in three minutes.
+what those tests never do, and then tried the system with a guest, a recorder and a judge of its own. `make soak` repeats it in three minutes. Until [it was renamed](lab-structure.md) this soak test was called the *inquest*, as it is below.
 
 ## What is promised
 
@@ -12,7 +12,7 @@ name is unique in the fleet.
 
 ## How it checks
 
-Chaos starts a fresh fleet for each run, drains it once, and has its guest judge its own pages. `decant-lab inquest` differs in each:
+Chaos starts a fresh fleet for each run, drains it once, and has its guest judge its own pages. `decant-lab soak local` differs in each:
 
 - **One fleet lives on.** Six VMs of 12 MiB move among four hosts without a break, so each fault meets second attempts, old records and a
   controller that has been restarted. Operators cancel, hurry, stop and boot, knowing only the API. A host that is called drained loses its power at once.

@@ -48,3 +48,21 @@ that resting off too, which by itself can harm no page.
 These were taken on a crowded machine (load up to 140, on 32 cores). In each sound run that was not `ok`, every page was right, but a limit "found nothing to act
 on": the lab sets limits one after another, and a migration can end first. At a load of 300, a third workload missed the bug altogether in one run of three.
 Limits that are in place before the first page is sent would end this.
+
+## The race was replaced
+
+That test later failed in CI: the build without the fence moved its VM with no wrong page. Repeated at a load of 31 to 40, **it missed 4 times in 20**, and another run had only two wrong pages.
+In each miss the engine had replaced all six slow streams and ended after three rounds. A replaced stream is closed, and its late frames go with it. In the runs that caught the bug there were 9 to 37 rounds.
+So the test needed streams slow enough to be overtaken, yet quick enough not to time out, and the engine had become better at telling the two apart. The test was wrong, not the engine.
+
+| option | |
+| --- | --- |
+| Tune the rates again | It would be the fourth such workload, and would last until the next change to the streams. |
+| Turn off more of the engine in the armed build | The test would say less about the real one. |
+| **A fault that sets the order** | Chosen. |
+
+The `withhold` fault cuts 14 of the 16 streams early in the first round, and their replacements too, so none can be closed. Their frames are retransmitted on the other two, the guest rewrites some of
+those pages, and later rounds send them again. The cut heals only when the guest has paused, and the guest is kept in its pause until `ss` shows that the destination has read everything.
+So the old copies arrive last, and no write can cover them up. The fault counts as missed, which fails the sound run too, unless data was held back at the pause. The armed build no longer turns resting off.
+
+It was **caught 30 times in 30**, with 170 to 216 wrong pages, at a load of 32 to 64. The old workload stays as a test of the sound build. One thing is still a matter of time: the cut must be in place within the first round, which takes four seconds.

@@ -3,7 +3,7 @@
 ## The problem
 
 The pause was 3 ms at any size, but a sparse 256 GiB KVM guest stood still for 175 ms as tracking began and for 1.1 s after a cancel.
-No figure of ours showed either. `decant-lab stalls` now does: the guest's vCPUs time their own gaps.
+No figure of ours showed either. `decant-lab bench stalls` now does: the guest's vCPUs time their own gaps.
 
 ## What holds what
 

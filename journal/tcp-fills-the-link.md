@@ -71,7 +71,7 @@ socket is the suspect. A trace of six runs of `host` (1.16 to 1.42) found the ca
 sockets can be full while the qdisc is empty. Moves then share the link, the big guest stops converging, and in two runs the planner cancelled moves to send them elsewhere. The qdisc alone
 is too weak a sign. Not yet tried: to count the link as full also when all moves together deliver nearly the most that it has carried.
 
-[On separate machines](../docs/results-apart.md) the collapse is gone, but a source still falls under a quarter of plain TCP at times, mostly where several send to one destination.
+[On separate machines](../docs/results-multi-host.md) the collapse is gone, but a source still falls under a quarter of plain TCP at times, mostly where several send to one destination.
 
 ## Wrong guesses
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
-use decant_lab::inquest::apart;
+use decant_lab::soak::{local, multi_host};
 use decant_lab::testbed::Options;
 use decant_lab::{bench, chaos, libvirt, qemu};
 
@@ -31,6 +31,9 @@ pub enum Command {
         /// Drain with the `decant` command, and show its progress bars
         #[arg(long, conflicts_with = "json")]
         show_cli: bool,
+        /// Run nothing, and print the `drain_s` that the model of `night` expects
+        #[arg(long)]
+        predict: bool,
         #[command(flatten)]
         testbed: Testbed,
     },
@@ -60,20 +63,9 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
     },
-    /// Check the promises on one long-lived fleet, with a guest and a judge of its own; see docs/promises.md
-    Inquest {
-        /// The seed of the faults and requests
-        #[arg(long)]
-        seed: u64,
-        /// For how long they go on
-        #[arg(long, default_value_t = 150)]
-        seconds: u32,
-        #[command(flatten)]
-        testbed: Testbed,
-    },
-    /// Check the promises on separate machines; see docs/apart.md
+    /// Keep one fleet moving for a long time under faults, and check the promises
     #[command(subcommand)]
-    Apart(Apart),
+    Soak(Soak),
     /// Move a stock QEMU to and fro while its guest checks itself; see docs/qemu.md
     Qemu {
         /// How many moves
@@ -94,22 +86,11 @@ pub enum Command {
     /// Hosts that run libvirt
     #[command(subcommand, hide = true)]
     Libvirt(Libvirt),
-    /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
-    Stalls {
-        /// The VM's RAM, of which the guest uses 256 MiB
-        #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u64).range(1..=1024))]
-        memory_gib: u64,
-        /// How many moves to start and cancel
-        #[arg(long, default_value = "3")]
-        repeats: NonZeroU64,
-        /// Print the report as one JSON object
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        testbed: Testbed,
-    },
     /// Compare decant with QEMU's own migration; see docs/bench.md
+    #[command(args_conflicts_with_subcommands = true)]
     Bench {
+        #[command(subcommand)]
+        other: Option<Bench>,
         /// Runs of each row
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
         repeats: u32,
@@ -150,25 +131,6 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Patch many small hosts with a real rollout, while the leader, etcd and agents are killed
-    Rollout {
-        /// How many hosts, of twelve guests each
-        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=1000))]
-        hosts: u32,
-        /// The seed of every draw
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
-        /// Print the report as one JSON object
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        testbed: Testbed,
-    },
-    /// Print the `drain_s` that the night's model expects of a fleet file, to compare with `run`
-    Predict {
-        /// A fleet file with links of one rate, and no faults or `patch_s`
-        file: PathBuf,
-    },
     /// One run of `chaos`
     #[command(hide = true)]
     ChaosRun {
@@ -184,13 +146,13 @@ pub enum Command {
         #[arg(long)]
         host: String,
     },
-    /// The VMM of `inquest`
+    /// The VMM of soak tests
     #[command(hide = true)]
-    Diary {
+    TraceGuest {
         #[arg(long)]
         host: String,
-        #[arg(long)]
-        book: PathBuf,
+        #[arg(long, default_value_os_t = local::trace_file())]
+        trace: PathBuf,
     },
     /// Process 1 of a sandbox
     #[command(hide = true)]
@@ -198,20 +160,48 @@ pub enum Command {
 }
 
 #[derive(Subcommand)]
-pub enum Apart {
-    /// Be one of the hosts: run an agent, keep its guests' diaries, and reboot when a rollout says so
-    Host(apart::Machine),
-    /// Fill the hosts with VMs, patch them, record what happens, and judge it
-    Run {
+pub enum Soak {
+    /// On this machine, with a second guest and checker; see docs/promises.md
+    Local {
+        /// The seed of the faults and requests
+        #[arg(long)]
+        seed: u64,
+        /// For how long they go on
+        #[arg(long, default_value_t = 150)]
+        seconds: u32,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
         #[command(flatten)]
-        plan: apart::Plan,
+        testbed: Testbed,
+    },
+    /// Patch many small hosts with a real rollout, while the leader, etcd and agents are killed
+    Rollout {
+        /// How many hosts, of twelve guests each
+        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=1000))]
+        hosts: u32,
+        /// The seed of every draw
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// The checks of `local`, on separate machines that each run `host`; see docs/multi-host.md
+    MultiHost {
+        #[command(flatten)]
+        plan: multi_host::Plan,
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,
     },
-    /// Judge a run's records again
-    Judge {
-        /// Its `--record`
+    /// Be one host of `multi-host`: run an agent, serve its guests' traces, and reboot when a rollout says so
+    Host(multi_host::Machine),
+    /// Check the records of a `multi-host` run again
+    Check {
+        /// That run's `--record` directory
         record: PathBuf,
         /// Print the report as one JSON object
         #[arg(long)]
@@ -238,6 +228,47 @@ pub enum Libvirt {
         #[command(flatten)]
         testbed: Testbed,
     },
+}
+
+#[derive(Subcommand)]
+pub enum Bench {
+    /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
+    Stalls {
+        /// The VM's RAM, of which the guest uses 256 MiB
+        #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u64).range(1..=1024))]
+        memory_gib: u64,
+        /// How many moves to start and cancel
+        #[arg(long, default_value = "3")]
+        repeats: NonZeroU64,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+}
+
+/// Commands that were renamed. Their old names still work.
+const RENAMED: [(&[&str], [&str; 2]); 7] = [
+    (&["inquest"], ["soak", "local"]),
+    (&["rollout"], ["soak", "rollout"]),
+    (&["apart", "run"], ["soak", "multi-host"]),
+    (&["apart", "host"], ["soak", "host"]),
+    (&["apart", "judge"], ["soak", "check"]),
+    (&["stalls"], ["bench", "stalls"]),
+    (&["predict"], ["run", "--predict"]),
+];
+
+impl Command {
+    /// Parses this process's arguments, or exits with 2.
+    pub fn from_args() -> Self {
+        let mut words: Vec<_> = env::args_os().collect();
+        let is_used = |old: &[&str]| words.get(1..=old.len()).is_some_and(|given| given == old);
+        if let Some((old, new)) = RENAMED.into_iter().find(|(old, _)| is_used(old)) {
+            words.splice(1..=old.len(), new.map(OsString::from));
+        }
+        Self::parse_from(words)
+    }
 }
 
 #[derive(Args)]

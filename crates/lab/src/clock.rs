@@ -27,6 +27,11 @@ pub fn until(moment: Seconds) -> Duration {
     Duration::from_secs_f64((moment - now()).clamp(0.0, 1e9))
 }
 
+/// Returns after `length`, or a little more.
+pub fn sleep(length: Seconds) {
+    sleep_until(now() + length);
+}
+
 /// Returns at `moment`, or soon after.
 pub fn sleep_until(moment: Seconds) {
     std::thread::sleep(until(moment));

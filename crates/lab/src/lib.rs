@@ -3,7 +3,7 @@
 //! A [`workload`] says what to do. A [`testbed`] sets it up in a [`sandbox`], with a [`guest`] for
 //! each VM, and writes what it sees in a [`history`]. A [`run`] drains it while faults fire, and
 //! the [`verdict`] holds the history against the promises. [`chaos`] does that for random workloads.
-//! An [`inquest`] is a second opinion, with a guest and a judge of its own.
+//! A [`soak`] test has a guest and a checker of its own. All share the [`faults`] and the [`operator`].
 
 pub mod bench;
 pub mod cgroups;
@@ -11,15 +11,18 @@ pub mod chaos;
 pub mod clock;
 pub mod corpus;
 mod draw;
+pub mod faults;
 pub mod guest;
 pub mod history;
-pub mod inquest;
 pub mod libvirt;
 pub mod night;
+pub mod operator;
+pub mod progress;
 pub mod qemu;
 pub mod rollout;
 pub mod run;
 pub mod sandbox;
+pub mod soak;
 pub mod testbed;
 pub mod up;
 pub mod verdict;

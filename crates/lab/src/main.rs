@@ -9,19 +9,19 @@ use std::process::{ExitCode, ExitStatus};
 use std::{env, thread};
 
 use anyhow::Result;
-use clap::Parser;
-use decant_lab::inquest::apart;
-use decant_lab::run::{Manner, progress, run};
+use decant_lab::progress::progress;
+use decant_lab::run::{Manner, run};
 use decant_lab::sandbox::{self, Sandbox};
+use decant_lab::soak::{self, multi_host};
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, inquest, libvirt, night, qemu, rollout, up};
+use decant_lab::{bench, chaos, guest, libvirt, night, qemu, rollout, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
-use args::{Apart, Command, Libvirt, Subject};
+use args::{Bench, Command, Libvirt, Soak, Subject};
 
 fn main() -> ExitCode {
-    execute(Command::parse()).unwrap_or_else(|error| {
+    execute(Command::from_args()).unwrap_or_else(|error| {
         eprintln!("decant-lab: {error:#}");
         ExitCode::from(if error.is::<Invalid>() { 2 } else { 1 })
     })
@@ -30,14 +30,14 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Guest { host } => match guest::main(Path::new(sandbox::DIRECTORY), host)? {},
-        Command::Diary { host, book } => match inquest::keep_diary(host, &book)? {},
-        Command::Apart(Apart::Host(machine)) => machine.run().map(|()| ExitCode::SUCCESS),
-        Command::Apart(Apart::Run { plan, json }) => {
+        Command::TraceGuest { host, trace } => match soak::trace_guest(host, &trace)? {},
+        Command::Soak(Soak::Host(machine)) => machine.run().map(|()| ExitCode::SUCCESS),
+        Command::Soak(Soak::MultiHost { plan, json }) => {
             let summary = plan.run()?;
             print(&summary, summary.report.is_ok(), json)
         }
-        Command::Apart(Apart::Judge { record, json }) => {
-            let summary = apart::judge(&record)?;
+        Command::Soak(Soak::Check { record, json }) => {
+            let summary = multi_host::check(&record)?;
             print(&summary, summary.report.is_ok(), json)
         }
         Command::Init { caller, command } => sandbox::init(caller, &command).map(exit_code),
@@ -45,22 +45,24 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = night::simulate(hosts as usize, link_share, seed)?;
             print(&report, report.ok, json)
         }
-        Command::Predict { file } => print(&night::predict(&Fleet::read(&file)?)?, true, false),
+        Command::Run { file, predict: true, .. } => {
+            print(&night::predict(&Fleet::read(&file)?)?, true, false)
+        }
         _ if !sandbox::is_inside() => start_again_in_sandbox(&command),
-        Command::Run { file, json, seed, cold, show_cli, testbed } => {
+        Command::Run { file, json, seed, cold, show_cli, predict: false, testbed } => {
             let manner = Manner { cold, show_cli, attend: false };
             let mut fleet = Fleet::read(&file)?;
             fleet.vms.iter_mut().for_each(|vm| vm.guest.seed = vm.guest.seed.wrapping_add(seed));
             let report = run(fleet, testbed.options()?, manner)?;
             print(&report, report.ok, json)
         }
-        Command::Rollout { hosts, seed, json, testbed } => {
+        Command::Soak(Soak::Rollout { hosts, seed, json, testbed }) => {
             let report = rollout::run(hosts as usize, seed, testbed.options()?)?;
             print(&report, report.ok, json)
         }
-        Command::Inquest { seed, seconds, testbed } => {
-            let report = inquest::run(seed, seconds.into(), testbed.options()?)?;
-            print(&report, report.is_ok(), false)
+        Command::Soak(Soak::Local { seed, seconds, json, testbed }) => {
+            let report = soak::local::run(seed, seconds.into(), testbed.options()?)?;
+            print(&report, report.is_ok(), json)
         }
         Command::Up { file, testbed } => match up::up(Fleet::read(&file)?, testbed.options()?)? {},
         Command::Chaos { recipe, runs, first, jobs, json, subject } => {
@@ -80,11 +82,14 @@ fn execute(command: Command) -> Result<ExitCode> {
             let domains: Vec<_> = (0..).zip(domains).map(domain).collect();
             match libvirt::up(hosts.into(), &domains, !no_agents, testbed.options()?)? {}
         }
-        Command::Stalls { memory_gib, repeats, json, testbed } => {
+        Command::Bench {
+            other: Some(Bench::Stalls { memory_gib, repeats, json, testbed }),
+            ..
+        } => {
             let report = qemu::stalls::measure(memory_gib, repeats.get(), testbed.options()?)?;
             print(&report, report.wrong_pages == 0, json)
         }
-        Command::Bench { repeats, memory_mib, selection, plot, json, decant } => {
+        Command::Bench { other: None, repeats, memory_mib, selection, plot, json, decant } => {
             let options = Subject { plaintext: false, decant }.options()?;
             let results = bench::bench(memory_mib, repeats, &selection, &options)?;
             let code = print(&results, results.ok, json)?;

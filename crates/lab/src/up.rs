@@ -8,8 +8,9 @@ use std::thread;
 use anyhow::Result;
 use tokio::net::TcpStream;
 
+use crate::faults::Faults;
 use crate::guest::wire::Event;
-use crate::run::{Faults, progress};
+use crate::progress::progress;
 use crate::sandbox::path_from_outside;
 use crate::testbed::{Options, Testbed, Trust};
 use crate::workload::Fleet;

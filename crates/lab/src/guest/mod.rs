@@ -37,7 +37,7 @@ use crate::workload::Guest;
 use crate::{clock, corpus};
 use machine::Machine;
 use memory::Memory;
-use wire::{Command, Event, Hello};
+use wire::{Command, Event, Hello, Uplink};
 use worker::{Shared, Worker};
 
 /// A lab VM's `settings`.
@@ -137,14 +137,4 @@ fn obey(shared: Arc<Shared>, socket: UnixStream) -> mpsc::Receiver<()> {
         std::process::exit(1);
     });
     receiver
-}
-
-/// The guest's line to the lab.
-struct Uplink(Mutex<UnixStream>);
-
-impl Uplink {
-    fn tell(&self, event: Event) {
-        let message = (clock::now(), event);
-        wire::send(&self.0.lock(), &message).expect("the lab outlives its guests");
-    }
 }

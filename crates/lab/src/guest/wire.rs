@@ -3,9 +3,11 @@
 use std::io::{self, BufReader, Write};
 use std::os::unix::net::UnixStream;
 
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::clock::Seconds;
+use crate::clock::{self, Seconds};
 
 /// The steps of a handover at which a guest can be made to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +35,14 @@ pub struct Hello {
     pub at: Seconds,
 }
 
-/// What it says from then on, each with the time.
+impl Hello {
+    /// Signals the guest's process, and returns whether it was still there.
+    pub fn signal(&self, signal: Signal) -> bool {
+        Pid::from_raw(self.pid).is_some_and(|pid| kill_process(pid, signal).is_ok())
+    }
+}
+
+/// What the copy says from then on, each with the time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     /// It is about to run. Each run of a VM takes the next turn, wherever it is, so two copies
@@ -85,4 +94,14 @@ pub fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()>
 /// The messages that come, until the other end is gone.
 pub fn receive<T: DeserializeOwned>(reader: &mut BufReader<UnixStream>) -> impl Iterator<Item = T> {
     io::BufRead::lines(reader).map_while(|line| serde_json::from_str(&line.ok()?).ok())
+}
+
+/// The guest's socket to the lab.
+pub(super) struct Uplink(pub Mutex<UnixStream>);
+
+impl Uplink {
+    pub fn tell(&self, event: Event) {
+        let message = (clock::now(), event);
+        send(&self.0.lock(), &message).expect("the lab outlives its guests");
+    }
 }

@@ -19,12 +19,10 @@ use serde::Serialize;
 
 use crate::draw::{Generator, generator};
 use crate::workload::Invalid;
-use model::Machine;
 pub use model::predict;
+use model::{LINK_RATE, Machine};
 pub use spare::SpareHours;
 
-/// 25 Gbit, in bytes a second.
-const LINK_RATE: f64 = 3.125e9;
 const PATCH_MS: u64 = 15 * 60_000;
 const NEVER_RETURNS: f64 = 0.02;
 /// Each host's link drops out about this often,

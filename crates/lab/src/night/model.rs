@@ -10,9 +10,11 @@ use decant_fleet::simulator::{FleetSimulator, Work};
 use decant_fleet::state::{HostIntent, Intent};
 use decant_memory::PAGE_BYTES;
 
-use super::LINK_RATE;
 use crate::clock::Seconds;
 use crate::workload::{Fleet, Group, Guest, Invalid, Pattern};
+
+/// 25 Gbit, in bytes a second.
+pub const LINK_RATE: f64 = 3.125e9;
 
 /// Launching the destination's VMM, and connecting.
 const SETUP_MS: u64 = 50;

@@ -1,4 +1,4 @@
-//! `decant-lab stalls`: how long a huge KVM guest stands still, outside any pause.
+//! `decant-lab bench stalls`: how long a huge KVM guest stands still, outside any pause.
 //!
 //! Starting and stopping write tracking costs as much for a hole as for data, so a sparse guest
 //! stands in for a full one that the machine has no room for. The vCPUs time their own stalls.

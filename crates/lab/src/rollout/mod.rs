@@ -1,7 +1,6 @@
 //! A real rollout over many small hosts, while the leader, a member of etcd and some agents are killed.
 
 mod gauges;
-mod strikes;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, thread};
@@ -14,10 +13,12 @@ use serde::Serialize;
 use crate::clock::{self, Seconds};
 use crate::draw::{Generator, generator};
 use crate::history::History;
-use crate::run::{self, Drainer, progress};
+use crate::operator::Drainer;
+use crate::progress::progress;
 use crate::testbed::{Options, Store, Testbed};
 use crate::verdict::{self, Ending, Violation};
 use crate::workload::{Fleet, Group, Guest, Host, Vm};
+use crate::{faults, run};
 use gauges::Gauges;
 pub(crate) use gauges::quantile;
 
@@ -42,7 +43,7 @@ pub struct Report {
     pub moves_per_vm: f64,
     pub failed_moves: usize,
     pub pages_checked: u64,
-    pub strikes: Vec<String>,
+    pub killed: Vec<String>,
     pub takeover_s: Seconds,
     #[serde(flatten)]
     pub gauges: Gauges,
@@ -59,16 +60,16 @@ pub fn run(hosts: usize, seed: u64, options: Options) -> Result<Report> {
     progress("starting the rollout");
     let mut drainer = Drainer::new(testbed)?;
     let (started, over) = (clock::now(), AtomicBool::new(false));
-    let (ending, rollout_s, struck, gauges) = thread::scope(|scope| {
+    let (ending, rollout_s, fired, gauges) = thread::scope(|scope| {
         let gauges = scope.spawn(|| Gauges::read(testbed, &over));
-        let struck = scope.spawn(|| strikes::deal(testbed, random, &over));
+        let fired = scope.spawn(|| faults::rollout::run(testbed, random, &over));
         let ending = drainer.drive(|| Ok(false));
         let rollout_s = clock::now() - started;
         over.store(true, Relaxed);
         let panicked = "a thread of the lab panicked";
-        (ending, rollout_s, struck.join().expect(panicked), gauges.join().expect(panicked))
+        (ending, rollout_s, fired.join().expect(panicked), gauges.join().expect(panicked))
     });
-    let (ending, struck) = (ending?, struck?);
+    let (ending, fired) = (ending?, fired?);
 
     progress("checking every page");
     let mut violations = run::settle(testbed, clock::now() + 60.0)?;
@@ -79,7 +80,7 @@ pub fn run(hosts: usize, seed: u64, options: Options) -> Result<Report> {
     problems.extend(history.mishaps.iter().cloned());
     problems
         .extend((ending != Ending::Drained).then(|| format!("the rollout ended as {ending:?}")));
-    problems.extend(struck.missed);
+    problems.extend(fired.missed);
     let pages_checked = pages_checked(&history);
     if pages_checked != testbed.fleet.vms.iter().map(|vm| vm.guest.pages()).sum::<u64>() {
         problems.push("not every page was checked".into());
@@ -97,9 +98,9 @@ pub fn run(hosts: usize, seed: u64, options: Options) -> Result<Report> {
         moves_per_vm: attempts().count() as f64 / vms as f64,
         failed_moves: attempts().filter(|attempt| attempt.completed.is_none()).count(),
         pages_checked,
-        strikes: struck.dealt,
-        takeover_s: struck.takeover.end - struck.takeover.start,
-        gauges: gauges.sum_up(&testbed.control, struck.takeover),
+        killed: fired.killed,
+        takeover_s: fired.takeover.end - fired.takeover.start,
+        gauges: gauges.sum_up(&testbed.control, fired.takeover),
     })
 }
 
@@ -160,7 +161,7 @@ impl fmt::Display for Report {
         let Self { hosts, vms, rollout_s, moves_per_vm, failed_moves, takeover_s, .. } = self;
         writeln!(f, "rollout     {hosts} hosts and {vms} VMs in {rollout_s:.1} s")?;
         writeln!(f, "moves       {moves_per_vm:.3} a VM, of which {failed_moves} in all failed")?;
-        writeln!(f, "killed      {}", self.strikes.join(", "))?;
+        writeln!(f, "killed      {}", self.killed.join(", "))?;
         writeln!(f, "takeover    {takeover_s:.1} s without a leader")?;
         write!(f, "{}", self.gauges)?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "violation   {violation}"))?;

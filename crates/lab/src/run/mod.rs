@@ -1,27 +1,22 @@
 //! One run of a fleet file: boot, warm up, drain while faults fire, settle, check, report.
 
-mod drain;
-mod faults;
-mod operator;
-mod patch;
 mod reserve;
 mod sampler;
 
 use std::path::Path;
-use std::sync::LazyLock;
 
 use anyhow::Result;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-pub use drain::Drainer;
-pub use faults::Faults;
 pub(crate) use reserve::Reserve;
 
 use crate::clock::{self, Seconds};
 use crate::corpus;
-use crate::guest::wire::Hello;
+use crate::faults::Faults;
 use crate::guest::{self, Ledger};
 use crate::history::Harm;
+use crate::operator::{Drainer, recovery};
+pub use crate::progress::progress;
 use crate::sandbox::DIRECTORY;
 use crate::testbed::{Options, Testbed};
 use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
@@ -93,13 +88,6 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     Ok(Report::new(fleet, evidence))
 }
 
-/// Tells the person who waits what is happening.
-pub fn progress(news: impl std::fmt::Display) {
-    static START: LazyLock<Seconds> = LazyLock::new(clock::now);
-    let start = *START;
-    eprintln!("{:7.2} s  {news}", clock::now() - start);
-}
-
 fn drain(testbed: &Testbed, manner: Manner, violations: &mut Vec<Violation>) -> Result<Ending> {
     let mut drainer = Drainer::new(testbed)?;
     if manner.show_cli && !testbed.fleet.is_rollout() {
@@ -108,7 +96,7 @@ fn drain(testbed: &Testbed, manner: Manner, violations: &mut Vec<Violation>) -> 
             testbed.cli()?.args(["host", "drain", host, "--timeout", &timeout]).status()?;
         }
     }
-    drainer.drive(|| Ok(manner.attend && operator::attend(testbed, violations)?))
+    drainer.drive(|| Ok(manner.attend && recovery::attend(testbed, violations)?))
 }
 
 /// Brings the fleet to rest after the drain, and holds what the controller says against the truth.
@@ -122,11 +110,11 @@ fn wind_up(
     if *ending == Ending::Unfinished {
         // Calling the drain off would end its migrations for it.
         violations.extend(verdict::overdue(&testbed.fleet, &testbed.log.read(), clock::now()));
-        operator::call_off(testbed)?;
+        recovery::call_off(testbed)?;
     }
     violations.extend(settle(testbed, deadline)?);
     if manner.attend && *ending == Ending::Drained && violations.is_empty() {
-        operator::move_again(testbed, deadline)?;
+        recovery::move_again(testbed, deadline)?;
         violations.extend(settle(testbed, deadline)?);
     }
     Ok(())
@@ -165,16 +153,11 @@ fn check_pages(testbed: &Testbed) -> Result<()> {
             && history.harms(&copy.hello.host).any(|harm| *harm == Harm::Frozen)
         {
             let whole = vm.arrival(copy).is_none_or(|attempt| attempt.completed.is_some());
-            signal(&copy.hello, if whole { Signal::CONT } else { Signal::KILL });
+            copy.hello.signal(if whole { Signal::CONT } else { Signal::KILL });
         }
     }
     testbed.check_pages();
     Ok(())
-}
-
-/// Returns whether the guest was still there.
-fn signal(guest: &Hello, signal: Signal) -> bool {
-    Pid::from_raw(guest.pid).is_some_and(|pid| kill_process(pid, signal).is_ok())
 }
 
 fn stamped_pages(fleet: &Fleet) -> Result<u64> {

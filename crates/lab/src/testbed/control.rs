@@ -3,32 +3,19 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use decant_trust::Principal;
-use serde_json::{Value, json};
 
 use super::link::{Heal, ROUTER, drop_packets};
-use super::{Daemon, Options, PATIENCE, Testbed, Trust};
-use crate::clock;
+use super::{Daemon, Options, Store, Trust};
 use crate::sandbox::DIRECTORY;
 
-const REPLICAS: u16 = 3;
+pub(super) const REPLICAS: u16 = 3;
 const FIRST_PORT: u16 = 7300;
 /// Controllers share an address, so each runs in a group of its own, by which its packets are
 /// known.
 const FIRST_GROUP: u32 = 7300;
-
-/// Where the controllers keep their intent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Store {
-    /// One controller, with a file.
-    #[default]
-    Embedded,
-    /// Three controllers, on three members of etcd.
-    Etcd,
-}
 
 /// The control plane.
 pub struct Control {
@@ -70,8 +57,13 @@ impl Control {
         Path::new(DIRECTORY).join("store")
     }
 
+    /// The file of the embedded store.
+    pub fn embedded_store() -> PathBuf {
+        Self::disks().join("embedded")
+    }
+
     /// Where a member of etcd takes clients.
-    fn client_url(index: u16) -> String {
+    pub(super) fn client_url(index: u16) -> String {
         format!("http://127.0.0.1:{}", 2379 + 10 * index)
     }
 
@@ -108,51 +100,11 @@ impl Control {
     }
 }
 
-impl Testbed {
-    /// Waits until a controller leads, and returns its index.
-    pub fn leader(&self) -> Result<usize> {
-        self.insist(async |api| api.hosts().await)?;
-        Ok(self.api.leader())
-    }
-
-    /// Waits until a member leads etcd, and returns its index.
-    pub fn etcd_leader(&self) -> Result<usize> {
-        let leads = |&index: &u16| {
-            let status = self.ask_etcd(index, "maintenance/status", json!({})).unwrap_or_default();
-            status["leader"].is_string() && status["leader"] == status["header"]["member_id"]
-        };
-        let deadline = clock::now() + PATIENCE;
-        loop {
-            if let Some(index) = (0..REPLICAS).find(leads) {
-                return Ok(index.into());
-            }
-            ensure!(clock::now() < deadline, "no member leads etcd");
-            std::thread::sleep(Duration::from_millis(50));
-        }
-    }
-
-    /// Calls one member's JSON gateway.
-    pub fn ask_etcd(&self, index: u16, method: &str, request: Value) -> Result<Value> {
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
-        let request =
-            client.post(format!("{}/v3/{method}", Control::client_url(index))).json(&request);
-        self.runtime.block_on(async {
-            Ok(request
-                .timeout(Duration::from_secs(2))
-                .send()
-                .await?
-                .error_for_status()?
-                .json()
-                .await?)
-        })
-    }
-}
-
 fn controller(index: u16, options: &Options, trust: &Trust) -> Result<Daemon> {
     let endpoints: Vec<_> = (0..REPLICAS).map(Control::client_url).collect();
     let mut config = match options.store {
         Store::Embedded => {
-            toml::toml! { store = (format!("{}/embedded", Control::disks().display())) }
+            toml::toml! { store = (Control::embedded_store().display().to_string()) }
         }
         Store::Etcd => toml::toml! { etcd.endpoints = endpoints },
     };

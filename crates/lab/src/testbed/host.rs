@@ -17,7 +17,7 @@ use super::cores::Pinning;
 use super::debian::Debian;
 use super::detour::Impairment;
 use super::libvirtd::Libvirtd;
-use super::link::{Heal, Link};
+use super::link::{Heal, Link, STREAM_PORT};
 use super::{Daemon, Options, Trust};
 use crate::clock;
 use crate::history::{Harm, Log, Outage};
@@ -25,7 +25,6 @@ use crate::sandbox::DIRECTORY;
 use crate::workload;
 
 const API_PORT: u16 = 7400;
-pub(super) const STREAM_PORT: u16 = 7401;
 
 /// One host.
 pub struct Host {
@@ -51,12 +50,24 @@ pub struct Host {
     busy: Mutex<()>,
 }
 
-/// A fault that has been dealt.
-pub struct Blow<'a> {
+/// A fault that has been injected.
+pub struct Injected<'a> {
     /// Whether it found something to act on.
     pub acted: bool,
     /// Ends it.
     pub heal: Heal<'a>,
+}
+
+impl<'a> Injected<'a> {
+    /// A fault that lasts until `heal` is called.
+    pub fn until(heal: Heal<'a>) -> Self {
+        Self { acted: true, heal }
+    }
+
+    /// A fault that leaves nothing to heal.
+    pub fn once(acted: bool) -> Self {
+        Self { acted, heal: Box::new(|| Ok(())) }
+    }
 }
 
 /// What was in a host's `state_dir`.
@@ -89,7 +100,7 @@ impl Host {
 
         let (name, address) = (spec.name.clone(), SocketAddr::from((link.address, API_PORT)));
         let text = |path: &Path| path.display().to_string();
-        let (lab, book) = (text(&options.lab), text(&crate::inquest::book()));
+        let lab = text(&options.lab);
         let mut config = toml::toml! {
             name = (name.clone())
             listen = (address.to_string())
@@ -101,9 +112,9 @@ impl Host {
             [vmm.lab]
             kind = "process"
             command = (pinning.guest(&[&lab, "guest", "--host", &name]))
-            [vmm.diary]
+            [vmm.trace]
             kind = "process"
-            command = (pinning.guest(&[&lab, "diary", "--host", &name, "--book", &book]))
+            command = (pinning.guest(&[&lab, "trace-guest", "--host", &name]))
         };
         if let (Some(vmms), Some(qemu)) = (config["vmm"].as_table_mut(), options.qemu.get(&name)) {
             vmms.insert("qemu".into(), qemu.clone().into());
@@ -190,7 +201,7 @@ impl Host {
     }
 
     /// Kills all its processes at one instant and empties it. It comes back with `records`.
-    pub fn power_off(&self, harm: Harm, records: Option<Records>) -> Result<Blow<'_>> {
+    pub fn power_off(&self, harm: Harm, records: Option<Records>) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
         let acted = self.is_on();
         let heal = self.suffer(harm);
@@ -215,21 +226,21 @@ impl Host {
         let Records { directories, files } = records.unwrap_or_default();
         directories.iter().try_for_each(fs::create_dir_all)?;
         files.iter().try_for_each(|(path, contents)| fs::write(path, contents))?;
-        Ok(Blow { acted, heal })
+        Ok(Injected { acted, heal })
     }
 
     /// Kills its agent alone.
-    pub fn kill_agent(&self) -> Result<Blow<'_>> {
+    pub fn kill_agent(&self) -> Result<Injected<'_>> {
         let _busy = self.busy.lock();
         let heal = self.suffer(Harm::AgentDown);
-        Ok(Blow { acted: self.agent.kill()?, heal })
+        Ok(Injected { acted: self.agent.kill()?, heal })
     }
 
     /// Stops all its processes.
-    pub fn freeze(&self) -> Result<Blow<'_>> {
+    pub fn freeze(&self) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
         let heal = self.suffer(Harm::Frozen);
-        Ok(Blow { acted: self.stop_all(&busy)? > 0, heal })
+        Ok(Injected { acted: self.stop_all(&busy)? > 0, heal })
     }
 
     /// Shrinks its tmpfs to what is in use.

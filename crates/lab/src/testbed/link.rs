@@ -20,13 +20,14 @@ use parking_lot::Mutex;
 
 use super::cores::Pinning;
 use super::detour::{Detour, Flip, Impairment};
-use super::host::STREAM_PORT;
 use super::netns::{Netns, ip, nft, tc, tool};
 use super::rps;
 use crate::workload::Direction;
 
 /// The router's address, which is the controller's too.
 pub const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 231, 0, 1);
+/// Where agents accept migrations.
+pub(super) const STREAM_PORT: u16 = 7401;
 const ROUTER_MAC: &str = "02:00:00:00:00:01";
 const HOST_MAC: &str = "02:00:00:00:00:02";
 
@@ -176,6 +177,12 @@ impl Link {
     /// Drops every packet, both ways.
     pub fn cut(&self) -> Result<Heal<'_>> {
         self.drop_matching([""], [""])
+    }
+
+    /// Drops what the host sends to the controller. Other hosts still hear it.
+    pub fn cut_to_controller(&self) -> Result<Heal<'_>> {
+        let rule = format!("ip saddr {} drop", self.address);
+        drop_packets(&format!("chain heard {{ type filter hook input priority 0; {rule}; }}"))
     }
 
     /// Drops every packet of those connections, or else their data in one direction. TCP's bare

@@ -8,6 +8,7 @@ mod daemon;
 mod debian;
 mod detour;
 mod host;
+mod leaders;
 mod libvirtd;
 mod link;
 mod netns;
@@ -28,15 +29,15 @@ use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
 use tokio::runtime::Runtime;
 
-pub use control::{Control, Store};
+pub use control::Control;
 pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use debian::Debian;
-pub use host::{Blow, Host, Records};
+pub use host::{Host, Injected, Records};
 pub use libvirtd::{Libvirtd, QEMU_UID};
 pub use link::{Flows, Heal, Link};
 pub(crate) use netns::{ip, tool};
-pub use options::Options;
+pub use options::{Options, Store};
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};
@@ -125,7 +126,10 @@ impl Testbed {
     /// Starts every agent, and adds its host to the fleet.
     pub fn start_agents(&self) -> Result<()> {
         self.hosts.iter().try_for_each(Host::start_agent)?;
-        self.register_hosts()?;
+        self.expect(clock::now() + PATIENCE, "the agents to start", |history| {
+            (history.reports.len() == self.hosts.len()).then_some(())
+        })?;
+        self.add_hosts()?;
         self.watch_controller();
         Ok(())
     }
@@ -238,13 +242,7 @@ impl Testbed {
         let deadline = clock::now() + PATIENCE;
         loop {
             match self.runtime.block_on(call(&self.api)) {
-                Err(
-                    Unanswered { .. }
-                    | Refused(Problem {
-                        kind: ProblemKind::Unavailable | ProblemKind::NotLeader,
-                        ..
-                    }),
-                ) if clock::now() < deadline => {
+                Err(error) if is_transient(&error) && clock::now() < deadline => {
                     if let Some(mishap) = self.log.read().mishaps.first() {
                         bail!(mishap.clone());
                     }
@@ -255,10 +253,8 @@ impl Testbed {
         }
     }
 
-    fn register_hosts(&self) -> Result<()> {
-        self.expect(clock::now() + PATIENCE, "the agents to start", |history| {
-            (history.reports.len() == self.hosts.len()).then_some(())
-        })?;
+    /// Tells the controller of every host.
+    pub fn add_hosts(&self) -> Result<()> {
         for host in &self.hosts {
             let add = AddHost { address: host.address, rack: None };
             self.insist(async |api| api.add_host(&host.name, &add).await)?;
@@ -298,6 +294,12 @@ impl Testbed {
         let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
         clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
     }
+}
+
+/// Whether a call may succeed if it is repeated: the controller, or a host that it needs, did not answer.
+pub fn is_transient(error: &decant_http::Error) -> bool {
+    use ProblemKind::{NotLeader, Unavailable};
+    matches!(error, Unanswered { .. } | Refused(Problem { kind: Unavailable | NotLeader, .. }))
 }
 
 /// Whether this kernel has `TCP_RTO_MAX_MS`, as Linux does from 6.15 on.

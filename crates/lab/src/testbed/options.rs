@@ -4,9 +4,18 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
-use super::Store;
 use crate::guest;
 use crate::sandbox::DIRECTORY;
+
+/// Where the controllers keep their intent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Store {
+    /// One controller, with a file.
+    #[default]
+    Embedded,
+    /// Three controllers, on three members of etcd.
+    Etcd,
+}
 
 /// How to build a testbed.
 #[derive(Clone, Debug)]

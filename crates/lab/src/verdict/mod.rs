@@ -7,42 +7,20 @@ mod promises;
 mod report;
 mod silence;
 mod table;
+mod violation;
 
 use decant_api::Phase;
 use decant_api::controller::{Blocker, Drain};
-use serde::{Deserialize, Serialize};
 
 pub use figures::Readings;
 pub use loss::loss;
 pub use progress::overdue;
 pub use promises::{untruths, violations};
 pub use report::{Accounts, Evidence, Report, VmReport};
+pub use violation::Violation;
 
 use crate::history::{Harm, History};
 use crate::workload::{Fleet, Kind};
-
-/// A broken promise.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
-    /// Its number, from 1 to 8.
-    pub promise: u8,
-    /// The VM that it was broken to.
-    pub vm: String,
-    /// What was seen.
-    pub detail: String,
-}
-
-impl Violation {
-    fn new(promise: u8, vm: &str, detail: impl ToString) -> Self {
-        Self { promise, vm: vm.into(), detail: detail.to_string() }
-    }
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "promise {} is broken for {}: {}", self.promise, self.vm, self.detail)
-    }
-}
 
 /// How a drain ended.
 #[derive(Clone, Debug, PartialEq, Eq)]

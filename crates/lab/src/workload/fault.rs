@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use super::{Fleet, Invalid, above_zero, at_least_zero, require};
+use super::{Invalid, above_zero, at_least_zero, require};
 use crate::clock::Seconds;
 use crate::guest::Step;
 
@@ -36,14 +36,28 @@ pub enum Kind {
     Rollback,
     /// Kills a host's agent.
     AgentCrash,
-    /// Kills the controller.
+    /// Kills a host's agent and restores older records, while its guests live on.
+    AgentRollback,
+    /// Kills every controller.
     ControllerCrash,
+    /// Stops the first controller's process.
+    ControllerFreeze,
+    /// Kills the controller, which comes back with an old copy of its store.
+    StoreRollback,
+    /// Kills the controller, which comes back with an empty store.
+    StoreLoss,
+    /// Kills the controller of that index, for good.
+    ReplicaCrash(usize),
+    /// Kills the etcd member of that index, for good.
+    EtcdCrash(usize),
     /// Kills a host's copy of the VM.
     GuestExit,
     /// Stops every process of a host.
     Freeze,
     /// Drops every packet.
     Cut,
+    /// Drops what a host sends to the controller.
+    CutToController,
     /// Cuts connections until the VM's pause, and keeps it paused until their data has arrived.
     Withhold,
     /// Closes connections.
@@ -130,6 +144,13 @@ pub enum Trigger {
 }
 
 impl Kind {
+    /// Whether it acts on controllers or their store, and so ignores its target.
+    pub fn is_of_control_plane(self) -> bool {
+        use Kind::*;
+        matches!(self, ControllerCrash | ControllerFreeze | StoreRollback | StoreLoss)
+            || matches!(self, ReplicaCrash(_) | EtcdCrash(_))
+    }
+
     /// Whether it can be aimed at a single connection.
     pub fn suits_a_connection(self) -> bool {
         self.drops_packets() || matches!(self, Self::Reset | Self::Slow(_) | Self::Corrupt)
@@ -189,9 +210,14 @@ impl fmt::Display for Fault {
             Kind::FullTmpfs => f.write_str("full tmpfs on"),
             Kind::Cancel => f.write_str("cancel"),
             Kind::Hurry => f.write_str("order to start postcopy"),
+            other => write!(f, "{other:?}"),
         }?;
         match &self.target {
-            _ if matches!(self.kind, Kind::ControllerCrash | Kind::Cancel | Kind::Hurry) => Ok(()),
+            _ if self.kind.is_of_control_plane()
+                || matches!(self.kind, Kind::Cancel | Kind::Hurry) =>
+            {
+                Ok(())
+            }
             Target::Host(name) => write!(f, " host {name}"),
             Target::Source => f.write_str(" the source"),
             Target::Destination => f.write_str(" the destination"),
@@ -216,6 +242,13 @@ impl fmt::Display for Fault {
         write!(f, ", {} s after `{}`", (self.after_s * 1e6).round() / 1e6, when.to_lowercase())?;
         self.vm.iter().try_for_each(|vm| write!(f, " of {vm}"))
     }
+}
+
+/// What a `[[fault]]` may refer to.
+pub(super) struct Names<'a> {
+    pub hosts: Vec<&'a str>,
+    pub vms: Vec<&'a str>,
+    pub streams: u8,
 }
 
 /// A `[[fault]]` as written.
@@ -266,11 +299,13 @@ enum When {
 }
 
 impl Entry {
-    pub(super) fn resolve(self, fleet: &Fleet) -> Result<Fault, Invalid> {
+    pub(super) fn resolve(self, fleet: &Names) -> Result<Fault, Invalid> {
         at_least_zero("after_s", self.after_s)?;
         at_least_zero("for_s", self.for_s)?;
         match &self.vm {
-            Some(vm) => require(fleet.vm(vm).is_some(), format_args!("no VM is named `{vm}`")),
+            Some(vm) => {
+                require(fleet.vms.contains(&vm.as_str()), format_args!("no VM is named `{vm}`"))
+            }
             None => {
                 require(self.when == When::Drain, "`vm` is required unless `when` is \"drain\"")
             }
@@ -334,7 +369,7 @@ impl Entry {
         Ok(Target::Source)
     }
 
-    fn target(&self, fleet: &Fleet) -> Result<Target, Invalid> {
+    fn target(&self, fleet: &Names) -> Result<Target, Invalid> {
         let streams = usize::from(fleet.streams);
         let known = |connection| match connection {
             Connection::Stream(index) if index >= streams => {
@@ -346,7 +381,8 @@ impl Entry {
             (Some("source"), None, None, None) => Target::Source,
             (Some("destination"), None, None, None) => Target::Destination,
             (Some(name), None, None, None) => {
-                return fleet.known_host(name).map(|()| Target::Host(name.into()));
+                require(fleet.hosts.contains(&name), format_args!("no host is named `{name}`"))?;
+                return Ok(Target::Host(name.into()));
             }
             (None, Some(index), None, None) => {
                 Target::Connection(known(Connection::Stream(index))?)

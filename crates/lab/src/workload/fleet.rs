@@ -157,8 +157,13 @@ impl Fleet {
             fleet.vms.extend(vms.map_err(|error| error.within(format!("VM `{}`", entry.name)))?);
         }
         fleet.validate()?;
+        let names = fault::Names {
+            hosts: fleet.hosts.iter().map(|host| &*host.name).collect(),
+            vms: fleet.vms.iter().map(|vm| &*vm.name).collect(),
+            streams: fleet.streams,
+        };
         for (entry, number) in file.fault.into_iter().zip(1..) {
-            let fault = entry.resolve(&fleet);
+            let fault = entry.resolve(&names);
             fleet.faults.push(fault.map_err(|error| error.within(format!("fault {number}")))?);
         }
         Ok(fleet)
@@ -194,7 +199,7 @@ impl Fleet {
         self.hosts.iter().filter(|host| self.is_rollout() || !self.drains(&host.name))
     }
 
-    pub(super) fn known_host(&self, name: &str) -> Result<(), Invalid> {
+    fn known_host(&self, name: &str) -> Result<(), Invalid> {
         require(self.host(name).is_some(), format_args!("no host is named `{name}`"))
     }
 

@@ -253,3 +253,20 @@ fn patched_hosts_come_back_and_take_vms() {
     let moves = report["vms"].as_array().unwrap().iter().map(|vm| vm["moves"].as_u64().unwrap());
     assert_eq!(moves.sum::<u64>(), 3, "{text}");
 }
+
+#[test]
+fn the_labs_old_command_names_still_work() {
+    for (old, new) in [
+        ("inquest", "soak local"),
+        ("rollout", "soak rollout"),
+        ("apart run --restless 1", "soak multi-host"),
+        ("apart host --doomed", "soak host"),
+        ("apart judge", "soak check"),
+        ("stalls", "bench stalls"),
+        ("predict", "run"),
+    ] {
+        let output = lab(&Vec::from_iter(old.split(' '))).arg("--help").output().unwrap();
+        let is_new = text(&output).contains(&format!("Usage: decant-lab {new} "));
+        assert!(output.status.success() && is_new, "{}", text(&output));
+    }
+}

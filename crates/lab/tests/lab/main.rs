@@ -1,14 +1,13 @@
 //! The whole system, in the lab. These tests need root, and `decant` built beside `decant-lab`.
 
-mod apart;
 mod chaos;
 mod checker;
 mod cli;
 mod contents;
-mod inquest;
 mod leaks;
 mod links;
 mod monitoring;
+mod multi_host;
 mod paging;
 mod promises;
 mod qemu;
@@ -16,6 +15,7 @@ mod resources;
 mod rewind;
 mod rollout;
 mod sabotage;
+mod soak;
 mod stores;
 mod support;
 mod swap;

@@ -13,9 +13,9 @@ fn report(arguments: &[&str]) -> Value {
 #[test]
 fn twenty_hosts_are_patched_while_the_leader_etcd_and_agents_are_killed() {
     let _cores = Cores::take(4);
-    let report = report(&["rollout", "--hosts", "20"]);
+    let report = report(&["soak", "rollout", "--hosts", "20"]);
     assert_eq!(report["pages_checked"], 20 * 36 * 256, "{report}");
-    assert_eq!(report["strikes"].as_array().unwrap().len(), 8, "{report}");
+    assert_eq!(report["killed"].as_array().unwrap().len(), 8, "{report}");
 }
 
 /// The hours are simulated ones, so the machine's speed does not come into it.

@@ -108,15 +108,15 @@ fn a_guest_without_its_own_userfaultfd_sees_stale_pages_when_its_agent_dies() {
 }
 
 #[test]
-fn the_inquest_notices_a_stale_page_and_a_second_copy() {
+fn the_soak_test_notices_a_stale_page_and_a_second_copy() {
     let _cores = Cores::take(8);
-    for (sabotage, breach) in
+    for (sabotage, violation) in
         [(Sabotage::LastScanSkipped, "promises 1 or 2"), (Sabotage::SourceResumed, "promise 6")]
     {
-        let mut inquest = Command::new(armed("decant-lab"));
-        inquest.args(["inquest", "--seed", "1", "--seconds", "10"]);
-        let output = inquest.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
-        assert!(!output.status.success() && text(&output).contains(breach), "{}", text(&output));
+        let mut soak = Command::new(armed("decant-lab"));
+        soak.args(["soak", "local", "--seed", "1", "--seconds", "10"]);
+        let output = soak.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
+        assert!(!output.status.success() && text(&output).contains(violation), "{}", text(&output));
     }
 }
 

@@ -8,7 +8,7 @@ use decant_api::{Parameters, Postcopy};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::Dice;
+use super::mixed::{Dice, fleet_of};
 use crate::clock::Seconds;
 use crate::draw;
 use crate::workload::Kind::{self, AgentCrash, Cut, DropLarge, Freeze, NoConnect, Reset};
@@ -44,7 +44,7 @@ pub fn network_fleet(seed: u64, run: u64) -> Fleet {
         2 | 3 => dice.silence_with_a_bad_path(),
         _ => dice.blips_then_resets(streams),
     };
-    super::fleet_of(vec!["a".into()], streams, hosts, vec![vm], faults)
+    fleet_of(vec!["a".into()], streams, hosts, vec![vm], faults)
 }
 
 impl Dice {
