@@ -4,11 +4,12 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-/// With fewer cores, a thread that stays awake takes one from those that it waits for.
+/// Busy-polling needs this many cores. With fewer, it takes a core from the threads that it waits
+/// for.
 const CORES_TO_SPARE: usize = 8;
 
-/// How long such a thread stays awake after its last work, since waking a core takes longer than a
-/// fault should.
+/// How long a fault-path thread busy-polls after its last work, since waking an idle core takes
+/// longer than a fault should.
 static BUSY_POLL: LazyLock<Duration> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Duration::from_millis(if cores >= CORES_TO_SPARE { 2 } else { 0 })
@@ -34,13 +35,13 @@ impl BusyPoll {
     }
 }
 
-/// Puts the calling thread ahead of bulk work on a busy core.
+/// Sets the calling thread to nice -15, ahead of bulk work on a busy core.
 pub fn raise() {
-    // An agent that may not do so is merely slower.
+    // Without `CAP_SYS_NICE` this fails, and faults are merely slower.
     _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
 }
 
-/// Undoes that in a thread that has inherited it.
+/// Restores the process's own nice value, in a thread that has inherited a raised priority.
 pub fn reset() {
     let main = rustix::process::getpriority_process(Some(rustix::process::getpid()));
     _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), main.unwrap_or(0));

@@ -1,36 +1,38 @@
-//! The source's account of what the destination lacks.
+//! The source's record of the pages that the destination lacks: QEMU's migration bitmap, and the
+//! frames in flight.
 //!
-//! A page is *owed*, or in a batch that is *queued* or *in flight*, or else the destination has
-//! placed its latest copy. Nothing but an acknowledgement takes a page off the account.
+//! A page is *pending* (dirty, or never sent), or in a batch that is *queued* or *in flight*, or
+//! else the destination holds its latest copy. Only an acknowledgement removes a page from the
+//! backlog.
 //!
 //! # The hazard
 //!
-//! Re-protecting a page erases the kernel's knowledge that it was written. So whatever a
-//! re-protecting scan finds must go to [`Backlog::mark_dirty`] before the next call on the backlog,
-//! and a page is read only after its batch was taken. Then the copy with the highest round was read
-//! after the page's last re-protection, and any later write is still there for the last scan to
-//! find. The account dies with its process, so no later attempt may rely on an earlier one's scans.
+//! Write-protecting a page again clears its dirty bit in the kernel. So every page that a clearing
+//! scan finds must go to [`Backlog::mark_dirty`] before the next call on the backlog, and a page is
+//! read only after its batch was taken. Then the copy with the highest round was read after the
+//! page was last write-protected, and any later write is still there for the last scan to find. The
+//! backlog is lost with its process, so a later attempt must not rely on an earlier one's scans.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
 use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 
-/// The number of a wait for the guest's disks. A later ticket covers every earlier one, and the
-/// default has passed from the start.
+/// Numbers a drain of the guest's disk I/O, which must end before pages are read. When a ticket has
+/// passed, so has every earlier one. The default has always passed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DiskTicket(pub u64);
 
 /// The pages of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Batch {
-    /// The round that they belong to.
+    /// The round in which the pages were queued.
     pub round: Round,
     /// `Data` pages are to be read; `Zero` pages are holes, which reading would fill.
     pub runs: Vec<Run>,
-    /// It was lost or refused before, so its pages must go whole and not as deltas.
+    /// The batch was lost or refused before, so its pages must go whole and not as deltas.
     pub is_retransmission: bool,
-    /// Until this has passed, a disk read may still be landing in its pages.
+    /// Until this ticket has passed, a disk read may still be writing to these pages by DMA.
     pub ticket: DiskTicket,
     pages: u32,
     data_pages: u32,
@@ -49,12 +51,12 @@ impl Batch {
         }
     }
 
-    /// How many pages are to be read for it.
+    /// How many of the batch's pages must be read from RAM, which leaves out holes and clean pages.
     pub fn data_pages(&self) -> u32 {
         self.data_pages
     }
 
-    /// Adds as much of `run` as fits with `limit` pages to read, and gives back the rest.
+    /// Adds as much of `run` as fits in a batch of `limit` data pages, and returns the rest.
     fn add(&mut self, run: Run, limit: u32) -> Span {
         if self.runs.len() == MAX_RUNS {
             return run.span;
@@ -80,12 +82,13 @@ pub struct Backlog {
     pending: PageSet,
     /// Holes in the RAM file when tracking began, and not seen written since.
     holes: PageSet,
-    /// The stretches that the last scan has yet to cover.
+    /// How many ranges the last dirty scan has yet to cover.
     unscanned_ranges: usize,
     queued: VecDeque<Batch>,
     /// Batches that were lost in flight. They go again before any that is queued.
     retransmissions: VecDeque<Batch>,
-    /// Owed pages that went in answer to a fetch, which is not acknowledged. They go again last.
+    /// Pending pages that were sent in answer to a page fault. Such answers are not acknowledged,
+    /// so the pages are sent again after all others.
     fetched: Vec<Span>,
     in_flight: BTreeMap<BatchId, (StreamId, Batch)>,
     last_batch: BatchId,
@@ -94,7 +97,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Owes every page, in the first round.
+    /// Starts the first round, with every page pending.
     pub fn new(holes: PageSet) -> Self {
         let all = holes.bounds();
         Self {
@@ -112,15 +115,16 @@ impl Backlog {
         }
     }
 
-    /// Owes every page of a paused guest that is not final on the destination. This is how a
-    /// session starts after the pause, since it cannot know what became of earlier verdicts.
+    /// A backlog of every page of a paused guest that is not final on the destination. A session
+    /// that opens after the pause starts so, since it cannot know which earlier clean lists
+    /// arrived.
     pub fn missing(finals: &PageSet, holes: PageSet) -> Self {
         let all = finals.bounds();
         let pending = PageSet::of(all.end, finals.gaps(all));
         Self { round: Round::FINAL, pending, ..Self::new(holes) }
     }
 
-    /// The round of the batches being cut.
+    /// The round that newly queued batches belong to.
     pub fn round(&self) -> Round {
         self.round
     }
@@ -135,7 +139,7 @@ impl Backlog {
         &self.holes
     }
 
-    /// How many pages are to be read for the batches that are queued.
+    /// How many data pages the queued batches hold.
     pub fn queued_pages(&self) -> u32 {
         self.queued.iter().map(Batch::data_pages).sum()
     }
@@ -174,25 +178,25 @@ impl Backlog {
         self.pending.is_empty() && self.queued.is_empty() && !self.has_unacknowledged()
     }
 
-    /// A scan found these pages written.
+    /// Records pages that a dirty scan found.
     pub fn mark_dirty(&mut self, span: Span) {
         self.pending.insert(span);
         self.holes.remove(span);
     }
 
-    /// Sets how many pages are to be read for each batch cut from now on.
+    /// Sets the most data pages in each batch that is queued from now on.
     pub fn limit_batches(&mut self, pages: u32) {
         assert!((1..=MAX_DATA_PAGES).contains(&pages));
         self.batch_limit = pages;
     }
 
-    /// The pages that are cut from now on must not be read until `ticket` has passed.
+    /// The pages that are queued from now on must not be read until `ticket` has passed.
     pub fn hold_until(&mut self, ticket: DiskTicket) {
         self.ticket = self.ticket.max(ticket);
     }
 
-    /// Queues the pages of `span` that are owed, and says how many of them are to be read.
-    /// Each round may cut a page once.
+    /// Moves the pending pages of `span` into queued batches, and returns how many are data pages.
+    /// A page may be queued once in each round.
     pub fn cut(&mut self, span: Span) -> u32 {
         assert_eq!(
             self.unscanned_ranges, 0,
@@ -220,7 +224,8 @@ impl Backlog {
         data
     }
 
-    /// Cuts about one batch of the pages that are owed, from `cursor` on and round the end of memory.
+    /// Queues about one batch of pending pages, starting at `cursor` and wrapping at the end of
+    /// RAM. This is the background push of postcopy.
     pub fn cut_from(&mut self, cursor: &mut Page) {
         let all = self.pending.bounds();
         let mut room = self.batch_limit;
@@ -235,12 +240,12 @@ impl Backlog {
         }
     }
 
-    /// Takes the next batch off the queue. It must be [launched](Self::on_sent) at once.
+    /// Takes the next batch off the queue. Pass it to [`Self::on_sent`] at once.
     pub fn take(&mut self) -> Option<Batch> {
         self.retransmissions.pop_front().or_else(|| self.queued.pop_front())
     }
 
-    /// `batch` is about to be read and sent on `stream`.
+    /// Records that `batch` is in flight on `stream`. Its pages are read after this call.
     pub fn on_sent(&mut self, stream: StreamId, batch: Batch) -> BatchId {
         // Batch 0 marks the answer to a fetch.
         self.last_batch.0 = self.last_batch.0.checked_add(1).unwrap_or(1);
@@ -248,12 +253,14 @@ impl Backlog {
         self.last_batch
     }
 
-    /// The destination has placed a batch. Gives it back, unless it had been given up for lost.
+    /// Handles an acknowledgement. Returns the batch, unless it was already queued for
+    /// retransmission.
     pub fn on_ack(&mut self, id: BatchId) -> Option<Batch> {
         self.on_partial_ack(id, &[])
     }
 
-    /// The same, but the deltas for some pages were `refused`. Those go again as if they had been lost.
+    /// Like [`Self::on_ack`], but the destination `refused` the deltas of some pages. Those pages
+    /// are retransmitted whole.
     pub fn on_partial_ack(&mut self, id: BatchId, refused: &[Page]) -> Option<Batch> {
         let (_, batch) = self.in_flight.remove(&id)?;
         if !refused.is_empty() {
@@ -268,8 +275,8 @@ impl Backlog {
         Some(batch)
     }
 
-    /// Whatever is in flight on the streams that are `lost` goes again, in its original round. Both
-    /// copies of a page are read after that round protected it, so either may win.
+    /// Queues again, in their original rounds, the batches in flight on the `lost` streams. Both
+    /// copies of a page are read after that round write-protected it, so either may win.
     pub fn retransmit(&mut self, lost: impl Fn(StreamId) -> bool) {
         let batches = self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream));
         let batches = batches.map(|(_, (_, batch))| Batch { is_retransmission: true, ..batch });
@@ -282,8 +289,8 @@ impl Backlog {
         self.round = self.round.next();
     }
 
-    /// The guest is paused: whatever has not been acknowledged is missing. Gives the stretches to
-    /// scan a last time and [judge](Self::finalize_range), each once, in any order.
+    /// Ends precopy: every page that is not acknowledged becomes pending. Returns the ranges for
+    /// the last dirty scan. Pass each to [`Self::finalize_range`] once, in any order.
     pub fn pause(&mut self) -> Vec<Span> {
         assert!(self.round.is_precopy());
         self.round = Round::FINAL;
@@ -297,8 +304,9 @@ impl Backlog {
         ranges
     }
 
-    /// The last scan found `written` in a stretch. Queues the verdict: the batch that tells the
-    /// destination which staged copies to keep.
+    /// Records the last scan's result for `range`, and queues its *clean list*: a batch that tells
+    /// the destination which staged pages are current. It is the inverse of QEMU's postcopy discard
+    /// list.
     pub fn finalize_range(&mut self, range: Span, written: &[Span]) {
         self.unscanned_ranges -= 1;
         written.iter().for_each(|&span| self.mark_dirty(span));
@@ -312,10 +320,10 @@ impl Backlog {
         self.queued.extend((!clean_list.runs.is_empty()).then_some(clean_list));
     }
 
-    /// These pages went in answer to a fetch. If that arrives, the destination completes before
-    /// their turn comes again.
+    /// Records pages that were sent in answer to a page fault. They go to the back of the queue: if
+    /// the answer arrives, the migration completes before they are sent again.
     pub fn fetched(&mut self, span: Span) {
-        // Until its verdict, a page that is not owed would pass for clean.
+        // Before its range's last scan, a page that is not pending would be listed as clean.
         if self.is_last_scan_done() {
             self.fetched.extend(self.pending.runs(span));
             self.pending.remove(span);

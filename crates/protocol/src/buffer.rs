@@ -1,8 +1,8 @@
-//! Room for one frame's body after another.
+//! A reusable buffer for frame bodies.
 
 use std::ops::{Deref, DerefMut};
 
-/// Bytes whose room never shrinks, so that reusing it costs no zeroing.
+/// A byte buffer whose storage never shrinks, so that reusing it costs no zeroing.
 #[derive(Debug, Default)]
 pub struct Buffer {
     room: Vec<u8>,
@@ -10,7 +10,7 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    /// Keeps the first `start` bytes, and gives `len` more to fill in. They hold any old thing.
+    /// Keeps the first `start` bytes, and returns `len` more to fill in. Those are not zeroed.
     pub fn refill(&mut self, start: usize, len: usize) -> &mut [u8] {
         self.len = start + len;
         self.room.resize(self.room.len().max(self.len), 0);

@@ -1,4 +1,5 @@
-//! Deltas: a page that goes again sends only the blocks that changed.
+//! Deltas: a page that is sent again carries only the blocks that changed. They do the work of
+//! QEMU's XBZRLE, with hashes in place of its cache of pages.
 //!
 //! The source keeps a [`Signature`] of the copy that it last sent, which has a short *tag* for each
 //! block. Tags only choose what to send. What makes a delta safe is the page's [`Digest`]: the
@@ -19,7 +20,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::PAGE_BYTES;
 
-/// Its name in the handshake.
+/// The feature's name in the handshake.
 pub const FEATURE: &str = "deltas";
 
 /// Bytes in a block, the unit in which a page is compared and patched.
@@ -65,10 +66,12 @@ pub struct Hashes {
     page: Digest,
 }
 
-/// What the source needs of a copy to send a delta on it. At 36 bytes it is under 1% of the page.
+/// What the source keeps of a page that it sent, to compute a delta later. At 36 bytes it is under
+/// 1% of the page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signature {
-    /// Names the copy by its contents. A round could not, since a retransmission is read anew.
+    /// Identifies the copy by a hash of its contents. Its round would not do, since a
+    /// retransmission reads the page again.
     name: u32,
     tags: [u16; BLOCKS],
 }
@@ -81,16 +84,16 @@ pub struct Signature {
 pub struct Delta {
     /// A bit for each block that is carried.
     changed: U16,
-    /// The name of the copy to patch.
+    /// The [`Signature`] name of the copy to patch.
     base: U32,
-    /// That of the patched page.
+    /// The digest of the page after patching.
     digest: Digest,
 }
 
 /// Why a delta was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mismatch {
-    /// It names another base.
+    /// The delta was computed against another copy than the one held.
     Base,
     /// The patched page is not the one that the source read: a changed block had kept its tag.
     Digest,
@@ -126,14 +129,14 @@ impl Hasher {
         Self { block: half(0), page: half(1) }
     }
 
-    /// Hashes a copy. It must be the very bytes that are sent, and never the guest's live page.
+    /// Hashes a copy of a page. Pass the very bytes that are sent, and never the guest's live page.
     pub fn hash(&self, copy: &[u8; PAGE_BYTES]) -> Hashes {
         let mut blocks = [Digest::default(); BLOCKS];
         self.block.hash(copy.as_chunks().0, &mut blocks);
         Hashes { page: self.page_digest(&blocks), blocks }
     }
 
-    /// Turns `copy` from the delta's base into its page. If that fails, `copy` is of no use.
+    /// Applies `delta` to `copy` in place, and checks the digest. After an error `copy` is garbage.
     pub fn patch(
         &self,
         copy: &mut [u8; PAGE_BYTES],
@@ -164,13 +167,13 @@ impl Hasher {
 }
 
 impl Hashes {
-    /// What to remember of this copy.
+    /// The signature to keep, for a later delta against this copy.
     pub fn signature(&self) -> Signature {
         let tags = self.blocks.map(|[low, high, ..]| u16::from_le_bytes([low, high]));
         Signature { name: self.name(), tags }
     }
 
-    /// The delta that makes this copy from `base`.
+    /// The delta that turns `base` into this copy.
     pub fn delta_on(&self, base: &Signature) -> Delta {
         let tags = self.signature().tags;
         let changed = (0..BLOCKS).map(|index| u16::from(tags[index] != base.tags[index]) << index);
@@ -183,18 +186,18 @@ impl Hashes {
 }
 
 impl Delta {
-    /// The indices of the blocks that it carries, in order.
+    /// The indices of the blocks that the delta carries, in order.
     pub fn changed(&self) -> impl Iterator<Item = usize> + use<> {
         let changed = self.changed.get();
         (0..BLOCKS).filter(move |index| changed >> index & 1 == 1)
     }
 
-    /// The size of those blocks.
+    /// The total size of the blocks that the delta carries.
     pub fn block_bytes(&self) -> usize {
         self.changed.get().count_ones() as usize * BLOCK_BYTES
     }
 
-    /// How much shorter it is than the page.
+    /// How many bytes shorter the delta is than the whole page.
     pub fn saved_bytes(&self) -> usize {
         PAGE_BYTES.saturating_sub(self.block_bytes() + size_of::<Self>())
     }

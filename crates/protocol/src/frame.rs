@@ -1,4 +1,4 @@
-//! The envelope of everything on every connection: a header, then a body.
+//! The framing of every connection: a fixed header, then a body.
 //!
 //! ```text
 //!  0  magic "DCNT"        8  migration  u64    28  body length    u32
@@ -18,7 +18,7 @@ use crate::{BatchId, Round, pages};
 /// Bytes in a header.
 pub const HEADER_BYTES: usize = 40;
 
-/// The feature that lets a body go without its checksum where TLS proves it.
+/// The feature that omits a body's CRC on a connection where TLS authenticates the bytes.
 pub const TLS_INTEGRITY: &str = "tls-integrity";
 
 /// The one flag: the body has no checksum.
@@ -26,19 +26,19 @@ const UNCHECKED: u16 = 1;
 
 const MAGIC: [u8; 4] = *b"DCNT";
 
-/// Why bytes from a peer were not understood. The connection is of no further use.
+/// Why a peer's bytes could not be parsed. The connection must be closed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    /// The peer speaks something else.
+    /// The magic number is wrong: the peer speaks another protocol.
     #[error("the peer does not speak decant's protocol; do both hosts agree on TLS or plain TCP?")]
     Magic,
-    /// Bits changed on the way.
+    /// A CRC does not match.
     #[error("a frame failed its checksum")]
     Checksum,
-    /// It belongs to another migration, or another epoch.
+    /// The frame belongs to another migration, or another epoch.
     #[error("a frame belongs to another attempt")]
     Foreign,
-    /// It is intact, but breaks the rule named.
+    /// The frame is intact, but breaks the rule named.
     #[error("a frame is invalid: {0}")]
     Invalid(&'static str),
 }
@@ -59,7 +59,7 @@ pub enum Kind {
     Handshake = 1,
     /// A [`message`](crate::message).
     Message = 2,
-    /// [`pages`].
+    /// A batch of [`pages`].
     Pages = 3,
     /// The same, [packed](crate::compression).
     PackedPages = 4,
@@ -84,18 +84,18 @@ impl Kind {
 pub struct Header {
     /// What the body holds.
     pub kind: Kind,
-    /// Whose it is.
+    /// The migration that the frame belongs to.
     pub label: Label,
-    /// The round in which its pages were read.
+    /// The round in which the frame's pages were read.
     pub round: Round,
-    /// What to acknowledge, on a bulk stream.
+    /// On a bulk stream, the ID that the destination acknowledges.
     pub batch: BatchId,
 }
 
 /// A header that has passed its checks, and waits for its body.
 #[derive(Clone, Copy, Debug)]
 pub struct Expected {
-    /// What it says.
+    /// The header's fields.
     pub header: Header,
     /// How long the body is.
     pub body_bytes: usize,
@@ -134,7 +134,8 @@ impl Header {
         self.encode(body.len(), Some(checksum(body)))
     }
 
-    /// The same, with [`TLS_INTEGRITY`] and on a connection that has TLS.
+    /// Like [`Self::seal`], without the body's CRC. It needs [`TLS_INTEGRITY`], and a TLS
+    /// connection.
     pub fn seal_unchecked(self, body_bytes: usize) -> [u8; HEADER_BYTES] {
         self.encode(body_bytes, None)
     }
@@ -166,7 +167,7 @@ impl Header {
         if wire.checksum != wire.own_checksum() {
             return Err(Malformed::Checksum);
         }
-        // A field that a later release may use must stop this one, not be ignored by it.
+        // Refuse unknown flags, so that a later release can give them a meaning.
         if wire.flags.get() & !UNCHECKED != 0 {
             return Err(Malformed::Invalid("a reserved field is set"));
         }

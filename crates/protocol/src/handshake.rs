@@ -20,23 +20,23 @@ pub const VERSIONS: [u32; 1] = [1];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ZeroPages {
-    /// As markers.
+    /// As zero markers, which carry no contents.
     #[default]
     Markers,
     /// Like any other page.
     Literal,
 }
 
-/// What one host's bytes mean.
+/// The protocol versions and features that one host supports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format {
-    /// The protocol versions that it speaks.
+    /// The protocol versions that the host speaks.
     pub versions: BTreeSet<u32>,
     /// Bytes in a page.
     pub page_bytes: u32,
-    /// Features that it cannot do without.
+    /// Features that the host cannot do without.
     pub requires: BTreeSet<String>,
-    /// Further features that it can use.
+    /// Optional features that the host can use.
     pub offers: BTreeSet<String>,
 }
 
@@ -64,7 +64,7 @@ impl Format {
         }
     }
 
-    /// Everything that it requires or offers.
+    /// Every feature that is required or offered.
     pub fn features(&self) -> BTreeSet<String> {
         &self.requires | &self.offers
     }
@@ -97,24 +97,25 @@ impl fmt::Display for Format {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Lane {
-    /// Steps and acknowledgements. It opens a session, which ends the one before.
+    /// Handover messages and acknowledgements. A new control connection opens a new session, which
+    /// ends the one before.
     Control,
-    /// Pages that the guest waits for.
+    /// Pages that the guest has faulted on, like QEMU's postcopy-preempt channel.
     Urgent,
-    /// All other pages.
+    /// All other pages, like one of QEMU's multifd channels.
     Bulk(StreamId),
 }
 
-/// The source's opening. Its frame's header names the attempt.
+/// The source's first message on a connection. Its frame's header names the migration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// What the source's bytes mean.
+    /// The source's versions and features.
     pub format: Format,
     /// The attempt's secret.
     pub ticket: String,
     /// The size of the guest's RAM.
     pub pages: u32,
-    /// The control connection that this one belongs with.
+    /// The session that this connection belongs to.
     pub session: u64,
     /// What this connection is for.
     pub lane: Lane,
@@ -133,33 +134,34 @@ pub enum Refusal {
     /// One answer for a wrong id, epoch, ticket or host, so that a stranger learns nothing.
     #[error("the destination does not know this attempt; it may have been rebooted")]
     Unknown,
-    /// The bytes would not mean the same to both.
+    /// The two hosts have no version or set of features in common.
     #[error(
         "the hosts' stream formats differ: the source has {theirs}; the destination has {ours}"
     )]
     Format {
-        /// The destination's.
+        /// The destination's format.
         #[serde(deserialize_with = "crate::text::deserialize")]
         ours: String,
-        /// The source's.
+        /// The source's format.
         #[serde(deserialize_with = "crate::text::deserialize")]
         theirs: String,
     },
-    /// They disagree about the guest.
+    /// The hosts disagree about the size of the guest's RAM.
     #[error("the guest has {theirs} pages on the source but {ours} on the destination")]
     Size {
-        /// On the destination.
+        /// Its pages on the destination.
         ours: u32,
-        /// On the source.
+        /// Its pages on the source.
         theirs: u32,
     },
-    /// Its session is over, or has all the connections that it may.
+    /// The connection's session has ended, or is at its limit of connections.
     #[error("the destination has no place for this connection in its session")]
     Session,
 }
 
 impl Hello {
-    /// Checks it against what the destination was told to expect, and gives the features agreed.
+    /// Checks the hello against what the destination was told to expect. Returns the agreed
+    /// features.
     pub fn check(
         &self,
         ticket: &str,

@@ -1,9 +1,10 @@
 //! The migration protocol, without sockets, clocks or threads.
 //!
-//! - [`frame`], [`pages`] and [`message`] say what the bytes mean, and [`handshake`] agrees on it.
-//! - [`backlog`] is the source's account of what the destination lacks.
-//! - [`page_versions`] is the fence between rounds: it keeps an older copy of a page off a newer one.
-//! - [`delta`] lets a page that goes again send only what changed.
+//! - [`frame`], [`pages`] and [`message`] define the wire format, and [`handshake`] negotiates it.
+//! - [`backlog`] is the source's record of the dirty and unacknowledged pages.
+//! - [`page_versions`] keeps an older copy of a page from overwriting a newer one on the
+//!   destination.
+//! - [`delta`] encodes a page that is sent again as its changed blocks.
 //! - [`handover`] decides which host may run the guest.
 
 pub mod backlog;

@@ -1,7 +1,7 @@
-//! What the two hosts say to each other apart from pages, encoded with `postcard`.
+//! The control messages between the two hosts, encoded with `postcard`.
 //!
-//! Each side tells its [step](crate::handover) whenever it changes and on every new connection, so
-//! a lost or repeated message needs no handling of its own.
+//! Each side sends its [handover step](crate::handover) whenever that changes, and on every new
+//! connection. So a lost or repeated message needs no handling of its own.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,19 +25,21 @@ pub const SHARING: &str = "sharing";
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDestination {
-    /// Asks for a `Pong`. It shows that the source lives, and measures the path's queue.
+    /// Asks for a `Pong`. It is a keepalive, and measures the RTT.
     Ping,
     /// The source's step, and why if it has given up. `Committed` is the commit.
     Step(source::Step, Option<Reason>),
-    /// These pages hold data, so their memory is worth allocating ahead of the streams.
+    /// These pages are not holes, so the destination should allocate their memory ahead of the
+    /// streams.
     Allocate(Vec<Span>),
-    /// This stream has been given up, so its connection can be closed.
+    /// The source has stopped using this stream, so its connection can be closed.
     Retire(StreamId),
     /// The guest is paused, and this is its device state.
     State(#[serde(with = "serde_bytes")] Vec<u8>),
     /// With [`FAILOVER`]: the connection that carries this is now the control connection.
     MoveControl,
-    /// With [`SHARING`]: each `Ping` from now on stands for this demand, and gets a `PongWith`.
+    /// With [`SHARING`]: the source's demand from now on. Each later `Ping` renews it, and gets a
+    /// `PongWith`.
     Demand(Demand),
 }
 
@@ -46,12 +48,13 @@ pub enum ToDestination {
 pub enum ToSource {
     /// Answers a `Ping`.
     Pong {
-        /// Whether any guest on the destination is waiting for pages, so that queues must be short.
+        /// Whether any guest on the destination is in postcopy, so that network queues must be kept
+        /// short.
         has_arrivals: bool,
     },
     /// The destination's step, and why if it has given up.
     Step(destination::Step, Option<Reason>),
-    /// Every page of this batch has been placed, or was superseded.
+    /// Every page of this batch has been stored, or was older than the copy held.
     Ack(BatchId),
     /// This stream has broken.
     StreamLost(StreamId),
@@ -71,54 +74,56 @@ pub enum ToSource {
 /// What a source wants of the destination's link, for all its migrations there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Demand {
-    /// Nothing, for now.
+    /// The source has nothing to send.
     Idle,
-    /// Whatever TCP gets.
+    /// Bulk transfer, at whatever rate TCP gets.
     Bulk,
-    /// That all sources keep to their shares. Its guest is in a long postcopy, or it is starved.
+    /// All sources should keep to their fair shares: this one's guest is in a long postcopy, or its
+    /// streams are starved.
     ShortQueues,
-    /// That other sources' precopy stops. Its guest is about to be paused, or in a brief postcopy.
+    /// Other sources should suspend precopy: this one's guest is about to be paused, or is in a
+    /// brief postcopy.
     Handover,
 }
 
 /// How a source should use the destination's link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
-    /// A guest there is in a long postcopy, or another source is starved.
+    /// A guest on the destination is in a long postcopy, or another source is starved.
     pub needs_short_queues: bool,
-    /// Another source is handing a guest over.
+    /// Another source is at its switchover, so this one should suspend precopy.
     pub must_yield: bool,
-    /// If there are other sources.
+    /// This source's share, if there are other sources.
     pub share: Option<FairShare>,
 }
 
 /// One source's part of a destination's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FairShare {
-    /// The most bytes a second that have come in, over the number of sources.
+    /// The destination's peak receive rate in bytes a second, divided by the number of sources.
     pub rate: u64,
-    /// Nearly that most is coming in now.
+    /// The destination is receiving at nearly its peak rate now.
     pub is_full: bool,
 }
 
 impl Advice {
-    /// All that a plain `Pong` says.
+    /// The advice that a plain `Pong` implies.
     pub fn of_pong(has_arrivals: bool) -> Self {
         Self { needs_short_queues: has_arrivals, ..Self::default() }
     }
 }
 
-/// All that the destination sends on the urgent connection, without [`FAILOVER`]. The answer is a
-/// frame of final pages.
+/// A request for a page that the guest has faulted on. The answer is a frame of final pages.
+/// Without [`FAILOVER`] it is the only message that the destination sends on the urgent connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch(pub Page);
 
 /// Why a host gave up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reason {
-    /// Whether an operator asked it to.
+    /// Whether an operator cancelled the migration.
     pub cancelled: bool,
-    /// For people.
+    /// The cause, as text for operators.
     #[serde(deserialize_with = "crate::text::deserialize")]
     pub text: String,
 }

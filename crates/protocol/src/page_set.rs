@@ -1,4 +1,4 @@
-//! A set of pages, one bit each.
+//! A bitmap of a guest's pages.
 
 use crate::{Page, Span};
 
@@ -14,19 +14,19 @@ impl PageSet {
     /// Pages in a word of the bitmap.
     pub const WORD_PAGES: u32 = u64::BITS;
 
-    /// None of `pages` pages.
+    /// The empty set, for a guest of `pages` pages.
     pub fn empty(pages: u32) -> Self {
         Self { words: vec![0; pages.div_ceil(Self::WORD_PAGES) as usize], pages, len: 0 }
     }
 
-    /// Those of `pages` pages that lie in `spans`.
+    /// The set of `spans`, for a guest of `pages` pages.
     pub fn of(pages: u32, spans: impl IntoIterator<Item = Span>) -> Self {
         let mut set = Self::empty(pages);
         spans.into_iter().for_each(|span| set.insert(span));
         set
     }
 
-    /// The set with this bitmap, if it is one of `pages` pages.
+    /// The set with this bitmap, or `None` if the bitmap does not fit a guest of `pages` pages.
     pub fn from_words(pages: u32, words: Vec<u64>) -> Option<Self> {
         let spare = pages % Self::WORD_PAGES;
         let fits = words.len() == pages.div_ceil(Self::WORD_PAGES) as usize
@@ -52,7 +52,7 @@ impl PageSet {
         self.len
     }
 
-    /// Whether none is.
+    /// Whether the set is empty.
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
@@ -98,7 +98,7 @@ impl PageSet {
         self.len = self.words.iter().map(|word| word.count_ones()).sum();
     }
 
-    /// The stretches of `span` that are in the set, in order.
+    /// The ranges of `span` that are in the set, in order.
     pub fn runs(&self, span: Span) -> impl Iterator<Item = Span> {
         let run_from = move |from| {
             let start = self.seek(true, Span::new(from, span.end));
@@ -109,7 +109,7 @@ impl PageSet {
         std::iter::from_fn(move || run_from(next).inspect(|run| next = run.end))
     }
 
-    /// The stretches of `span` that are not, in order.
+    /// The ranges of `span` that are not in the set, in order.
     pub fn gaps(&self, span: Span) -> impl Iterator<Item = Span> {
         span.without(self.runs(span))
     }

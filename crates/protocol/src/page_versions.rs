@@ -1,11 +1,11 @@
-//! Which copy of each page the destination holds.
+//! The version of each page that the destination holds: the round in which the source read it.
 //!
 //! One rule: **a page's round only rises, and final is the highest.** So a late copy cannot replace
 //! a newer one, and nothing from the network can touch a page once the guest may see it.
 //!
 //! This is the fence between rounds. Streams overtake each other, so round 6's copy of a page can
-//! arrive while round 5's is still on its way. Rather than park round 6 until round 5 is over
-//! everywhere, the fence stands at each page, and it is the late copy that is turned away.
+//! arrive before round 5's. QEMU's multifd makes all channels wait at a sync point between rounds.
+//! Here no stream waits: each page's version is compared, and the late copy is dropped.
 
 use decant_sabotage::Sabotage;
 
@@ -19,16 +19,17 @@ const BLANK: Round = Round(0);
 /// An earlier agent may have staged anything here, or half of it. Only a final copy replaces it.
 const UNKNOWN: Round = Round(Round::FINAL.0 - 1);
 
-/// The round of each page of one chunk. Its holder has the chunk to itself while it copies.
+/// The versions of one 2 MiB chunk's pages. The caller keeps the chunk locked while it copies pages
+/// in.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PageVersions([Round; CHUNK_PAGES as usize]);
 
 /// Pages that a frame may overwrite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// Which.
+    /// The pages.
     pub span: Span,
-    /// Whether they are known to hold zeros already.
+    /// Whether the pages were never written, and so hold zeros already.
     pub blank: bool,
 }
 
@@ -44,19 +45,20 @@ pub enum Base {
 }
 
 impl PageVersions {
-    /// The claims on a chunk of a fresh file.
+    /// The versions of a chunk of a newly made RAM file.
     pub fn fresh() -> Self {
         Self([BLANK; _])
     }
 
-    /// The claims on a chunk of which nothing is known but which pages are final.
+    /// The versions of a chunk after an agent's restart, when only the final pages are known.
     pub fn recovered(finals: impl IntoIterator<Item = Span>) -> Self {
         let mut versions = Self([UNKNOWN; _]);
         finals.into_iter().for_each(|span| versions.rounds(span).fill(Round::FINAL));
         versions
     }
 
-    /// Claims for `round` those pages of `run`, which lies in this chunk, that hold an older copy.
+    /// Raises to `round` the version of each page of `run` that is older, and returns those pages,
+    /// which the caller must then write. `run` lies in this chunk.
     pub fn claim(&mut self, run: Run, round: Round) -> Result<Vec<Claim>, Malformed> {
         let rounds = self.rounds(run.span);
         let unstaged = |held: &Round| matches!(*held, BLANK | UNKNOWN);
@@ -70,7 +72,8 @@ impl PageVersions {
             next = span.end;
             if alike[0] < round || Sabotage::FenceRemoved.is_on() && alike[0].is_precopy() {
                 let blank = alike[0] == BLANK;
-                // A hot chunk's pages come from many rounds, and its verdict would be as many claims.
+                // Merge neighbours, or a hot chunk's clean list would give a claim for nearly every
+                // page.
                 match claims.last_mut() {
                     Some(last) if (last.span.end, last.blank) == (span.start, blank) => {
                         last.span.end = span.end

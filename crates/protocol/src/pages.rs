@@ -18,10 +18,10 @@ use crate::{Buffer, PAGE_BYTES, Page, Round, Span};
 /// The most pages whose contents one frame carries.
 pub const MAX_DATA_PAGES: u32 = 128;
 
-/// The most pages that one frame speaks of.
+/// The most pages that one frame covers, zero markers and clean pages included.
 pub const MAX_PAGES: u32 = 1 << 15;
 
-/// The most runs in a batch: enough for a verdict on every other page.
+/// The most runs in a batch: enough for a clean list that names every other page.
 pub const MAX_RUNS: usize = MAX_PAGES as usize / 2;
 
 /// Bytes in a run.
@@ -35,11 +35,11 @@ pub const MAX_BODY_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES
 /// What a run of pages holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fill {
-    /// What the frame carries.
+    /// Contents that the frame carries.
     Data = 0,
     /// Zeros. Such a marker has a round and overwrites older data, like any other copy.
     Zero = 1,
-    /// What was last staged: the source's verdict that the guest has not written it since.
+    /// The copy that was last staged: the source's last scan found the page clean.
     Keep = 2,
     /// An older copy, with the blocks that the frame carries. Each page has a [`Delta`].
     Delta = 3,
@@ -48,9 +48,9 @@ pub enum Fill {
 /// Consecutive pages with the same fill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Run {
-    /// Which.
+    /// The pages.
     pub span: Span,
-    /// What they hold.
+    /// What the pages hold.
     pub fill: Fill,
 }
 
@@ -63,7 +63,7 @@ struct WireRun {
     zero: u8,
 }
 
-/// Builds bodies, one after another, in one buffer.
+/// Builds frame bodies, reusing one buffer.
 #[derive(Debug, Default)]
 pub struct Builder {
     buffer: Buffer,
@@ -86,12 +86,14 @@ impl Builder {
         self.push(run);
     }
 
-    /// Adds one page, which `copy` fills in. If `elide_zeros`, an empty one becomes a marker.
+    /// Adds one page, which `copy` fills in. If `elide_zeros`, a page of zeros becomes a zero
+    /// marker.
     pub fn page(&mut self, span: Span, elide_zeros: bool, copy: impl FnOnce(&mut [u8])) {
         self.page_or_delta(span, elide_zeros, copy, |_| None);
     }
 
-    /// The same, but `encode` may give a delta for the copy. It sees `None` in place of a marker.
+    /// Like [`Self::page`], but `encode` may return a delta to send in place of the copy. For a
+    /// zero marker, `encode` is given `None`.
     pub fn page_or_delta(
         &mut self,
         span: Span,
@@ -102,7 +104,8 @@ impl Builder {
         static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
         assert_eq!(span.len(), 1);
         let contents = self.buffer.refill(self.data_bytes, PAGE_BYTES);
-        // Look at the copy, not the original, which a running guest may change in between.
+        // Test the copy for zeros, and not the original, which a running guest may change
+        // meanwhile.
         copy(contents);
         if elide_zeros && *contents == ZEROS {
             encode(None);
@@ -157,7 +160,7 @@ impl Builder {
     }
 }
 
-/// A body that has been checked from end to end, so that placing it cannot fail half way.
+/// A frame's body that has been fully validated, so that storing its pages cannot fail half way.
 #[derive(Debug)]
 pub struct Pages<'a> {
     round: Round,
@@ -186,7 +189,7 @@ impl<'a> Pages<'a> {
             return Err(invalid("it speaks of too many pages"));
         }
         let delta_pages = pages_of(|run| run.fill == Fill::Delta) as usize;
-        // A delta of a few bytes makes the destination hash a whole page.
+        // Limit the deltas: each costs the peer a few bytes, and us the hash of a whole page.
         if delta_pages > MAX_DATA_PAGES as usize {
             return Err(invalid("it has too many deltas"));
         }
@@ -200,7 +203,7 @@ impl<'a> Pages<'a> {
         Ok(Self { round, runs, data, deltas })
     }
 
-    /// The round in which they were read.
+    /// The round in which the source read the pages.
     pub fn round(&self) -> Round {
         self.round
     }

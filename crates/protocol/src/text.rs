@@ -1,10 +1,10 @@
-//! A peer's words, on their way to logs, terminals and replies.
+//! Sanitises a peer's text before it reaches logs, terminals and replies.
 
 use serde::{Deserialize, Deserializer};
 
 const MAX_CHARS: usize = 500;
 
-/// As much of `text` as is safe to show, and short enough to fit in any frame.
+/// `text` without control characters, and short enough to fit in any frame.
 pub fn printable(text: &str) -> String {
     text.chars().filter(|it| !it.is_control()).take(MAX_CHARS).collect()
 }

@@ -1,4 +1,4 @@
-//! The numbers that must not be mixed up.
+//! Pages, ranges of pages, rounds and IDs.
 
 use std::ops::Range;
 
@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 /// Bytes in a page.
 pub const PAGE_BYTES: usize = 4096;
 
-/// Pages in a chunk: one huge page, the unit in which RAM is allocated, claimed and ranked.
+/// Pages in a chunk: one 2 MiB huge page, the unit in which RAM is allocated, locked,
+/// write-protected and ordered for sending.
 pub const CHUNK_PAGES: u32 = 512;
 
 /// A page's index in the guest's RAM.
@@ -39,33 +40,33 @@ impl Span {
         Self::new(start, start.saturating_add(size))
     }
 
-    /// How many pages it holds.
+    /// How many pages the span holds.
     pub const fn len(self) -> u32 {
         self.end.saturating_sub(self.start)
     }
 
-    /// Whether it holds none.
+    /// Whether the span holds no page.
     pub const fn is_empty(self) -> bool {
         self.len() == 0
     }
 
-    /// Its pages.
+    /// The span's page indices.
     pub const fn pages(self) -> Range<Page> {
         self.start..self.end
     }
 
-    /// Its place in the RAM file.
+    /// The span's byte offsets in guest RAM.
     pub const fn bytes(self) -> Range<usize> {
         self.start as usize * PAGE_BYTES..self.end as usize * PAGE_BYTES
     }
 
-    /// The part of it that lies in `bounds`.
+    /// The part of the span that lies in `bounds`.
     pub fn within(self, bounds: Span) -> Span {
         let start = self.start.max(bounds.start);
         Span::new(start, self.end.min(bounds.end).max(start))
     }
 
-    /// Its pieces, cut at every multiple of `size`.
+    /// The span in pieces, cut at every multiple of `size`.
     pub fn split(self, size: u32) -> impl Iterator<Item = Span> {
         let piece = move |page| (page < self.end).then(|| Span::around(page, size).within(self));
         std::iter::successors(piece(self.start), move |last| piece(last.end))
@@ -83,13 +84,14 @@ impl Span {
             .filter(|piece| !piece.is_empty())
     }
 
-    /// The index of the chunk in which it starts.
+    /// The index of the chunk in which the span starts.
     pub const fn chunk(self) -> usize {
         (self.start / CHUNK_PAGES) as usize
     }
 }
 
-/// When a copy of a page was read. Of two copies, the one of the later round wins.
+/// The precopy round (QEMU's iteration) in which a page was read. Of two copies, the later round's
+/// wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Round(pub u8);
 
@@ -101,7 +103,7 @@ impl Round {
     /// Read after the pause, so that no newer copy can exist.
     pub const FINAL: Round = Round(u8::MAX);
 
-    /// Whether it is a round of precopy.
+    /// Whether this is a round of precopy.
     pub fn is_precopy(self) -> bool {
         (Self::FIRST..=Self::LAST).contains(&self)
     }
@@ -116,7 +118,7 @@ impl Round {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u32);
 
-/// One frame on a bulk stream, as its acknowledgement names it.
+/// Identifies a frame on a bulk stream, for its acknowledgement.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -1,4 +1,5 @@
-//! What the threads of one incoming migration share, and the two kinds that need no connection.
+//! The state that an incoming migration's threads share, the thread that serves the guest's page
+//! faults, and the background jobs.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -21,18 +22,19 @@ use crate::link::Link;
 use crate::silence::{Activity, TICK};
 use crate::{Move, priority};
 
-/// Threads that allocate ahead of the streams, and publish ahead of the guest.
+/// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
+/// them.
 const JOB_THREADS: usize = 4;
 
 /// For this long after the pause, only pages that the guest faults on are published. Most postcopies
 /// end sooner, and one `UFFDIO_CONTINUE` for each scattered page would make them up to three times as long.
 const PUBLISH_AHEAD_AFTER: Duration = Duration::from_millis(60);
 
-/// Work that nobody waits for.
+/// Background work. If a job is dropped, a frame or a fault does it on demand.
 enum Job {
-    /// The chunk of this page.
+    /// Allocate the chunk that holds this page.
     Allocate(Page),
-    /// The rest of the chunk of this page.
+    /// Map into the guest the final pages of the chunk that holds this page.
     Publish(Page),
 }
 
@@ -42,25 +44,26 @@ type Queue = (Sender<Job>, Receiver<Job>);
 pub struct Arrival {
     pub this: Move,
     pub stage: Stage<GuestMemory>,
-    /// Touched by anything from the source.
+    /// When anything last came from the source.
     pub activity: Activity,
-    /// Touched by pages, also those that were final already: a source may not know which are.
+    /// When pages last came. Pages that were final already count too, since the source may not know
+    /// which are.
     pub page_activity: Activity,
     pub session: Mutex<Option<Arc<Session>>>,
     pub link: Link,
     pub waits: Mutex<Waits>,
     inbox: Inbox,
-    /// Jobs where the guest is likely to need them first.
+    /// Jobs for chunks that the guest is likely to touch soon. They run before those in `later`.
     soon: Queue,
     later: Queue,
     prealloc: Mutex<Prealloc>,
-    /// When the device state came.
+    /// When the device state arrived, which is just after the source paused the guest.
     paused_at: OnceLock<Instant>,
     closed: AtomicBool,
 }
 
 impl Arrival {
-    /// Also gives its threads, which end soon after it is closed.
+    /// Starts the fault and job threads, which end soon after [`Self::close`].
     pub fn start(
         this: Move,
         stage: Stage<GuestMemory>,
@@ -106,11 +109,12 @@ impl Arrival {
         self.inbox.len() >= crate::MAX_INBOX
     }
 
-    /// Hands the driver the first device state that comes. There is only one pause.
+    /// Passes on the guest's device state. Repeats are ignored, since a migration has one pause.
     pub fn load(&self, state: Vec<u8>) {
         if self.paused_at.set(Instant::now()).is_ok() {
             self.report(Input::State(state));
-            // The source answers no fetch before the pause.
+            // The source ignores page requests before the pause, so have any earlier faults raised
+            // again.
             self.repeat_faults();
         }
     }
@@ -123,7 +127,7 @@ impl Arrival {
         self.closed.load(Ordering::Relaxed)
     }
 
-    /// Places a frame of pages. Gives those whose deltas were refused.
+    /// Stores a frame of pages. Returns the pages whose deltas were refused.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, stage::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
         let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
@@ -140,7 +144,8 @@ impl Arrival {
         let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
         self.keep_ahead(data.map(|(run, _)| run.span.len()).sum());
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
-            // A chunk that was kept only in part is one that the guest has been writing.
+            // A chunk that is only partly clean is one that the guest has been writing, and will
+            // touch soon.
             let queue = if spans[0].len() < CHUNK_PAGES { &self.soon } else { &self.later };
             self.enqueue(queue, Job::Publish(spans[0].start));
         }
@@ -157,14 +162,14 @@ impl Arrival {
         self.paused_at.get().is_none_or(|at| at.elapsed() > PUBLISH_AHEAD_AFTER)
     }
 
-    /// Makes every thread that waits for a page fault again.
+    /// Wakes every thread that waits for a page (`UFFDIO_WAKE`), so that it faults again.
     pub fn repeat_faults(&self) {
         if let Err(error) = self.stage.memory().view.repeat_faults() {
             self.report(Input::Failed(error.into()));
         }
     }
 
-    /// The source says that these stretches hold data.
+    /// Starts to preallocate `ranges`, which the source says are not holes.
     pub fn allocate_ahead(&self, ranges: &[Span]) {
         *self.prealloc.lock() = Prealloc::new(ranges, self.stage.all());
         self.keep_ahead(0);
@@ -177,7 +182,7 @@ impl Arrival {
             .for_each(|page| self.enqueue(&self.later, Job::Allocate(page)));
     }
 
-    /// Drops the job if the queue has two for every chunk already. A page that is needed is then
+    /// Queues a job, or drops it if the queue has two for every chunk already. The page is then
     /// allocated or published on demand.
     fn enqueue(&self, (queue, _): &Queue, job: Job) {
         if queue.len() < 2 * self.stage.all().len().div_ceil(CHUNK_PAGES) as usize {
@@ -197,13 +202,15 @@ impl Arrival {
         Ok(answered)
     }
 
-    /// Publishing a page wakes its thread, whatever becomes of the answer to that thread's fetch.
+    /// Ends the latency measurement of each fault whose page is now final, whichever connection
+    /// brought the page.
     fn end_waits(&self) {
         let is_final = |page| !self.stage.memory().finals.runs(Span::page(page)).is_empty();
         self.waits.lock().end_where(is_final, Instant::now());
     }
 
-    /// Repeats `work` while the tmpfs is full. The driver decides for how long.
+    /// Retries `work` while the tmpfs is full, and reports for how long. The handover decides when
+    /// to give up.
     fn with_room<T, E>(
         &self,
         is_full: impl Fn(&E) -> bool,
@@ -221,7 +228,7 @@ impl Arrival {
         }
     }
 
-    /// Once every page is final the guest is let go, and there is nothing left to do ahead of it.
+    /// Whether the fault and job threads still have work. They have none once every page is final.
     fn is_needed(&self) -> bool {
         !self.is_closed() && !self.stage.is_whole()
     }
@@ -253,7 +260,8 @@ impl Arrival {
     fn serve_faults(&self) -> Result<(), decant_memory::Error> {
         let view = &self.stage.memory().view;
         priority::raise();
-        // An earlier agent may have died with faults in hand.
+        // An earlier agent may have read faults from the userfaultfd, and died before it resolved
+        // them.
         view.repeat_faults()?;
         let (busy_poll, mut last_fault) = (priority::BusyPoll::default(), Instant::now());
         while self.is_needed() {

@@ -1,4 +1,4 @@
-//! An arriving guest's real memory, as the stage uses it.
+//! The destination's real guest RAM, behind the stage's [`Memory`] trait.
 
 use std::path::PathBuf;
 
@@ -15,7 +15,7 @@ pub struct GuestMemory {
 }
 
 impl GuestMemory {
-    /// Hides a waiting VMM's memory from it.
+    /// Unmaps a waiting VMM's RAM, so that each page faults until it is published.
     pub fn create(guest: &Guest) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         view.hide_all(&ram)?;

@@ -1,8 +1,10 @@
-//! Where pages land. **The network never writes to a page that the guest can see.**
+//! Stores received pages in the destination's guest RAM. **The network never writes to a page that
+//! the guest can see.**
 //!
-//! A page is staged, perhaps many times; then marked final, once; and only then published. A frame
-//! is placed under its chunks' locks, which are taken only when the whole frame is at hand. So a
-//! stuck stream holds nothing that an urgent copy of the same page needs.
+//! A page is *staged* (written through the agent's own mapping), perhaps many times; then marked
+//! *final*, once; and only then *published* (mapped into the guest by `UFFDIO_CONTINUE`). A chunk's
+//! lock is taken only when a whole frame has arrived, so a stalled stream holds no lock that an
+//! urgent copy of the same page needs.
 //!
 //! A delta is applied to a private copy of its page, which is checked and then staged like a page that
 //! came whole. So the guest's memory never holds a page that is half patched.
@@ -22,9 +24,9 @@ use parking_lot::Mutex;
 pub trait Memory {
     /// Every page.
     fn all(&self) -> Span;
-    /// Gives a chunk its memory, so that writing it cannot fail.
+    /// Allocates a chunk (`fallocate`), so that writing it cannot raise SIGBUS.
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
-    /// Whether none of `span` has memory.
+    /// Whether no page of `span` is allocated.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
     /// Copies pages out.
     fn read(&self, span: Span, into: &mut [u8]);
@@ -34,37 +36,37 @@ pub trait Memory {
     fn write(&self, span: Span, contents: &[u8]);
     /// Stores zeros.
     fn zero(&self, span: Span);
-    /// Marks pages final, where the next agent will see it.
+    /// Marks pages final, in a bitmap that survives the agent's crash.
     fn set_final(&self, span: Span);
-    /// The stretches of `span` that are final.
+    /// The ranges of `span` that are final.
     fn finals(&self, span: Span) -> Vec<Span>;
-    /// Shows pages to the guest. Holes are skipped.
+    /// Maps pages into the guest (`UFFDIO_CONTINUE`). Holes are skipped.
     fn publish(&self, span: Span) -> Result<(), MemoryError>;
-    /// The same for several spans, which may be quicker than one by one.
+    /// Publishes several spans, which may be quicker than one by one.
     fn publish_all(&self, spans: &[Span]) -> Result<(), MemoryError> {
         spans.iter().try_for_each(|&span| self.publish(span))
     }
 }
 
-/// Why a frame was not placed.
+/// Why a frame's pages were not stored.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The peer is at fault, and its connection should end.
     #[error(transparent)]
     Frame(#[from] Malformed),
-    /// This host is, and the attempt should end.
+    /// This host's memory failed, and the migration should end.
     #[error(transparent)]
     Memory(#[from] MemoryError),
 }
 
-/// What came of a frame.
+/// The result of storing a frame.
 #[derive(Debug, Default)]
 pub struct Placement {
-    /// Pages that it made final, and that wait for [`Stage::publish_rest`].
+    /// Pages that became final, and that wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
-    /// The final copies that are to be published at once. `None` if they wait too.
+    /// Final pages to publish at once. `None` if nothing is published at once.
     filled: Option<Vec<Span>>,
-    /// Pages that it had to leave, because a newer or final copy was there.
+    /// How many pages were dropped, because a newer or final copy was there.
     pub stale: u32,
     /// Pages whose deltas did not fit the copies that were there.
     pub refused: Vec<Page>,
@@ -74,14 +76,14 @@ pub struct Placement {
 pub struct Stage<M> {
     memory: M,
     chunks: Vec<Mutex<Chunk>>,
-    /// Pages that are not final.
+    /// How many pages are not final.
     missing: AtomicU32,
 }
 
 struct Chunk {
     versions: PageVersions,
     allocated: bool,
-    /// Final pages that were not published when they became so.
+    /// Final pages that are not yet mapped into the guest.
     unpublished: Vec<Span>,
 }
 
@@ -107,7 +109,7 @@ impl<M: Memory> Stage<M> {
         Self { memory, chunks, missing: missing.into() }
     }
 
-    /// What it places pages in.
+    /// The guest's memory.
     pub fn memory(&self) -> &M {
         &self.memory
     }
@@ -127,16 +129,18 @@ impl<M: Memory> Stage<M> {
         self.missing.load(Ordering::Acquire)
     }
 
-    /// Places a frame, and publishes the final copies in it. Deltas need the session's `hasher`.
+    /// Stores a frame, and publishes the final pages that it carries. Deltas need the session's
+    /// `hasher`.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
         let mut placed = Placement { filled: Some(Vec::new()), ..Placement::default() };
         let outcome = self.place_runs(pages, hasher, &mut placed);
-        // Even if the frame failed half way, since no later copy of a final page is placed.
+        // Publish even if the frame failed half way, since no later copy of a final page is
+        // accepted.
         self.memory.publish_all(&placed.filled.take().unwrap_or_default())?;
         outcome.map(|()| placed)
     }
 
-    /// The same, but it publishes nothing.
+    /// Like [`Self::place`], but publishes nothing.
     pub fn place_hidden(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
         let mut placed = Placement::default();
         self.place_runs(pages, hasher, &mut placed).map(|()| placed)
@@ -211,7 +215,8 @@ impl<M: Memory> Stage<M> {
         Ok(())
     }
 
-    /// Claims and fills a run that lies in one chunk. Also says whether the chunk has memory.
+    /// Raises the versions of a run that lies in one chunk, and writes the pages that were older.
+    /// Returns those, and whether the chunk is allocated.
     fn fill<'a>(
         &self,
         run: Run,
@@ -220,7 +225,7 @@ impl<M: Memory> Stage<M> {
         contents: impl Fn(Span) -> &'a [u8],
     ) -> Result<(Vec<Claim>, bool), Error> {
         let chunk = &mut *self.chunks[run.span.chunk()].lock();
-        // Before claiming, since a claim that is not followed by its copy would be a lie.
+        // Allocate first: once a page's version is raised, the write must not fail.
         if !chunk.allocated && (run.fill == Fill::Data || !self.memory.is_hole(run.span)?) {
             self.allocate_locked(chunk, run.span.start)?;
         }
@@ -247,7 +252,7 @@ impl<M: Memory> Stage<M> {
         Ok((claims, chunk.allocated))
     }
 
-    /// Gives memory to the chunk that holds `page`.
+    /// Allocates the chunk that holds `page`.
     pub fn allocate(&self, page: Page) -> Result<(), MemoryError> {
         self.allocate_locked(&mut self.chunks[Span::page(page).chunk()].lock(), page)
     }
@@ -260,9 +265,10 @@ impl<M: Memory> Stage<M> {
         Ok(())
     }
 
-    /// Answers a fault on `page` if it is final, and says whether it was.
+    /// Resolves a page fault on `page` if the page is final, and returns whether it was.
     ///
-    /// Never by fetching: the guest may have written the page, and the kernel unmapped it since.
+    /// A final page is never fetched again: the guest may have written it, and the kernel unmapped
+    /// it since.
     pub fn answer(&self, page: Page) -> Result<bool, MemoryError> {
         let is_final = !self.memory.finals(Span::page(page)).is_empty();
         if is_final {
@@ -272,12 +278,12 @@ impl<M: Memory> Stage<M> {
         Ok(is_final)
     }
 
-    /// Whether the chunk of `page` has final pages that are still hidden.
+    /// Whether the chunk of `page` has final pages that are not yet published.
     pub fn has_hidden(&self, page: Page) -> bool {
         !self.chunks[Span::page(page).chunk()].lock().unpublished.is_empty()
     }
 
-    /// Publishes the final pages that are still hidden in the chunk of `page`, which has memory.
+    /// Publishes the remaining final pages in the chunk of `page`, which must be allocated.
     pub fn publish_rest(&self, page: Page) -> Result<(), MemoryError> {
         let hidden = std::mem::take(&mut self.chunks[Span::page(page).chunk()].lock().unpublished);
         self.memory.publish_all(&hidden)

@@ -32,13 +32,13 @@ use crate::silence;
 /// Enough for any frame but the device state and the bitmap of final pages.
 const SMALL_FRAME_BYTES: usize = 1 << 20;
 
-/// Why a connection is of no further use.
+/// Why a connection failed. It cannot be used again.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// It broke, was closed, timed out or failed TLS.
+    /// The connection broke, was closed, timed out or failed TLS.
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// The peer sent nonsense.
+    /// The peer's bytes could not be parsed.
     #[error(transparent)]
     Malformed(#[from] Malformed),
 }
@@ -50,14 +50,14 @@ impl Error {
     }
 }
 
-/// The sending half of a connection, which threads may share. It can also close the whole.
+/// The sending half of a connection, which threads may share. It can also close both halves.
 #[derive(Clone)]
 pub struct Sender {
     socket: Arc<Socket>,
     /// Held while a frame is sealed and written, which keeps frames whole and in order.
     writer: Arc<Mutex<Writer>>,
     label: Label,
-    /// Whether frames of pages leave their checksum out.
+    /// Whether frames of pages omit their CRC, because TLS authenticates them.
     relies_on_tls: bool,
     wait: Wait,
 }
@@ -74,7 +74,8 @@ pub struct Receiver {
     reader: Reader,
     label: Label,
     wait: Wait,
-    /// The frame that is being read: its header, what that says, and how much of either has come.
+    /// The frame that is being read: its header's bytes, the parsed header, and how many bytes of
+    /// the header or the body have arrived.
     header: [u8; HEADER_BYTES],
     expected: Option<Expected>,
     filled: usize,
@@ -91,7 +92,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to the host `name`, and exchanges greetings.
+    /// Connects to the host `name`, and runs the TLS and migration handshakes.
     pub fn dial(
         address: SocketAddr,
         name: &str,
@@ -111,7 +112,8 @@ impl Connection {
         Ok((this, reply))
     }
 
-    /// Takes a caller's greeting. The caller has a few seconds in all, however slowly it speaks.
+    /// Accepts a connection, and reads its [`Hello`]. One deadline covers all of that, against
+    /// slowloris attacks.
     pub fn answer(socket: TcpStream, identity: Option<&Identity>) -> Result<(Self, Hello), Error> {
         let wait = Wait::Until(Instant::now() + silence::CONNECTION);
         let tls =
@@ -159,7 +161,8 @@ impl Connection {
         Principal::of(self.peer.as_ref()?).ok()
     }
 
-    /// Closes the connection if the peer's certificate is revoked, unless `is_spared` then says so.
+    /// Arranges to close the connection when the peer's certificate is revoked, unless `is_spared`
+    /// returns true at that time.
     pub fn close_if_revoked(
         &self,
         identity: &Identity,
@@ -180,8 +183,8 @@ impl Connection {
         self
     }
 
-    /// From now on, never waits. A read that would is taken up again by the next, and what a write
-    /// leaves over goes with [`Sender::flush`].
+    /// From now on, never blocks. The next read continues a partial frame, and [`Sender::flush`]
+    /// sends what a write left over.
     pub fn non_blocking(mut self) -> Self {
         (self.sender.wait, self.receiver.wait) = (Wait::Never, Wait::Never);
         self
@@ -198,7 +201,7 @@ impl Connection {
         self
     }
 
-    /// From now on, waits for ever to receive, and without sleeping while frames come often.
+    /// From now on, receives with no timeout, and busy-polls while frames come often.
     pub fn eager(mut self) -> Self {
         self.receiver.wait = Wait::Eagerly;
         self
@@ -225,7 +228,8 @@ impl Sender {
         Ok(HEADER_BYTES + body.len())
     }
 
-    /// Call this when the socket has become writable. Says whether it has room for a frame.
+    /// Writes buffered bytes; call it when the socket has become writable. Returns whether the
+    /// socket has room for a frame.
     pub fn flush(&self) -> bool {
         let mut writer = self.writer.lock();
         if writer.unsent_bytes() == 0 {
@@ -246,7 +250,8 @@ impl Sender {
         Ok(poller.add(&self.socket, token, reads)?)
     }
 
-    /// Limits what the socket holds that TCP has not sent, to about two frames of `frame_bytes`.
+    /// Limits the bytes that the socket holds unsent (`TCP_NOTSENT_LOWAT`) to about two frames of
+    /// `frame_bytes`.
     pub fn limit_unsent(&self, frame_bytes: usize) {
         self.socket.limit_unsent(frame_bytes);
     }
@@ -265,7 +270,7 @@ impl Sender {
         self.send(Kind::Handshake, handshake::encode(greeting))
     }
 
-    /// Sends a message. A failure closes the connection, which is how its reader hears of it.
+    /// Sends a message. A failure closes the connection, so that its reader sees the error.
     pub fn tell(&self, message: &impl Serialize) {
         _ = self.send(Kind::Message, message::encode(message));
     }
@@ -291,7 +296,7 @@ impl Sender {
 }
 
 impl WeakSender {
-    /// If the connection has failed, its reader finds that out.
+    /// Sends a message, if the connection is still open. Errors are left for its reader to see.
     pub fn tell(&self, message: &impl Serialize) {
         if let Some((socket, writer)) = self.socket.upgrade().zip(self.writer.upgrade()) {
             let label = self.label;

@@ -1,4 +1,4 @@
-//! The bytes that come from a socket, with or without TLS.
+//! Buffered reads from a socket, which decrypt TLS records if the connection has TLS.
 
 use std::io;
 use std::ops::Range;
@@ -10,11 +10,11 @@ use super::socket::{Socket, Wait};
 pub struct Reader {
     intake: Intake,
     key: Option<Key>,
-    /// The contents of a record that had more than was asked for.
+    /// Decrypted bytes that did not fit in the caller's buffer.
     spare: Pending,
 }
 
-/// Bytes from the socket.
+/// A socket's read buffer, before decryption.
 pub struct Intake {
     socket: Arc<Socket>,
     pending: Pending,
@@ -30,7 +30,7 @@ impl Reader {
         Self { intake: Intake::new(socket, 4 << 10), key: None, spare: Pending::new(0) }
     }
 
-    /// Carries on from a TLS handshake.
+    /// A reader that takes over from a finished TLS handshake.
     pub fn decrypting(intake: Intake, key: Key) -> Self {
         Self { intake, key: Some(key), spare: Pending::new(records::MAX_BYTES) }
     }
@@ -39,12 +39,13 @@ impl Reader {
         !(self.spare.unread.is_empty() && self.intake.pending.unread.is_empty())
     }
 
-    /// Whether TLS has proved every byte that this gives.
+    /// Whether TLS authenticates every byte that is read.
     pub fn is_authenticated(&self) -> bool {
         self.key.is_some()
     }
 
-    /// Fills some of `into`, all of which is sure to come.
+    /// Reads at least one byte. The peer must be due to send all of `into`, since `SO_RCVLOWAT` is
+    /// set from its length.
     pub fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
         let Some(key) = &mut self.key else { return self.intake.read(into, wait) };
         if self.spare.unread.is_empty() {
@@ -72,7 +73,8 @@ impl Intake {
         Ok(self.pending.take_into(into))
     }
 
-    /// The next TLS record. At least `expected` bytes are sure to come, counting from its start.
+    /// The next TLS record. The peer must be due to send `expected` bytes, counting from the
+    /// record's start.
     pub fn record(&mut self, expected: usize, wait: Wait) -> io::Result<&[u8]> {
         let header = self.fill(records::HEADER_BYTES, expected, wait)?.first_chunk();
         let length = records::length(*header.expect("it was filled")).map_err(io::Error::other)?;
@@ -80,7 +82,7 @@ impl Intake {
         Ok(self.pending.take(length))
     }
 
-    /// Gives all that is unread, once that is `least` bytes.
+    /// Reads until `least` bytes are buffered, and returns all that are.
     fn fill(&mut self, least: usize, expected: usize, wait: Wait) -> io::Result<&[u8]> {
         let Pending { bytes, unread } = &mut self.pending;
         if unread.len() < least {

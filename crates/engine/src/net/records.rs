@@ -40,12 +40,13 @@ pub enum Error {
     Revoked,
     #[error("the peer sent a TLS message that has no place after the handshake")]
     Unexpected,
-    /// Connections are replaced when they break, so there is no need to replace keys as well.
+    /// The key has reached [`KEY_RECORDS`]. The connection is then replaced like a broken one, so
+    /// TLS's `KeyUpdate` is not needed.
     #[error("the connection has carried all that its key should")]
     WornOut,
 }
 
-/// One direction of a connection.
+/// The AES-GCM key and record counter of one direction of a connection.
 pub struct Key {
     key: LessSafeKey,
     iv: Iv,
@@ -65,7 +66,7 @@ pub fn length(header: [u8; HEADER_BYTES]) -> Result<usize, Error> {
     if header[1] == 3 && length <= MAX_BYTES { Ok(length) } else { Err(Error::NotTls) }
 }
 
-/// The room that opening `record` needs, which is a little more than its contents.
+/// The buffer size needed to decrypt `record`, which is a little more than its contents.
 pub fn opened_bytes(record: &[u8]) -> usize {
     record.len().saturating_sub(HEADER_BYTES + TAG_BYTES)
 }
@@ -93,7 +94,7 @@ impl Key {
         Ok(Wrapping { header, tail })
     }
 
-    /// Puts the contents of `record` at the start of `into`, and says how long they are.
+    /// Decrypts `record` to the start of `into`, and returns the length of its contents.
     pub fn open(&mut self, record: &[u8], into: &mut [u8]) -> Result<usize, Error> {
         let (header, body) = record.split_at(HEADER_BYTES);
         let (hidden, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::Forged)?;

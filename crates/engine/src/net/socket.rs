@@ -1,4 +1,4 @@
-//! A TCP connection, and the ways of waiting for it.
+//! A non-blocking TCP socket: its options, timeouts and busy-polling.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -20,33 +20,34 @@ sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWA
 sockopt_impl!(MaxRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
 
-/// New in Linux 6.15.
+/// The socket option that caps TCP's retransmission timeout. It is new in Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 
-/// TCP doubles its RTO during a cut, so a connection may stay silent for as long again after it.
-/// This is the lowest cap that Linux allows.
+/// The cap on the RTO, and the lowest that Linux allows. Without a cap TCP's exponential backoff
+/// can keep a connection silent, after a cut, for as long again as the cut.
 const MAX_RTO_MS: usize = 1000;
 
-/// With that cap `tcp_retries2` would end a connection after 15 s. This is its usual 15 minutes.
+/// `TCP_USER_TIMEOUT`. With the RTO capped, `tcp_retries2` would end a connection after 15 s; this
+/// restores the usual 15 minutes.
 const USER_TIMEOUT_MS: u32 = 15 * 60 * 1000;
 
 /// How long to wait for the socket.
 #[derive(Clone, Copy, Debug)]
 pub enum Wait {
-    /// Not at all.
+    /// Do not wait: fail with `WouldBlock`.
     Never,
-    /// Until then, in all.
+    /// Wait until this deadline, whatever the progress.
     Until(Instant),
-    /// This long for each bit of progress, or for ever.
+    /// Wait this long after each byte of progress; `None` is for ever.
     Each(Option<Duration>),
-    /// For ever, and at first without sleeping.
+    /// Busy-poll, and then wait for ever.
     Eagerly,
 }
 
-/// One thread may read it while another writes.
+/// A TCP socket. One thread may read it while another writes.
 pub struct Socket {
     stream: TcpStream,
-    /// How many bytes must have come before the reader is woken.
+    /// `SO_RCVLOWAT`: how many bytes must have arrived before the reader is woken.
     low_water: AtomicUsize,
     /// The frame size that `TCP_NOTSENT_LOWAT` is set for.
     frame_bytes: AtomicUsize,
@@ -65,8 +66,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 fn create(address: SocketAddr) -> io::Result<OwnedFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let socket = rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-    // BBR's probing shows in the tail of fault latency, and a socket that has once connected with
-    // it keeps its pacing timers. Without cubic, the default will do.
+    // Ask for CUBIC: BBR's probing shows in the tail of fault latency, and a socket that has once
+    // connected with BBR keeps its pacing timers. If CUBIC is missing, the default will do.
     _ = sockopt::set_tcp_congestion(socket.as_fd(), "cubic");
     Ok(socket)
 }
@@ -112,8 +113,8 @@ impl Socket {
         _ = self.stream.shutdown(Shutdown::Both);
     }
 
-    /// Reads at least a byte. If it has to sleep, it sleeps until the `expected` bytes that are sure
-    /// to come are here, instead of waking for each packet of them.
+    /// Reads at least a byte. If it has to sleep, it sleeps until the `expected` bytes that the
+    /// peer is due to send have arrived (`SO_RCVLOWAT`), instead of waking for each packet.
     pub fn read(&self, into: &mut [u8], expected: usize, wait: Wait) -> io::Result<usize> {
         let read = self.retry(PollFlags::IN, wait, || {
             (&self.stream).read(into).or_else(|dry| self.set_low_water(expected).and(Err(dry)))
@@ -140,7 +141,7 @@ impl Socket {
         }
     }
 
-    /// Whether a write would not wait. If it would, `epoll` reports when that changes.
+    /// Whether a write would not block. If it would, `epoll` reports when that changes.
     pub fn has_room(&self) -> bool {
         !self.sleep(PollFlags::OUT, Some(Duration::ZERO)).unwrap_or(false)
     }
@@ -186,13 +187,14 @@ impl Socket {
                     continue;
                 }
             };
-            // Bytes that are too few to wake the reader are progress all the same.
+            // After a timeout, try once more: bytes below `SO_RCVLOWAT` wake nobody, but count as
+            // progress.
             is_last_try = self.sleep(ready, timeout)?;
         }
     }
 
-    /// Stays awake for a while, and says whether the socket became `ready`. Trying to read instead
-    /// would take the socket's lock, and put to sleep whoever wanted to write.
+    /// Busy-polls with `poll(2)`, and returns whether the socket became `ready`. Polling with reads
+    /// would take the socket's lock, and put a writer to sleep.
     fn watch(&self, ready: PollFlags) -> io::Result<bool> {
         let began = Instant::now();
         while began.elapsed() < self.busy_poll.limit() {

@@ -1,4 +1,5 @@
-//! The TLS handshake, which is rustls's. What follows it is left to [`records`](super::records).
+//! The TLS handshake, by rustls. After it, [`records`](super::records) encrypts with the agreed
+//! keys.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -10,10 +11,11 @@ use super::reader::{Intake, Reader};
 use super::records::Key;
 use super::socket::{Socket, Wait};
 
-/// The most to take from the kernel at once. It is decrypted while it is still in the cache.
+/// The most bytes to read from the socket at once, so that they are still in the CPU's cache when
+/// decrypted.
 const INTAKE_BYTES: usize = 128 << 10;
 
-/// What a handshake leaves.
+/// The result of a TLS handshake.
 pub struct Agreed {
     pub sending_key: Key,
     pub reader: Reader,
@@ -28,7 +30,7 @@ pub fn shake_hands(
     let mut intake = Intake::new(socket.clone(), INTAKE_BYTES);
     send_flight(socket, &mut tls, wait)?;
     while tls.is_handshaking() {
-        // One record at a time, so that rustls swallows nothing that follows the handshake.
+        // Give rustls one record at a time, so that it consumes nothing that follows the handshake.
         let mut record = intake.record(1, wait)?;
         while !record.is_empty() && tls.read_tls(&mut record)? > 0 {}
         let outcome = tls.process_new_packets().map_err(|error| match CertError::of(&error) {

@@ -1,5 +1,5 @@
-//! The bytes that go to a socket, with or without TLS. A frame is encrypted where it lies, and
-//! copied only if the socket does not take all of it.
+//! Writes frames to a socket, with or without TLS. A frame is encrypted in place, and copied only
+//! if the socket does not take all of it.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
@@ -9,13 +9,13 @@ use decant_protocol::frame::HEADER_BYTES;
 use super::records::{CONTENT_BYTES, Key};
 use super::socket::{Socket, Wait};
 
-/// How much may wait for the socket, besides two of the largest frames. Only a peer that answers
-/// messages without reading them gets this far, and its connection then fails.
+/// The most bytes buffered for the socket, besides two of the largest frames. Only a peer that
+/// sends requests and never reads the answers reaches this, and its connection then fails.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 
 pub struct Writer {
     key: Option<Key>,
-    /// What the socket had no room for. It goes before any later frame.
+    /// Bytes that the socket had no room for. They go before any later frame.
     unsent: VecDeque<u8>,
     largest_body: usize,
 }

@@ -1,4 +1,5 @@
-//! One session's sockets, and the [`Pool`] that judges them. A worker leases a stream for one frame.
+//! One session's sockets, and the [`Pool`] that tracks their health. A worker leases a stream for
+//! one frame.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -13,15 +14,17 @@ pub struct Connections {
     pub pool: Pool,
     /// Why the control connection broke.
     pub control_error: Option<net::Error>,
-    /// A worker has parked with a batch to send, which may be a retransmission, for lack of a stream.
+    /// Set when a worker has parked because no stream had room. The flag says whether its batch is
+    /// a retransmission.
     unserved: Option<bool>,
     sockets: BTreeMap<StreamId, Socket>,
 }
 
-/// Dropping it closes the connection.
+/// A connection of the session. Dropping it closes the connection.
 struct Socket {
     sender: Sender,
-    /// Whether it would take a whole frame. A lease clears this, and `epoll` or the worker sets it.
+    /// Whether the socket would take a whole frame. A lease clears this, and `epoll` or the worker
+    /// sets it.
     has_room: bool,
     is_leased: bool,
 }
@@ -123,7 +126,8 @@ impl Connections {
         }
     }
 
-    /// Says, once, that a worker that found no stream would find one now.
+    /// Whether a worker that parked for lack of a stream would find one now. It returns true only
+    /// once for each such worker.
     pub fn can_serve_worker(&mut self, now: Instant) -> bool {
         let Some(is_retransmission) = self.unserved else { return false };
         let has_stream = self.free(&self.pool.carriers(is_retransmission, now)).next().is_some();
@@ -136,7 +140,7 @@ impl Connections {
     }
 }
 
-/// What the sockets hold together.
+/// The total bytes that `senders` have queued in the kernel.
 pub fn socket_queues(senders: &[Sender]) -> SocketQueues {
     senders.iter().map(Sender::queues).fold(SocketQueues::default(), |sum, it| SocketQueues {
         qdisc: sum.qdisc + it.qdisc,

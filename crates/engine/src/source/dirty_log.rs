@@ -1,4 +1,5 @@
-//! Which pages the leaving guest has dirtied. Any thread may ask.
+//! Dirty page tracking on the source, by asynchronous userfaultfd write-protection. It is
+//! thread-safe.
 //!
 //! A chunk is *armed* (`UFFDIO_WRITEPROTECT`) only just before its first read, so hot memory keeps
 //! its huge mappings, and costs the guest no fault, until the cold memory has gone. A chunk that is
@@ -21,7 +22,7 @@ use decant_sabotage::Sabotage;
 use super::disk_barrier::DiskBarrier;
 use crate::{Error, Guest};
 
-/// The most threads that share a scan of all memory, and the fewest pages worth one: 1 GiB.
+/// A scan of all memory uses up to `WALKERS` threads, each with a multiple of `WALK_PAGES` (1 GiB).
 const WALKERS: u32 = 8;
 const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
 
@@ -29,7 +30,7 @@ pub struct DirtyLog {
     pub disks: Arc<DiskBarrier>,
     tracker: Tracker,
     ram: Ram,
-    /// For each chunk.
+    /// Whether each chunk has been write-protected.
     is_armed: Vec<AtomicBool>,
 }
 
@@ -45,7 +46,8 @@ impl DirtyLog {
         self.is_armed[chunk.chunk()].load(Ordering::Acquire)
     }
 
-    /// The dirty pages of `span`, which is whole chunks. It costs the guest nothing.
+    /// The dirty pages of `span`, which is whole chunks. It clears no dirty bit, so it causes the
+    /// guest no faults.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
         let mut dirty = Vec::new();
         for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
@@ -58,7 +60,7 @@ impl DirtyLog {
         Ok(dirty)
     }
 
-    /// The same for all memory, on several threads.
+    /// Like [`Self::dirty`], for all memory and on several threads.
     pub fn all_dirty(&self) -> Result<Vec<Span>, MemoryError> {
         let all = self.ram.all();
         let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
@@ -73,8 +75,9 @@ impl DirtyLog {
         })
     }
 
-    /// The dirty pages of `chunks`, which it write-protects, so that they count as clean from now
-    /// on. They may be read once the ticket has passed. Two threads must not take one chunk at once.
+    /// Returns the dirty pages of `chunks` and write-protects them, so that they count as clean
+    /// from now on. They may be read once the ticket has passed. Two threads must not take one
+    /// chunk at once.
     pub fn take_dirty(&self, chunks: &[Span]) -> Result<(Vec<Span>, DiskTicket), MemoryError> {
         let mut dirty = Vec::new();
         // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
@@ -97,13 +100,14 @@ impl DirtyLog {
             for chunk in run.split(CHUNK_PAGES) {
                 self.is_armed[chunk.chunk()].store(true, Ordering::Release);
             }
-            // After arming, so that a hole that is filled from now on shows as dirty.
+            // List the pages after arming, so that a hole that is filled from now on shows as
+            // dirty.
             data.extend(self.ram.data_in(run)?);
         }
         Ok(data)
     }
 
-    /// Joins each chunk to the one before, if that is its neighbour and both are armed or neither.
+    /// Merges neighbouring chunks that are both armed or both unarmed. The flag says which.
     fn runs(&self, chunks: impl IntoIterator<Item = Span>) -> Vec<(Span, bool)> {
         let mut runs: Vec<(Span, bool)> = Vec::new();
         for chunk in chunks {

@@ -1,8 +1,9 @@
 //! Orders reads of guest RAM after the disk reads that were in flight when it was write-protected.
 //!
-//! A direct read pins its buffer when it is submitted, which dirties the page, and fills the buffer
-//! later, which does not. So protect a chunk, [`request`](DiskBarrier::request) a ticket, and read
-//! the chunk only when that ticket has passed: a drain that *began* after the request has *ended*.
+//! An `O_DIRECT` read pins its buffer when it is submitted, which dirties the page, and fills the
+//! buffer later by DMA, which does not. So write-protect a chunk, [`request`](DiskBarrier::request)
+//! a ticket, and read the chunk only when that ticket has passed: a drain of the disk I/O that
+//! *began* after the request has *ended*.
 //!
 //! Only the barrier's own thread calls the VMM, so a hung disk blocks no other thread, and one drain
 //! serves every ticket that was requested before it began.
@@ -19,7 +20,7 @@ use crate::Error;
 /// One move's barrier. Dropping it ends its thread, once any call to the VMM has returned.
 pub struct DiskBarrier(Arc<Shared>);
 
-/// How long the drains have taken. One that is under way counts towards all three.
+/// How long the disk drains have taken. One that is under way counts towards all three times.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waits {
     pub current: Duration,
@@ -30,20 +31,20 @@ pub struct Waits {
 struct Shared {
     vmm: Arc<dyn Vmm>,
     state: Mutex<State>,
-    /// For the barrier's thread.
+    /// Wakes the barrier's thread.
     requested: Condvar,
-    /// For the holders of tickets.
+    /// Wakes the threads that wait for a ticket.
     drained: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// The latest ticket that was given out, and the latest that has passed.
+    /// The latest ticket that was given out; `passed` is the latest that has passed.
     requested: DiskTicket,
     passed: DiskTicket,
     /// When drain `passed + 1` began, while it lasts.
     draining_since: Option<Instant>,
-    /// Of the drains that have ended.
+    /// The times of the drains that have ended.
     waits: Waits,
     failure: Option<decant_vmm::Error>,
     is_closed: bool,
@@ -55,7 +56,8 @@ impl DiskBarrier {
         Self(Arc::new(Shared { vmm, state: Mutex::default(), requested, drained }))
     }
 
-    /// Never blocks. The ticket of a VMM that has no disks has passed already.
+    /// Asks for a drain, without blocking. For a VMM with no direct disk I/O, the ticket has passed
+    /// already.
     pub fn request(&self) -> DiskTicket {
         if !self.0.vmm.has_untracked_writes() {
             return DiskTicket::default();
@@ -88,7 +90,8 @@ impl DiskBarrier {
         }
     }
 
-    /// For the driver, which alone decides when a drain has taken too long. Fails if one has failed.
+    /// The time spent in drains, by which the caller decides that one has hung. Fails if a drain
+    /// has failed.
     pub fn check(&self) -> Result<Waits, Error> {
         let state = self.0.state.lock();
         state.failure.clone().map_or(Ok(state.waits_until_now()), |error| Err(error.into()))

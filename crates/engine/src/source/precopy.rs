@@ -1,8 +1,10 @@
-//! Runs the rounds of precopy, until the policy ends them.
+//! Runs the rounds (QEMU's iterations) of precopy, until the [policy](super::policy) decides on the
+//! switchover.
 //!
-//! Now and then it surveys what the guest has written. A survey protects nothing, so it costs the
-//! guest nothing; it tells the policy how things stand, and puts the hottest chunks last. The dirty
-//! log knows only the chunks that have been sent, so the heat of the others comes from the sampler.
+//! At intervals it *peeks* at the dirty log: a scan that clears no dirty bit, and so costs the
+//! guest no fault. A peek gives the policy its statistics, and moves the hottest chunks to the end
+//! of the round. The dirty log knows only the chunks that have been sent, so the sampler estimates
+//! the heat of the others.
 
 use std::time::{Duration, Instant};
 
@@ -22,16 +24,16 @@ use crate::net::WeakSender;
 use crate::silence::TICK;
 use crate::{Error, Move};
 
-/// Pages sent before the first survey. The gaps then double, as the guest's history grows.
+/// Pages sent before the first peek. Each later gap is twice as long, up to a limit.
 const FIRST_GAP: u64 = 4096;
 
-/// About how many surveys a pass over all memory has, which keeps their cost in proportion.
+/// About how many peeks are made while all memory is sent once, which bounds their cost.
 const PEEKS_PER_PASS: u64 = 32;
 
-/// On a slow link there is a survey at least this often, for the people who watch.
+/// On a slow link there is a peek at least this often, to keep the reported statistics fresh.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// If no more than one page is partly changed for this many that are sent, deltas would save under 2%.
+/// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
 pub struct Precopy<'a> {
@@ -42,26 +44,28 @@ pub struct Precopy<'a> {
     deltas: Option<&'a Encoder>,
     policy: Policy,
     sampler: Sampler,
-    /// How long a scan of all memory takes.
+    /// How long a dirty scan of all memory takes.
     scan: Duration,
     began: Instant,
     round: Round,
     /// When the round began, and how many pages had been sent.
     round_began: (Instant, u64),
-    /// Pages that can be sent before another survey is likely to change anything.
+    /// Pages that can be sent before another peek is likely to change the policy's decision.
     pages_until_peek: u64,
 }
 
-/// What a survey makes of one chunk.
+/// What a peek shows of one chunk.
 struct ChunkEstimate {
     planned: Planned,
-    /// How many of its pages the guest has dirtied: since it was sent, or since precopy began.
+    /// How many of the chunk's pages the guest has dirtied: since it was sent, or else since
+    /// precopy began.
     dirty: u32,
-    /// Coarse, so that chunks that are about as hot stay in address order. A nursery is above all.
+    /// The sort key: log2 of `dirty`, so that chunks that are about as hot stay in address order.
+    /// Chunks that are [rewritten whole](Sampler::is_nursery) sort last.
     heat: u32,
 }
 
-/// Copies memory while the guest runs, and says why it is time to switch over.
+/// Runs precopy to its end, and returns the reason for the switchover.
 pub fn run(
     this: &Move,
     outbox: &Outbox,
@@ -99,11 +103,13 @@ pub fn run(
     };
     let reason = precopy.rounds();
     precopy.end_round();
-    // Also after a failure, so that no scan is left to hide a write from the next attempt.
+    // Wait for running scans even after a failure: one could clear a dirty bit that the next
+    // attempt needs.
     let held = outbox.hold();
     let reason = reason.and_then(|reason| held.map(|()| reason))?;
     flow.begin_handover(precopy.policy.is_brief());
-    // The guest is not paused unless pages are known to get through.
+    // Do not pause the guest until the batches in flight are acknowledged, which shows that the
+    // link works.
     while !outbox.await_acks() {}
     flow.await_drained_link();
     Ok(reason)
@@ -139,15 +145,17 @@ impl Precopy<'_> {
                     let pages = self.sampler.partly_changed_pages();
                     deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
                 }
-                // Surveys made only to report progress may take at most 2% of the time.
+                // Peeks made only to report progress may take at most 2% of the time.
                 due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
             }
         }
     }
 
-    /// Surveys the guest, and either plans what to send next or gives the reason to stop.
+    /// Peeks at the dirty log and asks the policy. Returns the reason to switch over, or else plans
+    /// what to send next.
     fn check_convergence(&mut self, round_over: bool) -> Result<Option<String>, Error> {
-        // If the pause is promised, it is worth an idle link to know it exactly.
+        // With postcopy forbidden the downtime must be forecast exactly, so first wait for the
+        // acknowledgements, though the link idles.
         let parameters = self.this.attempt().parameters;
         let postcopy = parameters.postcopy;
         let is_promised = postcopy == Postcopy::Never;
@@ -156,14 +164,16 @@ impl Precopy<'_> {
         let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;
         let Totals { sent, delivered, first, resent } = totals;
-        // In the first round there is more to scan each time, as more is armed.
+        // Later rounds keep the shortest scan time. The first keeps the latest, since it grows as
+        // chunks are armed.
         let scan = self.began.elapsed() - elapsed;
         self.scan = if round == Round::FIRST { scan } else { self.scan.min(scan) };
         let missing = u64::from(stale.len()) + queued;
         let chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty: u64 = chunks.iter().map(|it| u64::from(it.dirty)).sum();
-        // Later rounds of deltas are bound by the CPU, which surveys take from them.
+        // Peek less often after the first round: rounds of deltas are CPU-bound, and peeks take
+        // CPU.
         self.pages_until_peek = if round == Round::FIRST {
             missing.saturating_sub(16 * dirty) / 4
         } else {
@@ -221,10 +231,12 @@ impl Precopy<'_> {
                     self.policy.forbid_throttling();
                 }
             }
-            // A busy guest would gain on a link that stood idle during the survey between two rounds.
+            // Plan the next round early for a busy guest, so that the link does not idle between
+            // rounds.
             Decision::Continue if postcopy == Postcopy::Auto && dirty > queued.max(FIRST_GAP) => {
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
-                // What else goes stale in the first round then goes again before a nursery goes at all.
+                // Send chunks that are rewritten whole last of all, after the second round's other
+                // pages.
                 self.outbox.postpone(|chunk| self.sampler.is_nursery(chunk));
             }
             Decision::Continue => {}
@@ -254,7 +266,7 @@ impl Precopy<'_> {
     }
 }
 
-/// The chunks that have anything to send.
+/// The plan for a round: the chunks that have anything to send, from cold to hot.
 fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<Planned> {
     chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
     chunks.sort_by_key(|it| it.heat);

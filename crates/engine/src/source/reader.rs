@@ -1,4 +1,4 @@
-//! What the leaving guest's memory holds. Any thread may ask.
+//! Reads the pages of the source's guest RAM. It is thread-safe.
 
 use std::time::Duration;
 
@@ -26,13 +26,14 @@ impl Reader {
         self.ram.all()
     }
 
-    /// The pages that can be sent without being read.
+    /// The pages that were never allocated, and can go as zero markers without being read.
     pub fn holes(&self) -> Result<PageSet, Error> {
         let data = if self.elide_zeros { self.ram.data()? } else { vec![self.all()] };
         Ok(PageSet::of(self.all().end, self.all().without(data)))
     }
 
-    /// How to send a page of the paused guest, without filling it if it is a hole.
+    /// The run that sends one page of the paused guest: a zero marker for a hole, since a read
+    /// would allocate it.
     pub fn run_of(&self, page: Page) -> Run {
         let span = Span::page(page);
         let is_hole = self.elide_zeros && self.ram.is_hole(span).unwrap_or(false);
@@ -72,7 +73,8 @@ impl Reader {
         }
     }
 
-    /// A deliberate bug. The sleep stands for a thread that is preempted between its two looks.
+    /// A deliberate bug, for `make sabotage`: hashes the live page and not the copy sent. The sleep
+    /// stands for a preemption between the two reads.
     fn tag_live_pages(&self, batch: &Batch, encoder: &Encoder) {
         std::thread::sleep(Duration::from_micros(200));
         let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);

@@ -9,7 +9,8 @@ const MIN_LOOKAHEAD: u64 = 16;
 /// Scanning a chunk costs about as much as sending this many pages, however few are dirty.
 const SCAN_COST_PAGES: u32 = 32;
 
-/// More scans at once would seldom leave a gap, and KVM keeps vCPUs waiting until there is one.
+/// The most dirty scans at once. Each holds an MMU notifier open, and KVM retries vCPU faults until
+/// none is.
 const MAX_SCANS: u32 = 4;
 
 /// A chunk of a round, and how many of its pages are expected to be sent.
@@ -20,12 +21,12 @@ pub struct Planned {
 }
 
 pub struct Rounds {
-    /// What this round has yet to scan, last first.
+    /// The chunks that this round has yet to scan, in reverse order.
     plan: Vec<Planned>,
     next: Option<Vec<Planned>>,
     /// A scan starts when no more than this many batches are queued, and adds about as many.
     lookahead: u64,
-    /// A wait for the disks that is being timed, and how many pages had been sent when it began.
+    /// The disk drain that is being timed, and how many pages had been sent when it began.
     timed: Option<(DiskTicket, u64)>,
 }
 
@@ -90,13 +91,13 @@ impl Rounds {
         Some(chunks)
     }
 
-    /// A scan has ended, and its pages wait for `ticket`.
+    /// Records that a scan's pages must wait for the disk drain `ticket`.
     pub fn on_ticket(&mut self, ticket: DiskTicket, sent_pages: u64) {
         self.timed.get_or_insert((ticket, sent_pages));
     }
 
-    /// The queue should outlast a wait for the disks twice over. If it ran dry, all of it was sent
-    /// during the wait, so the lookahead doubles.
+    /// Sizes the lookahead so that the queue outlasts two disk drains. If the queue ran dry, all of
+    /// it was sent during the drain, so the lookahead doubles.
     pub fn time_disks(
         &mut self,
         has_passed: impl Fn(DiskTicket) -> bool,

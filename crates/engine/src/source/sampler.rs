@@ -1,8 +1,8 @@
-//! Measures how fast the guest writes, and how much of each page it changes, on a sample of its pages.
+//! Measures the guest's dirty rate, and how much of each page it changes, on a sample of its pages.
 //!
-//! The dirty log cannot tell either: it misses writes to pages that are dirty already. So this keeps
-//! copies of a few pages and compares them, much as QEMU's `calc-dirty-rate` does. The guest feels
-//! nothing.
+//! The dirty log can tell neither: it misses writes to pages that are dirty already. So the sampler
+//! keeps copies of a few pages and compares them, much as QEMU's `calc-dirty-rate` does. That
+//! causes the guest no faults.
 
 use std::time::{Duration, Instant};
 
@@ -10,21 +10,22 @@ use decant_protocol::{PAGE_BYTES, Page, Span};
 
 use super::policy::Writes;
 
-/// A guest that writes as fast as the link changes about this many sampled pages in the first round,
-/// whatever its size. So the rate is known to a few percent.
+/// How many pages are sampled. A guest of any size that writes as fast as the link changes about
+/// this many of them in the first round, which gives the rate to a few percent.
 const SAMPLES: u64 = 1024;
 
-/// The most of a small guest that is sampled is one page in this many.
+/// In a small guest, at most one page in this many is sampled.
 const MIN_STRIDE: u64 = 16;
 
 /// Pages are compared no more often than this, since it takes up to a millisecond.
 const INTERVAL: Duration = Duration::from_millis(10);
 
-/// A chunk's heat is the mean over windows of this many samples around it. The wide ones rank the
-/// chunks that are far from any write as the coldest, while few samples have changed yet.
+/// A chunk's dirty share is the mean over three windows of this many samples around it. While few
+/// samples have changed, the wide windows rank the chunks that are far from any write as the
+/// coldest.
 const HEAT_WINDOWS: [usize; 3] = [5, 21, 85];
 
-/// A chunk is judged by this many samples around it.
+/// [`Sampler::is_nursery`] looks at this many samples around a chunk.
 const NEIGHBOURS: usize = 5;
 
 type Contents = [u8; PAGE_BYTES];
@@ -32,7 +33,7 @@ type Contents = [u8; PAGE_BYTES];
 struct Sample {
     page: Page,
     copy: Contents,
-    /// How often it was found changed, and how many bytes would have gone again in all.
+    /// How often the page was found changed; `bytes` is the total size of its changed blocks.
     changes: u64,
     bytes: u64,
 }
@@ -40,9 +41,9 @@ struct Sample {
 pub struct Sampler {
     /// In address order.
     samples: Vec<Sample>,
-    /// For each place in `samples`, and the end: how many before it have ever changed.
+    /// Prefix sums: entry `i` counts the samples before `i` that have ever changed.
     changed_before: Vec<u32>,
-    /// How many pages each of those stands for.
+    /// How many pages each sample stands for.
     stride: u64,
     /// The unit in which a changed page is sent again.
     block_bytes: usize,
@@ -57,7 +58,7 @@ impl Sample {
 }
 
 impl Sampler {
-    /// Samples `data`, the stretches that can be read without filling a hole.
+    /// Picks and copies the sample from `data`, the ranges that are not holes.
     pub fn new(
         data: &[Span],
         block_bytes: usize,
@@ -65,7 +66,7 @@ impl Sampler {
         read: impl Fn(Page, &mut Contents),
     ) -> Self {
         let pages: u64 = data.iter().map(|span| u64::from(span.len())).sum();
-        // Odd, so as not to fall in step with the guest's own alignments.
+        // An odd stride does not fall in step with the guest's own power-of-two alignments.
         let stride = pages.div_ceil(SAMPLES).max(MIN_STRIDE) | 1;
         let sample = data.iter().flat_map(|span| span.pages()).step_by(stride as usize);
         let mut samples: Vec<_> = sample
@@ -130,8 +131,8 @@ impl Sampler {
         around.filter(|it| it.is_rewritten()).count() > NEIGHBOURS / 2
     }
 
-    /// An upper estimate of how many of the guest's pages have been changed only in part. A short
-    /// look proves little, so it counts two samples more than were seen.
+    /// An upper estimate of how many of the guest's pages have been changed only in part. It adds
+    /// two to the samples seen, since an early count of zero proves little.
     pub fn partly_changed_pages(&self) -> u64 {
         let samples = self.samples.iter().filter(|it| it.changes > 0 && !it.is_rewritten());
         (samples.count() as u64 + 2) * self.stride

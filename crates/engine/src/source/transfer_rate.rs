@@ -21,8 +21,8 @@ impl TransferRate {
         self.start = (now, acknowledged);
     }
 
-    /// Gives bytes a second at the end of each sample. The first sample is shown as it grows, since
-    /// many moves are over sooner.
+    /// Returns bytes a second at the end of each sample. During the first sample it returns the
+    /// rate so far, since many migrations end sooner.
     pub fn update(&mut self, acknowledged: u64, now: Instant) -> Option<u64> {
         let (elapsed, bytes) = (now - self.start.0, acknowledged - self.start.1);
         let rate = (bytes as f64 / elapsed.as_secs_f64()) as u64;

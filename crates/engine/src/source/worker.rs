@@ -1,4 +1,5 @@
-//! The threads that take pages from the guest to a socket.
+//! The sender threads, which copy pages from guest RAM to sockets. They do the work of QEMU's
+//! migration thread and its multifd threads.
 //!
 //! ```text
 //! arm or scan chunks ─> wait for the disks ─> lease a stream ─> read once, hash, encode ─> seal ─> write
@@ -29,7 +30,7 @@ use crate::silence::TICK;
 pub static COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 8));
 
-/// Shorter frames would cost more in system calls than they save a fault.
+/// Shorter frames would cost more in system calls than they save in page-fault latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
 
@@ -48,7 +49,7 @@ pub struct Workers<'a> {
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
     waiting_frames: AtomicUsize,
-    /// Of the pages read lately, after zero pages were left out and the rest encoded.
+    /// A moving average over recent pages, after zero pages are left out and the rest are encoded.
     wire_bytes_per_page: AtomicUsize,
 }
 
@@ -125,7 +126,8 @@ impl<'a> Workers<'a> {
         true
     }
 
-    /// The stream comes first, so that pages are read as late as they can be, and a slow stream gets few.
+    /// Leases a stream before it takes a batch, so that pages are read as late as possible, and a
+    /// slow stream gets few.
     fn lease_and_send(
         &self,
         is_retransmission: bool,
@@ -161,7 +163,8 @@ impl<'a> Workers<'a> {
         };
         let bytes = HEADER_BYTES + body.len();
         self.on_encoded(batch, body.len());
-        // A list of clean pages is small and the guest waits for it. Pings must not wait either.
+        // Skip the pacer for a clean list, which is small and which the guest waits for, and on the
+        // control connection, where pings would queue behind the frame.
         if batch.data_pages() > 0 && !lease.is_control {
             self.waiting_frames.fetch_add(1, Relaxed);
             flow.await_turn(bytes);
@@ -171,12 +174,12 @@ impl<'a> Workers<'a> {
             return self.outbox.retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
-        // A write that fails closes the connection, and the session finds that out.
+        // A failed write closes the connection, which the session's poller then sees.
         this.count_sent(lease.sender.frame(header, body).unwrap_or(0));
     }
 
-    /// Says whether the pages may be sent. While they were read, the guest may have been resumed, or
-    /// the RAM file truncated.
+    /// Reads a batch, and returns whether it may be sent. During the read the guest may have been
+    /// resumed, or its RAM file truncated.
     pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
         let Dialer { this, deltas, flow, .. } = self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
@@ -197,7 +200,7 @@ impl<'a> Workers<'a> {
 
     fn set_sockets_full(&self, are_full: bool) {
         if self.are_sockets_full.load(Relaxed) != are_full {
-            // The lock keeps two changes in order.
+            // Take the lock, so that the scheduler sees two workers' changes in order.
             let _order = self.connections.lock();
             self.are_sockets_full.store(are_full, Relaxed);
             self.dialer.flow.set_sockets_full(are_full);

@@ -1,7 +1,8 @@
-//! With postcopy allowed: when to switch over, so that the brownout keeps to its goal.
+//! The switchover decision when postcopy is allowed. It keeps the *brownout*, the time for which
+//! the resumed guest lacks pages, near its goal.
 //!
-//! Everything turns on the *waste*: the share of the link that only makes up for what the guest
-//! dirties meanwhile. A second of precopy shortens the brownout by `1 - waste` seconds.
+//! The main input is the *waste*: the share of the link that only resends what the guest dirties
+//! meanwhile. A second of precopy shortens the brownout by `1 - waste` seconds.
 //!
 //! | the forecast brownout | precopy goes on |
 //! | --- | --- |
@@ -28,7 +29,8 @@ const BREAK_EVEN_WASTE: f64 = 0.5;
 /// A guest whose writes need more of the link than this is taken not to converge.
 const MAX_LOAD: f64 = 0.9;
 
-/// Precopy has gained if the missing pages are under this share of the fewest before.
+/// Precopy has made progress if the missing pages fall below this share of their lowest count so
+/// far.
 const GAIN: f64 = 0.9;
 
 /// Rounds after which postcopy starts whatever the rates say.
@@ -57,7 +59,7 @@ impl Reason {
         }
     }
 
-    /// What is to blame if the brownout is then over its goal, unless that is the forecast.
+    /// The cause to report if the brownout then misses its goal. `None` if the forecast met it.
     pub fn miss(self) -> Option<BrownoutMiss> {
         match self {
             Self::Converged | Self::GoalMet | Self::Wasteful => None,
@@ -68,18 +70,19 @@ impl Reason {
     }
 }
 
-/// What the rates imply.
+/// What a switchover now would cost, at the measured rates.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Forecast {
     /// How long the missing pages would take to send.
     pub rest: Duration,
-    /// How long the guest would wait for pages: that, and the last scan.
+    /// How long the guest would wait for pages: `rest`, and the last dirty scan.
     pub brownout: Duration,
-    /// See the [module](self). It is 0 unless the rates are fair and all cold memory has gone.
+    /// See the [module](self). It is 0 until the rates are reliable and all cold memory has been
+    /// sent.
     waste: f64,
-    /// The share of the link that the guest's writes would need if no page were missing.
+    /// The guest's write rate, as a share of the link's rate.
     pub load: f64,
-    /// The same with the link to itself. Other moves may have shared it so far.
+    /// `load`, if this migration had the link to itself. Others may have shared the link so far.
     load_alone: f64,
     /// How long all of memory takes to send.
     pass: Duration,
@@ -87,18 +90,18 @@ pub struct Forecast {
 
 impl Forecast {
     pub fn new(meter: &Meter, stats: &PrecopyStats) -> Self {
-        // What was last sent again may have been cheaper than what is stale now: a database's
-        // pages go before a nursery's.
+        // Also estimate a dirty page's cost by sampling. The pages resent so far may have had small
+        // deltas, while those still dirty are rewritten whole.
         let sampled_cost = cost(stats.writes.resent_share * meter.whole_page_bytes());
         let resend_cost = meter.resend_cost.max(sampled_cost);
         let stale = stats.missing.saturating_sub(stats.unsent) as f64;
         let pending = stats.unsent as f64 * meter.first_cost + stale * resend_cost;
         let Rates { transfer, dirty, throughput, fair } = meter.rates;
         let throughput = throughput.max(1.0);
-        // The link may have been shared for most of the first round.
+        // The first round's rate may be too low, if the link was shared then.
         let link = meter.link().max(throughput);
-        // Deltas may be too small to fill the link, and then it is the number of pages that counts.
-        // Late rounds also wait for scans, which postcopy does not.
+        // Deltas may be too small to fill the link, and then pages a second are the limit. Use the
+        // peak of that, since late rounds also wait for scans, and postcopy does not.
         let (rest, waste) = if stats.link_bound || stats.resent.pages == 0 {
             (pending / throughput, dirty * resend_cost / throughput)
         } else {
@@ -136,7 +139,7 @@ pub struct Brownout {
 struct Best {
     missing: u64,
     rest: Duration,
-    /// The meter's fair time.
+    /// [`Meter::fair_time`] at that moment.
     at: Duration,
 }
 
@@ -161,13 +164,14 @@ impl Brownout {
             Some(_) if now.load_alone > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => {
                 Some(Reason::Outrun)
             }
-            // Between bursts it may be gaining again. If that is not enough, the next burst ends it.
+            // Precopy may progress again between bursts of writes, so give up only during one.
             Some(_) => (is_stuck && now.waste > MAX_LOAD).then_some(Reason::NoProgress),
         }
     }
 
-    /// Whether precopy has gained nothing for two rounds' time. The cause may be a burst of writes, so it
-    /// waits longer if a long brownout is at stake, up to half a pass over memory.
+    /// Whether the missing pages have not fallen for two rounds' time. The cause may be a burst of
+    /// writes, so it waits longer if a long brownout is at stake, up to half the time to send all
+    /// memory.
     fn is_stuck(&mut self, now: &Forecast, meter: &Meter, stats: &PrecopyStats) -> bool {
         if stats.yielded {
             self.best = None;
@@ -187,8 +191,8 @@ impl Brownout {
     }
 }
 
-/// How much sending may be left to postcopy. It aims at a third of the goal, because a guest that has waited
-/// is late with its work until it has caught up. No round shortens the `scan`.
+/// How much sending time may be left to postcopy: a third of the goal, less the last `scan`, which
+/// no round shortens. The rest of the goal is for the guest to catch up with its delayed work.
 fn allowance(goal: Duration, scan: Duration) -> Duration {
     (goal / 3).saturating_sub(scan).max(goal / 10)
 }

@@ -1,4 +1,4 @@
-//! Turns the running totals of precopy into rates.
+//! Turns precopy's counters into the transfer rate and the dirty rate.
 
 use std::time::Duration;
 
@@ -6,10 +6,10 @@ use decant_protocol::PAGE_BYTES;
 
 use super::{PrecopyStats, Traffic};
 
-/// The shortest time over which a rate is believed.
+/// The shortest window over which a rate is reliable.
 const WINDOW: Duration = Duration::from_millis(20);
 
-/// Reading a page takes time even if none of it is sent: about as long as sending this many bytes.
+/// The CPU time to read a page, even if none of it is sent, as the equivalent in bytes on the wire.
 const PAGE_OVERHEAD: f64 = 256.0;
 
 /// The rates in the latest window.
@@ -17,11 +17,11 @@ const PAGE_OVERHEAD: f64 = 256.0;
 pub struct Rates {
     /// Pages a second that were acknowledged.
     pub transfer: f64,
-    /// Pages a second that went stale after they were sent.
+    /// Pages a second that were dirtied after they were sent.
     pub dirty: f64,
     /// The cost of the pages acknowledged in a second. See [`cost`].
     pub throughput: f64,
-    /// Whether they show what the migration can do with a steady link to itself.
+    /// Whether the window is reliable: long enough, steady, and with no yielding of the link.
     pub fair: bool,
 }
 
@@ -35,13 +35,13 @@ pub struct Meter {
     pub peak_transfer: f64,
     /// The length of all fair windows.
     pub fair_time: Duration,
-    /// The cost acknowledged in the fair windows of the first round, and their length in seconds.
+    /// The cost acknowledged in the first round's fair windows, and their total length in seconds.
     first_round: (f64, f64),
     /// Where the current window starts.
     base: PrecopyStats,
 }
 
-/// What sending a page of `bytes` on the wire takes, in bytes.
+/// The cost of a page that takes `bytes` on the wire: those bytes, and the overhead of reading it.
 pub fn cost(bytes: f64) -> f64 {
     bytes + PAGE_OVERHEAD
 }
@@ -75,7 +75,8 @@ impl Meter {
         let base = self.base;
         let time = now.elapsed - base.elapsed;
         let believable = time >= WINDOW;
-        // A small guest may be done before then, so a rough rate is better than none.
+        // Accept a short first window: a small guest may finish within it, and a rough rate beats
+        // none.
         if !(believable || base.elapsed.is_zero()) {
             return;
         }

@@ -1,7 +1,9 @@
-//! When to stop precopy, from measured rates. It is pure: [`precopy`](super::precopy) does the I/O.
+//! The switchover decision: whether precopy has converged, or will not. It does no I/O;
+//! [`precopy`](super::precopy) calls it.
 //!
-//! The [`meter`] makes rates of an [`PrecopyStats`]. [`brownout`] decides if postcopy is allowed, and
-//! [`mod@never`] if it is not.
+//! The [`meter`] turns [`PrecopyStats`] into transfer and dirty rates. [`brownout`] decides if
+//! postcopy is allowed. If it is not, [`mod@never`] decides by the downtime limit, and sets the
+//! auto-converge throttle.
 
 mod brownout;
 mod meter;
@@ -21,29 +23,30 @@ use self::never::Never;
 /// A guest is hot if its writes need more than this share of the link.
 const HOT_LOAD: f64 = 0.25;
 
-/// How things stand. Pages that are holes count for nothing.
+/// Precopy's counters at one moment. Holes are not counted as pages.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrecopyStats {
-    /// Since precopy began.
+    /// The time since precopy began.
     pub elapsed: Duration,
-    /// Pages sent since then.
+    /// Pages sent since precopy began.
     pub sent: u64,
-    /// Those of them that were acknowledged.
+    /// Pages acknowledged since precopy began.
     pub delivered: u64,
-    /// What has gone for the first time.
+    /// The traffic of pages sent for the first time.
     pub first: Traffic,
-    /// What has gone again.
+    /// The traffic of pages sent again.
     pub resent: Traffic,
     /// Pages that would be missing after a pause now.
     pub missing: u64,
-    /// Those of them that were never sent.
+    /// Missing pages that were never sent.
     pub unsent: u64,
     pub writes: Writes,
-    /// How long a scan of all memory takes.
+    /// How long a dirty scan of all memory takes.
     pub scan: Duration,
     /// The path's round-trip time, with no queue.
     pub rtt: Duration,
-    /// Bytes a second that it gets once it has the link to converge, or 0 if that is unknown.
+    /// Bytes a second that the path carries when this migration has the link to itself, or 0 if
+    /// that is unknown.
     pub path_rate: f64,
     /// The number of the round, from 1.
     pub round: u8,
@@ -51,11 +54,11 @@ pub struct PrecopyStats {
     pub round_over: bool,
     /// Pages are left that were never sent and are seldom written.
     pub cold_left: bool,
-    /// The link is what limits it, and not scans or the processors.
+    /// The network limits the transfer rate, and not dirty scans or the CPU.
     pub link_bound: bool,
-    /// It has had to make way on the link since the last outlook.
+    /// This migration has yielded the link to another since the last sample.
     pub yielded: bool,
-    /// A stream has stopped with pages in flight, so the length of a pause cannot be told.
+    /// A stream has stalled with pages in flight, so the downtime cannot be forecast.
     pub straggling: bool,
 }
 
@@ -66,11 +69,11 @@ pub struct Traffic {
     pub bytes: u64,
 }
 
-/// How the guest has written since precopy began, to all its pages, whether sent or not.
+/// The guest's write rate since precopy began, as sampled over all its pages, sent or not.
 #[derive(Clone, Copy, Debug)]
 pub struct Writes {
     pub pages_per_second: f64,
-    /// How much of a written page has to go again.
+    /// The share of a dirty page's bytes that must be sent again, given deltas.
     pub resent_share: f64,
 }
 
@@ -78,7 +81,8 @@ pub struct Writes {
 pub enum Decision {
     Continue,
     SwitchOver(String),
-    /// The shortest pause on offer, and the part of it that no round can shorten.
+    /// Precopy will not converge. `pause` is the shortest forecast downtime, and `fixed` the part
+    /// of it that no round can shorten.
     GiveUp {
         pause: Duration,
         fixed: Duration,
@@ -134,17 +138,17 @@ impl Policy {
         self.meter.rates.transfer > 0.0 && self.forecast.load > HOT_LOAD
     }
 
-    /// For how much of the time the guest should now be stopped.
+    /// The auto-converge throttle: the percentage of time for which the vCPUs should be stopped.
     pub fn throttle_percent(&self) -> u8 {
         self.never.throttle_percent()
     }
 
-    /// The guest cannot be throttled after all.
+    /// Records that throttling failed, so that no decision counts on it.
     pub fn forbid_throttling(&mut self) {
         self.never.forbid_throttling();
     }
 
-    /// Pages a second that go stale after they were sent.
+    /// Pages a second that the guest dirties after they were sent.
     pub fn dirty_rate(&self) -> f64 {
         self.meter.rates.dirty
     }

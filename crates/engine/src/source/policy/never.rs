@@ -1,9 +1,11 @@
-//! With postcopy forbidden: rounds go on until the forecast pause meets its goal.
+//! The switchover decision when postcopy is forbidden: rounds go on until the forecast downtime is
+//! within its limit, as in QEMU's precopy. This also steers auto-converge.
 //!
-//! A round's *waste* is how many pages went stale for each that it sent. Near 1, rounds have stopped
-//! shrinking, and the guest is throttled: after each round its speed is scaled so that the next
-//! round's waste would be [`TARGET_WASTE`], if its writes follow its speed. They follow it less
-//! than that (an idle guest catches up between slices), so this errs towards too little throttling.
+//! A round's *waste* is how many pages were dirtied for each that it sent. Near 1, rounds have
+//! stopped shrinking, and the guest is throttled: after each round its speed is scaled so that the
+//! next round's waste would be [`TARGET_WASTE`], if its writes follow its speed. They follow it
+//! less than that (an idle guest catches up between slices), so this errs towards too little
+//! throttling.
 
 use std::time::Duration;
 
@@ -12,19 +14,21 @@ use decant_protocol::{PAGE_BYTES, Round};
 
 use super::{Decision, PrecopyStats};
 
-/// Stopping, saving, loading and starting a VMM.
+/// The time to stop a VMM, save and load its device state, and resume it.
 const HANDOVER: Duration = Duration::from_millis(4);
 
-/// The last scan takes about this many surveys' time, since its verdicts have to be sent and applied.
+/// The last scan takes about this many times as long as a peek at the dirty log, since its clean
+/// lists must be sent and applied.
 const LAST_SCAN_PEEKS: u32 = 2;
 
-/// In the pause the link starts from idle, and the pages are scattered.
+/// Sending in the pause takes this many times as long: the link starts from idle, and the pages are
+/// scattered.
 const SENDING_MARGIN: f64 = 1.5;
 
 /// For about this long before it pauses, the guest runs unthrottled.
 const RUN_UP: Duration = Duration::from_millis(1);
 
-/// A round that lasts this many pause goals shows what the link can do.
+/// A round that lasts this many times the downtime limit is long enough to measure the link's rate.
 const LONG_ROUND_PAUSES: u32 = 4;
 
 /// Throttling starts above this waste. Below it, a guest converges by itself.
@@ -36,17 +40,18 @@ const TARGET_WASTE: f64 = 0.7;
 /// The most that one round lowers and raises the guest's speed by, as factors.
 const STEP: (f64, f64) = (0.6, 1.25);
 
-/// Rounds without a gain, and with no more throttling to try, after which it gives up.
+/// The migration gives up after this many rounds that neither shorten the downtime nor raise the
+/// throttle.
 const FRUITLESS_ROUNDS: u32 = 8;
 
 pub struct Never {
     max_downtime: Duration,
-    /// The share of the time for which the guest runs, and the least that it may.
+    /// The share of the time for which the guest runs; `min_speed` is the lower limit on it.
     speed: f64,
     min_speed: f64,
     /// Whole pages a second that the link carried in the latest long round.
     link_rate: f64,
-    /// How things stood when this round began.
+    /// The counters at the start of this round.
     base: PrecopyStats,
     rounds: u8,
     shortest: Duration,
@@ -56,7 +61,7 @@ pub struct Never {
 /// What a round measured.
 struct RoundRates {
     time: Duration,
-    /// Pages a second that were sent, and that went stale.
+    /// Pages a second that were sent; `dirty` is those that were dirtied.
     sent: f64,
     dirty: f64,
     /// Wire bytes a second, in whole pages.
@@ -112,11 +117,11 @@ impl Never {
         if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_downtime {
             self.link_rate = round.wire;
         }
-        // The state goes, the last pages are acknowledged, and the commit goes.
+        // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + LAST_SCAN_PEEKS * now.scan + now.rtt * 3 / 2;
         let pause = fixed + self.sending_time(&round, now);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?pause, self.speed);
-        // No pause meets a goal of zero, so that asks for the shortest that there can be.
+        // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits = pause <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
             return Decision::SwitchOver(format!("the forecast pause of {pause:.1?} met the goal"));
@@ -125,7 +130,7 @@ impl Never {
         let has_gained = pause.mul_f64(1.05) < self.shortest;
         self.shortest = self.shortest.min(pause);
         let speed = self.speed;
-        // Otherwise the round says little about the guest.
+        // A round that yielded the link or had a stalled stream says little about the guest.
         let is_fair = !(now.yielded || now.straggling);
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
