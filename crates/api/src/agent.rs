@@ -15,10 +15,12 @@ use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
 /// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
 pub const MAX_CLOCK_SKEW_MS: u64 = 1 << 44;
 
-/// The highest epoch or term that one host's word may push others to, at the time of day `now_ms`.
+/// The highest epoch or term that is accepted from a host's report, at the time of day `now_ms`. It
+/// keeps a lying host from exhausting those counters.
 ///
-/// It rises by one each millisecond, faster than moves raise epochs. So a host that was pushed right
-/// up to it is still believed after the next move, which a fixed limit would not allow.
+/// The limit rises by one each millisecond, faster than migrations raise epochs. So a host whose
+/// epoch was pushed right up to it is still believed after the next migration, which a fixed limit
+/// would not allow.
 pub fn counter_limit(now_ms: u64) -> u64 {
     now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
 }
@@ -33,7 +35,7 @@ pub const PAUSED_FEATURE: &str = "paused";
 /// The feature of understanding [`Phase::Queued`]. A controller that lacks it is told `setup`.
 pub const QUEUED_FEATURE: &str = "queued";
 
-/// The whole truth about one host.
+/// An agent's full report of its host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
     /// The host's name.
@@ -46,24 +48,25 @@ pub struct Report {
     pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
-    /// The port, at the API's address, on which it takes migration streams.
+    /// The port, at the API's address, on which the agent accepts migration connections.
     pub stream_port: u16,
-    /// The stream features that it speaks.
+    /// The stream features that the agent supports.
     pub features: Vec<String>,
-    /// Which goals it knows. It refuses any other. The first release is 0; 1 adds `max_brownout_ms`
-    /// and `max_throttle_percent`.
+    /// Which migration parameters the agent knows; it refuses any other. The first release is 0,
+    /// and 1 adds `max_brownout_ms` and `max_throttle_percent`.
     #[serde(default, alias = "goals_version")]
     pub parameters_version: u8,
-    /// The VMMs that it can launch.
+    /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
-    /// The highest epoch that it remembers, of any VM. An attempt above that is never stale here.
+    /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
+    /// here.
     #[serde(default)]
     pub highest_epoch: u64,
-    /// Its copies of VMs.
+    /// The host's copies of VMs.
     pub vms: Vec<Vm>,
-    /// Its migrations in and out: all that are under way, and the latest that ended.
+    /// The host's migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
-    /// What sampling has shown of its running guests, by name.
+    /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
 }
@@ -71,13 +74,13 @@ pub struct Report {
 /// Estimates from a sample of a guest's pages, by which a drain is planned.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MemoryStats {
-    /// Bytes of its pages that are not zero.
+    /// Bytes of the guest's pages that are not zero.
     pub nonzero_bytes: u64,
-    /// Bytes of pages that change in half a second, as a rate a second.
+    /// The dirty rate in bytes a second, measured over half a second.
     pub dirty_rate: u64,
 }
 
-/// Places a report among the host's other reports and its commands.
+/// Orders a report against the host's other reports and the commands that it was given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Watermark {
     /// The host's monotonic clock. The report shows all that happened before.
@@ -93,18 +96,18 @@ pub struct Watermark {
 
 /// A controller's proof that it still leads, sent as JSON in the header `decant-fence`.
 ///
-/// An agent refuses a command from an earlier term than the latest it has seen. One that has just
-/// started has seen none, so a fence also expires, by the agent's own clock, before the leader's
-/// lease does.
+/// An agent refuses a command from an earlier term than the latest it has seen. An agent that has
+/// just started has seen none, so a token also expires, by the agent's own clock, before the
+/// leader's lease does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FencingToken {
     /// Raised by each new leader.
     pub term: u64,
-    /// How often the leader has saved to its store in this term. A store that shows fewer was put
-    /// back.
+    /// How often the leader has saved to its store in this term. A store that shows fewer saves was
+    /// restored from an old copy.
     #[serde(default, alias = "saves")]
     pub store_revision: u64,
-    /// The host's [`Report::boot`].
+    /// The host's [`Report::boot_id`].
     #[serde(alias = "boot")]
     pub boot_id: String,
     /// The last [`Watermark::clock_us`] at which the command may be accepted.
@@ -114,25 +117,25 @@ pub struct FencingToken {
 /// One attempt to move a VM. The destination is told first, then the source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Attempt {
-    /// Its name.
+    /// The migration's ID.
     pub id: MigrationId,
     /// A secret, 32 hexadecimal digits, that every connection of this attempt must show.
     pub ticket: String,
     /// The VM.
     pub vm: VmSpec,
-    /// Above the epoch of the source's copy, which takes it on.
+    /// The VM's new epoch, which is above that of the source's copy.
     pub epoch: u64,
     /// The host that the VM leaves.
     pub source: String,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: String,
-    /// What is asked of it.
+    /// The migration's parameters.
     #[serde(alias = "goals")]
     pub parameters: Parameters,
 }
 
 impl Attempt {
-    /// Its story before anything has happened.
+    /// The migration's status before anything has happened.
     pub fn unstarted(&self, stats: Stats) -> Migration {
         Migration {
             id: self.id,
@@ -159,16 +162,17 @@ impl Attempt {
 pub struct Outgoing {
     /// What the destination was told to expect.
     pub attempt: Attempt,
-    /// Where the destination takes streams.
+    /// The address at which the destination accepts migration connections.
     #[schema(value_type = String)]
     pub address: SocketAddr,
 }
 
-/// Settles a `held` copy.
+/// Resolves a `held` copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Resolve {
     /// The epoch of the copy meant, so that a late request cannot touch another.
     pub epoch: u64,
-    /// True runs it again: the caller vouches that it never ran elsewhere. False discards it.
+    /// True resumes the copy: the caller vouches that the VM never ran elsewhere. False discards
+    /// it.
     pub resume: bool,
 }

@@ -12,27 +12,27 @@ use crate::{Parameters, VmSpec};
 /// A host, as the controller sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Host {
-    /// Its name, as in its certificate.
+    /// The host's name, as in its certificate.
     pub name: String,
-    /// Its agent's API.
+    /// The address of the agent's API.
     #[schema(value_type = String)]
     pub address: SocketAddr,
-    /// Its rack.
+    /// The host's rack.
     pub rack: Option<String>,
-    /// Whether its agent answers.
+    /// Whether the host's agent answers.
     pub reachable: bool,
-    /// If not, why not.
+    /// Why the agent does not answer.
     #[serde(alias = "silence")]
     pub unreachable_reason: Option<String>,
-    /// Whether it is closed to further VMs.
+    /// Whether the host is closed to further VMs.
     pub cordoned: bool,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
-    /// What its VMs take, and those on their way to it.
+    /// The memory of the host's VMs, and of those on their way to it.
     pub used_mib: u64,
-    /// How many VMs it holds a copy of.
+    /// How many VMs the host holds a copy of.
     pub vms: usize,
-    /// Its drain, from the request until it is uncordoned.
+    /// The host's drain, from the request until the host is uncordoned.
     pub drain: Option<Drain>,
 }
 
@@ -65,7 +65,7 @@ pub struct StartDrain {
 pub struct DrainPlan {
     /// The moves still to start, those that only make room on other hosts included.
     pub moves: Vec<ProposedMove>,
-    /// What would be left.
+    /// The VMs that would be left, and why.
     #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,
 }
@@ -75,11 +75,11 @@ pub struct DrainPlan {
 pub struct ProposedMove {
     /// The VM.
     pub vm: String,
-    /// The size of its RAM.
+    /// The size of the VM's RAM.
     pub memory_mib: u64,
-    /// The host that it leaves.
+    /// The host that the VM leaves.
     pub source: String,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: String,
 }
 
@@ -95,10 +95,10 @@ pub struct Blocker {
 /// Makes a host known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AddHost {
-    /// Its agent's API.
+    /// The address of the agent's API.
     #[schema(value_type = String)]
     pub address: SocketAddr,
-    /// Its rack, for a rollout's limits.
+    /// The host's rack, for a rollout's limits.
     pub rack: Option<String>,
 }
 
@@ -107,23 +107,24 @@ pub struct AddHost {
 pub struct StartVm {
     /// The VM.
     pub spec: VmSpec,
-    /// Where; the controller chooses if this is left out.
+    /// The host; the controller chooses if this is left out.
     pub host: Option<String>,
 }
 
 /// Moves a VM once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MigrateVm {
-    /// Where; the controller chooses if this is left out.
+    /// The destination host; the controller chooses if this is left out.
     pub destination: Option<String>,
-    /// Replaces the VM's own goals.
+    /// Replaces the VM's own migration parameters.
     #[serde(alias = "goals")]
     pub parameters: Option<Parameters>,
 }
 
-/// Settles a VM's `held` copy, when the controller cannot tell what became of its last move.
+/// Resolves a VM's `held` copy, when the controller cannot tell what became of its last migration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ResolveVm {
-    /// True runs it again: the operator vouches that it never ran elsewhere. False discards it.
+    /// True resumes the copy: the operator vouches that the VM never ran elsewhere. False discards
+    /// it.
     pub resume: bool,
 }

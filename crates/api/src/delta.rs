@@ -12,14 +12,14 @@ use crate::agent::Report;
 pub struct Delta {
     /// The new report, with only those VMs and migrations that are new or differ.
     pub report: Report,
-    /// The VMs that it no longer lists.
+    /// The VMs that the report no longer lists.
     pub vms_gone: Vec<String>,
-    /// The migrations that it no longer lists.
+    /// The migrations that the report no longer lists.
     pub migrations_gone: Vec<MigrationId>,
 }
 
 impl Delta {
-    /// What turns `old` into `new`.
+    /// The delta that turns `old` into `new`.
     pub fn between(old: &Report, new: &Report) -> Self {
         let (vms, vms_gone) = compare(&old.vms, &new.vms, |vm| &vm.spec.name);
         let (migrations, migrations_gone) = compare(&old.migrations, &new.migrations, |it| &it.id);

@@ -18,11 +18,12 @@ pub struct Event {
     pub kind: EventKind,
 }
 
-/// What can happen. A state that lasts less than a tenth of a second may go untold.
+/// The kinds of event. A state that lasts less than a tenth of a second may give no event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "event", rename_all = "kebab-case")]
 pub enum EventKind {
-    /// This controller took the lead. It goes on to tell of all that is not at rest.
+    /// This controller became the leader. Events follow for each host, VM and migration that is not
+    /// at rest.
     Leading {
         /// Raised by each new leader.
         term: u64,
@@ -33,7 +34,7 @@ pub enum EventKind {
     Host(HostSummary),
     /// A VM became `held`, `failed` or `unknown`, or recovered.
     Vm(VmSummary),
-    /// A migration reached a phase. Its end is told once, however short it was.
+    /// A migration reached a phase. Its end always gives exactly one event.
     Migration(MigrationSummary),
     /// The rollout's state changed.
     Rollout(State),

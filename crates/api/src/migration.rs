@@ -37,42 +37,46 @@ impl TryFrom<String> for MigrationId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Postcopy {
-    /// Once the forecast brownout meets its goal, or rounds of precopy no longer shorten it.
+    /// Switch over once the forecast brownout meets its goal, or rounds of precopy no longer
+    /// shorten it.
     #[default]
     Auto,
-    /// After one round, whatever is left.
+    /// Switch over after one round of precopy, whatever is left.
     Force,
-    /// Never. A guest that writes too fast for that is throttled, and stays if that is not enough.
+    /// Send every page before the guest resumes. A guest that writes too fast for that is
+    /// throttled, and stays if that is not enough.
     Never,
 }
 
-/// What an operator wants of a migration.
+/// A migration's parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Parameters {
     /// Whether postcopy is allowed.
     pub postcopy: Postcopy,
-    /// With postcopy forbidden, the pause starts only once what is left fits in this. In any mode, a
-    /// paused guest waits this long for a silent destination, but from 1 to 10 s.
+    /// The downtime limit. With postcopy forbidden, the guest is paused only once the forecast
+    /// downtime is within it. In any mode, a paused guest waits this long for a silent destination,
+    /// but from 1 to 10 s.
     #[serde(alias = "max_pause_ms")]
     pub max_downtime_ms: u64,
-    /// With postcopy forbidden, the most of its time for which a guest that outruns the link may be
-    /// stopped, in slices of a few milliseconds. From 0, which is never, to the default of 99.
-    /// The default is left out, since the first release refuses goals that it does not know.
+    /// The limit on auto-converge, which applies with postcopy forbidden: the most of its time for
+    /// which a guest may be stopped, in slices of a few milliseconds. From 0, which is never, to
+    /// the default of 99. The default is left out, since the first release refuses parameters that
+    /// it does not know.
     #[serde(skip_serializing_if = "is_default_throttle", deserialize_with = "throttle_percent")]
     #[schema(maximum = 99)]
     pub max_throttle_percent: u8,
     /// With postcopy `auto`, the longest brownout to aim for: the time for which the guest waits on
-    /// pages after the pause. With 0 there is no limit, which gives the shortest move.
-    /// It is left out when it is the default, since the first release refuses goals that it does not know.
+    /// pages after the pause. With 0 there is no limit, which gives the shortest move. The default
+    /// is left out, since the first release refuses parameters that it does not know.
     #[serde(skip_serializing_if = "is_default_brownout")]
     pub max_brownout_ms: u64,
     /// How long a host waits for a silent peer after the commit. `null` is for ever.
     #[serde(alias = "grace_ms")]
     pub postcopy_timeout_ms: Option<u64>,
-    /// Bulk streams, from 1 to 64.
+    /// The number of parallel connections for pages, like QEMU's multifd channels: from 1 to 64.
     pub streams: u8,
-    /// A cap on the bytes a second that it puts on the wire. It is lifted at the pause.
+    /// A limit on the bytes a second that the migration sends. It is lifted at the pause.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bandwidth: Option<u64>,
 }
@@ -92,13 +96,14 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// Rises with each release that adds a goal. See [`crate::agent::Report::parameters_version`].
+    /// Rises with each release that adds a parameter. See
+    /// [`crate::agent::Report::parameters_version`].
     pub const VERSION: u8 = 1;
 
     /// A guest always gets some time to run.
     pub const MAX_THROTTLE_PERCENT: u8 = 99;
 
-    /// These goals, with the default for each that an agent of that version would refuse.
+    /// These parameters, with the default for each that an agent of that version would refuse.
     pub fn known_to(self, version: u8) -> Self {
         let Self { max_brownout_ms, max_throttle_percent, .. } = Self::default();
         match version {
@@ -126,36 +131,37 @@ pub(crate) fn is_default_brownout(max_brownout_ms: &u64) -> bool {
 /// One attempt, as one of its two agents sees it, or as the controller does from both.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Migration {
-    /// Its name.
+    /// The migration's ID.
     pub id: MigrationId,
-    /// The VM that it moves.
+    /// The VM that is being moved.
     pub vm: String,
     /// The VM's epoch for this attempt.
     pub epoch: u64,
     /// The host that the VM leaves.
     pub source: String,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: String,
-    /// What was asked of it.
+    /// The migration's parameters.
     #[serde(alias = "goals")]
     pub parameters: Parameters,
-    /// How far it has come.
+    /// How far the migration has come.
     pub phase: Phase,
-    /// Why it is `failed` or `cancelled`.
+    /// Why the migration is `failed` or `cancelled`.
     pub failure: Option<Failure>,
-    /// What keeps its guest paused, and is being tried again: a disk that another program has
-    /// locked, say.
+    /// Why the guest cannot be resumed, while that is being retried: a disk that another program
+    /// has locked, say.
     #[serde(default, alias = "hindrance")]
     pub resume_error: Option<String>,
-    /// For how many seconds it has made no progress, once that is 2 or more.
+    /// For how many seconds the migration has made no progress, once that is 2 or more.
     #[serde(default)]
     pub stalled_s: Option<u64>,
-    /// What it is stalled on. With `null`, the peer is silent or pages are not getting through.
+    /// What the migration is stalled on. With `null`, the peer is silent or pages are not getting
+    /// through.
     #[serde(default)]
     pub stall_cause: Option<StallCause>,
     /// What happened when, in order, by the reporting host's clock.
     pub timeline: Vec<Mark>,
-    /// What it measured.
+    /// The migration's statistics.
     #[serde(alias = "figures")]
     pub stats: Stats,
     /// The source's end of every bulk stream that it opened, in order of connection.
@@ -180,10 +186,10 @@ pub enum StallCause {
 /// The source's end of the connections that are not bulk streams. `null`: none was opened yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Channels {
-    /// The one that carries control messages.
+    /// The connection that carries control messages.
     #[schema(value_type = Option<String>)]
     pub control: Option<SocketAddr>,
-    /// The one that carries demand fetches.
+    /// The connection that carries postcopy's page requests.
     #[schema(value_type = Option<String>)]
     pub urgent: Option<SocketAddr>,
 }
@@ -194,11 +200,11 @@ pub struct Channels {
 pub enum Phase {
     /// Connecting.
     Setup,
-    /// Waiting for other migrations to leave the link. Its guest is not tracked.
+    /// Waiting for other migrations to leave the link. Dirty tracking has not begun.
     Queued,
-    /// Copying memory while the guest runs on the source.
+    /// Precopy: copying memory while the guest runs on the source.
     Active,
-    /// The guest is paused and not yet committed.
+    /// The switchover: the guest is paused, and the source has not yet committed.
     Handover,
     /// Committed, with pages still to come.
     PostcopyActive,
@@ -206,14 +212,14 @@ pub enum Phase {
     PostcopyPaused,
     /// The destination holds every page. The source may be switched off.
     Completed,
-    /// It ended badly.
+    /// The migration ended without completing. The failure says what became of the VM.
     Failed,
-    /// An operator or the controller ended it. The failure says which.
+    /// An operator or the controller ended the migration. The failure says which.
     Cancelled,
 }
 
 impl Phase {
-    /// Those that are not over.
+    /// The phases of a migration that has not ended.
     pub const UNDER_WAY: [Self; 6] = [
         Self::Setup,
         Self::Queued,
@@ -223,7 +229,7 @@ impl Phase {
         Self::PostcopyPaused,
     ];
 
-    /// Whether nothing more will happen.
+    /// Whether the migration has ended.
     pub fn is_over(self) -> bool {
         matches!(self, Self::Completed | Self::Failed | Self::Cancelled)
     }
@@ -245,7 +251,7 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailureKind {
-    /// An operator asked, or the controller cleared away a destination that waited in vain.
+    /// An operator asked, or the controller cancelled at a destination whose source never came.
     Cancelled,
     /// The two hosts cannot understand each other. Another destination may do.
     Incompatible,
@@ -263,11 +269,12 @@ pub enum FailureKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum VmOutcome {
-    /// It never ran on the destination and never will. The source's copy is the VM.
+    /// The VM never ran on the destination and never will. The source's copy is the VM.
     Stayed,
-    /// This host cannot tell whether it ran on the destination. The only fate that is not final.
+    /// This host cannot tell whether the VM ran on the destination. It is the only outcome that is
+    /// not final.
     InDoubt,
-    /// It is dead.
+    /// The VM is dead.
     Lost,
 }
 
@@ -294,9 +301,9 @@ pub enum Milestone {
     Committed,
     /// Destination: the guest resumed.
     Resumed,
-    /// Destination: it resumed with pages missing.
+    /// Destination: the guest resumed with pages missing.
     Postcopy,
-    /// Both: it completed, failed or was cancelled.
+    /// Both: the migration completed, failed or was cancelled.
     Ended,
 }
 
@@ -322,12 +329,13 @@ pub struct Stats {
     /// Bytes a second that the path to the destination carries when it is kept full. 0: not measured.
     #[serde(default)]
     pub path_rate: u64,
-    /// Bytes a second that the guest makes stale.
+    /// Bytes a second that the guest dirties, of pages that have been sent.
     pub dirty_rate: u64,
-    /// For how much of the time the guest is now being stopped, so that precopy converges.
+    /// The auto-converge throttle: the percentage of time for which the vCPUs are now being
+    /// stopped.
     #[serde(default)]
     pub throttle_percent: u8,
-    /// The highest that this has been.
+    /// The highest that the throttle has been.
     #[serde(default)]
     pub peak_throttle_percent: u8,
     /// Why the guest could not be throttled, when it should have been.
@@ -344,7 +352,7 @@ pub struct Stats {
     pub rounds: Vec<Round>,
     /// Bulk streams that were lost or stalled, and replaced.
     pub streams_replaced: u64,
-    /// How many times it made no progress for 2 s.
+    /// How many times the migration made no progress for 2 s.
     #[serde(default)]
     pub stalls: u64,
     /// Why precopy ended.
@@ -364,7 +372,8 @@ pub struct Stats {
     pub postcopy_us: Option<u64>,
     /// Destination: pages fetched on demand.
     pub remote_faults: u64,
-    /// Destination: from hearing of such a fault until its fetch was answered and published.
+    /// Destination: the page-fault latency, from reading a fault until its page was fetched and
+    /// mapped.
     pub fault_latency: Option<Latency>,
     /// Destination: copies of pages dropped because a newer or final one was there.
     pub stale_pages: u64,
@@ -393,7 +402,7 @@ impl BrownoutMiss {
         [Self::DirtyRate, Self::NoProgress, Self::Forced, Self::SlowPostcopy];
 }
 
-/// How long something took, over many times, to within 1%.
+/// Percentiles of a latency, to within 1%.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Latency {
     /// The median.
@@ -407,9 +416,9 @@ pub struct Latency {
 /// One round of precopy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Round {
-    /// Pages that it sent.
+    /// Pages sent in the round.
     pub pages: u64,
-    /// How long it took.
+    /// How long the round took.
     pub duration_us: u64,
 }
 

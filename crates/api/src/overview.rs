@@ -17,7 +17,7 @@ pub struct Overview {
     /// The VMs that are `held` or `failed`.
     #[serde(alias = "troubled_vms")]
     pub unhealthy_vms: Vec<VmSummary>,
-    /// Those under way, and the latest that this controller saw start. Newest first.
+    /// The migrations under way, and the latest that this controller saw start. Newest first.
     pub migrations: Vec<MigrationSummary>,
     /// The latest rollout.
     pub rollout: Option<Rollout>,
@@ -26,20 +26,20 @@ pub struct Overview {
 /// A host in brief.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostSummary {
-    /// Its name.
+    /// The host's name.
     pub host: String,
-    /// Its rack.
+    /// The host's rack.
     pub rack: Option<String>,
-    /// How it stands.
+    /// The host's condition.
     pub condition: Condition,
-    /// Why it is `blocked`, `failed` or `unreachable`.
+    /// Why the host is `blocked`, `failed` or `unreachable`.
     #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,
-    /// How many VMs it holds a copy of.
+    /// How many VMs the host holds a copy of.
     pub vms: usize,
-    /// What its VMs take, and those on their way to it.
+    /// The memory of the host's VMs, and of those on their way to it.
     pub used_mib: u64,
-    /// The limit on that.
+    /// The limit on that memory.
     pub capacity_mib: u64,
 }
 
@@ -47,23 +47,23 @@ pub struct HostSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Condition {
-    /// It takes VMs.
+    /// The host takes VMs.
     InService,
-    /// It takes VMs, and the latest rollout has patched it.
+    /// The host takes VMs, and the latest rollout has patched it.
     Patched,
-    /// It takes no further VM.
+    /// The host takes no further VM.
     Cordoned,
-    /// Its VMs are leaving.
+    /// The host's VMs are leaving.
     Draining,
-    /// It is empty, and may be rebooted.
+    /// The host is empty, and may be rebooted.
     Drained,
-    /// A rollout has handed it over, so its silence is no surprise.
+    /// A rollout has handed the host over for patching, so its agent may be down.
     Patching,
-    /// Its drain, or its turn in a rollout, cannot go on.
+    /// The host's drain, or its turn in a rollout, cannot go on.
     Blocked,
-    /// A rollout gave up on it, and it is still cordoned.
+    /// A rollout gave up on the host, and it is still cordoned.
     Failed,
-    /// Its agent does not answer.
+    /// The host's agent does not answer.
     Unreachable,
 }
 
@@ -74,7 +74,7 @@ impl Condition {
         [InService, Patched, Cordoned, Draining, Drained, Patching, Blocked, Failed, Unreachable]
     };
 
-    /// Whether an operator should look at it.
+    /// Whether an operator should look at the host.
     pub fn is_unhealthy(self) -> bool {
         matches!(self, Self::Blocked | Self::Failed | Self::Unreachable)
     }
@@ -83,30 +83,30 @@ impl Condition {
 /// A VM in brief.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VmSummary {
-    /// Its name.
+    /// The VM's name.
     pub vm: String,
-    /// Where the copy that counts is.
+    /// The host of the VM's newest copy.
     pub host: String,
     /// What that copy is doing.
     pub state: VmState,
-    /// Why it is `held`, `failed` or `unknown`.
+    /// Why the VM is `held`, `failed` or `unknown`.
     pub reason: Option<String>,
 }
 
 /// A migration in brief.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MigrationSummary {
-    /// Its id.
+    /// The migration's ID.
     pub migration: MigrationId,
-    /// The VM that it moves.
+    /// The VM that is being moved.
     pub vm: String,
     /// The host that the VM leaves.
     pub source: String,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: String,
-    /// How far it has come.
+    /// How far the migration has come.
     pub phase: Phase,
-    /// Why it is `failed` or `cancelled`.
+    /// Why the migration is `failed` or `cancelled`.
     pub failure: Option<Failure>,
     /// The size of the guest's RAM.
     pub total_bytes: u64,
@@ -116,7 +116,7 @@ impl MigrationSummary {
     /// Every word that [`Self::outcome`] gives.
     pub const OUTCOMES: [&str; 5] = ["completed", "cancelled", "stayed", "in-doubt", "lost"];
 
-    /// How it ended, if it has. A failure is named for what became of the VM.
+    /// How the migration ended, if it has. A failure is named for what became of the VM.
     pub fn outcome(&self) -> Option<&'static str> {
         let [completed, cancelled, stayed, in_doubt, lost] = Self::OUTCOMES;
         match (self.phase, self.failure.as_ref().map(|failure| failure.vm_outcome)) {
@@ -143,12 +143,12 @@ impl From<Migration> for MigrationSummary {
 pub struct Sample {
     /// Milliseconds since the first sample, by the source's clock.
     pub at_ms: u64,
-    /// How far it had come.
+    /// The migration's phase at that time.
     pub phase: Phase,
     /// Bytes of RAM still to send, as last measured; 0 before the first measurement.
     pub remaining_bytes: u64,
     /// Bytes of frames sent so far.
     pub sent_bytes: u64,
-    /// Bytes a second that the guest made stale, as last measured in precopy.
+    /// Bytes a second that the guest dirtied, as last measured in precopy.
     pub dirty_rate: u64,
 }

@@ -28,13 +28,13 @@ pub enum ProblemKind {
     Invalid,
     /// The caller's certificate does not allow it.
     Forbidden,
-    /// It names a VM, host or migration that does not exist.
+    /// The request names a VM, host or migration that does not exist.
     NotFound,
-    /// It does not fit the present state of what it names.
+    /// The request does not fit the present state of what it names.
     Conflict,
     /// The VM does not fit.
     NoRoom,
-    /// It cannot be done now, and may be tried again.
+    /// The request cannot be carried out now, and may be retried.
     Unavailable,
     /// This controller does not lead, and did nothing. Another may.
     NotLeader,

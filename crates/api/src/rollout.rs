@@ -14,7 +14,7 @@ use crate::controller::Blocker;
 pub struct StartRollout {
     /// The hosts to patch; all, if this is empty.
     pub hosts: Vec<String>,
-    /// How.
+    /// The rollout's limits.
     pub policy: Policy,
 }
 
@@ -23,23 +23,24 @@ pub struct StartRollout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// Hosts out at once. With `null`, as many as spare capacity allows.
+    /// The most hosts out at once. With `null`, as many as spare capacity allows.
     #[serde(alias = "max_out")]
     pub max_unavailable: Option<usize>,
-    /// Hosts of one rack out at once.
+    /// The most hosts of one rack out at once.
     #[serde(alias = "max_out_per_rack")]
     pub max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any
     /// drain.
     pub moves_per_host: Option<usize>,
-    /// It pauses at more failed hosts and lost VMs than this. With `null`, one for every 20 hosts.
+    /// The rollout pauses at more failed hosts and lost VMs than this. With `null`, one for every
+    /// 20 hosts.
     pub max_failures: Option<usize>,
     /// A host has failed if it is not back this long after it was handed over.
     pub patch_timeout_ms: u64,
     /// Whether a host counts as back only once it has rebooted.
     pub reboot: bool,
-    /// How long it is meant to take. The page and the alerts measure it against this; nothing stops
-    /// at its end.
+    /// The maintenance window. The web page and the alerts measure the rollout against it; nothing
+    /// stops at its end.
     pub window_ms: Option<u64>,
     /// Replaces each moving VM's own goal for its brownout; 0 is no limit.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -64,36 +65,37 @@ impl Default for Policy {
 /// A rollout, under way or ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rollout {
-    /// How it stands.
+    /// The rollout's state.
     #[serde(flatten)]
     pub state: State,
-    /// Its limits.
+    /// The rollout's limits.
     pub policy: Policy,
-    /// Milliseconds since 1970.
+    /// When the rollout started, in milliseconds since 1970.
     pub started_ms: u64,
-    /// When it finished or was aborted.
+    /// When the rollout finished or was aborted.
     pub ended_ms: Option<u64>,
     /// Failed hosts and lost VMs, since it started or was last resumed.
     pub failures: usize,
-    /// Its hosts, by name.
+    /// The rollout's hosts, by name.
     pub hosts: Vec<Member>,
 }
 
-/// How a rollout stands.
+/// A rollout's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "kebab-case")]
 pub enum State {
-    /// It takes hosts out as room allows.
+    /// Hosts are taken out as spare capacity allows.
     Running,
-    /// No host is out and none that waits can be emptied. It goes on by itself when that changes.
+    /// No host is out, and none that waits can be emptied. The rollout goes on by itself when that
+    /// changes.
     Blocked,
     /// No further host is taken out or handed over. Drains under way finish, and patched hosts
     /// return.
     Paused {
-        /// Why.
+        /// Why the rollout was paused.
         reason: String,
     },
-    /// An operator ended it. Hosts that had been handed over still return.
+    /// An operator ended the rollout. Hosts that had been handed over still return.
     Aborted,
     /// Every host is patched or has failed.
     Finished,
@@ -102,9 +104,9 @@ pub enum State {
 /// A host in a rollout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
-    /// Its name.
+    /// The host's name.
     pub name: String,
-    /// How far it has come.
+    /// How far the host has come.
     #[serde(flatten)]
     pub stage: Stage,
 }
@@ -113,23 +115,24 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "kebab-case")]
 pub enum Stage {
-    /// It is in service, unpatched.
+    /// The host is in service, unpatched.
     Waiting {
-        /// What holds it back. Mere lack of room is listed only when the whole rollout is blocked.
+        /// What holds the host back. Mere lack of room is listed only when the whole rollout is
+        /// blocked.
         #[serde(alias = "obstacles")]
         blockers: Vec<Blocker>,
     },
-    /// It is cordoned, and its VMs are leaving.
+    /// The host is cordoned, and its VMs are leaving.
     Draining,
-    /// It is drained and handed over: patch and reboot it, then say `done`.
+    /// The host is drained and handed over: patch and reboot it, then say `done`.
     Patching,
-    /// That was said, and its agent is awaited.
+    /// The patch is done, and the controller waits for the host's agent.
     Returning,
-    /// It is back in service.
+    /// The host is back in service.
     Patched,
-    /// It stays cordoned until an operator uncordons it.
+    /// The host stays cordoned until an operator uncordons it.
     Failed {
-        /// Why.
+        /// Why the host failed.
         reason: String,
     },
 }
@@ -154,7 +157,7 @@ pub struct Forecast {
     /// The most hosts out at once.
     #[serde(alias = "most_out")]
     pub peak_unavailable: usize,
-    /// The hosts, in the order of their turns.
+    /// The hosts, in the order in which they are patched.
     #[serde(alias = "turns")]
     pub patches: Vec<PlannedPatch>,
     /// The moves, in the order of their starts.
@@ -163,26 +166,26 @@ pub struct Forecast {
     pub blocked: Vec<Member>,
 }
 
-/// One host's turn. Times count from the rollout's start.
+/// When one host would be patched. Times count from the rollout's start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PlannedPatch {
     /// The host.
     pub host: String,
-    /// When it is handed over for patching.
+    /// When the host is handed over for patching.
     pub drained_ms: u64,
-    /// When it is back.
+    /// When the host is back.
     pub back_ms: u64,
 }
 
 /// One move of a forecast.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PlannedMove {
-    /// When it starts, from the rollout's start.
+    /// When the move starts, from the rollout's start.
     pub at_ms: u64,
     /// The VM.
     pub vm: String,
-    /// The host that it leaves.
+    /// The host that the VM leaves.
     pub source: String,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: String,
 }

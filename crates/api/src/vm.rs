@@ -11,7 +11,7 @@ use crate::Parameters;
 pub struct VmSpec {
     /// Unique in the fleet: letters, digits, `-` and `_`.
     pub name: String,
-    /// The size of its RAM.
+    /// The size of the VM's RAM.
     pub memory_mib: u64,
     /// One of the VMMs that hosts name in their configuration.
     pub vmm: String,
@@ -21,13 +21,13 @@ pub struct VmSpec {
     /// Settings for that VMM.
     #[serde(default)]
     pub settings: serde_json::Value,
-    /// How it wants to be moved, unless a request says otherwise.
+    /// The VM's migration parameters, unless a request gives others.
     #[serde(default, alias = "goals")]
     pub parameters: Parameters,
 }
 
 impl VmSpec {
-    /// With no group or settings, and the default goals.
+    /// A VM with no anti-affinity group or settings, and the default parameters.
     pub fn new(name: &str, memory_mib: u64, vmm: &str) -> Self {
         let (group, settings, parameters) = (None, serde_json::Value::Null, Parameters::default());
         Self {
@@ -44,7 +44,7 @@ impl VmSpec {
 /// One host's copy of a VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Vm {
-    /// What it was launched from.
+    /// What the copy was launched from.
     pub spec: VmSpec,
     /// Where this copy is.
     pub host: String,
@@ -53,7 +53,8 @@ pub struct Vm {
     pub epoch: u64,
     /// What this copy is doing.
     pub state: VmState,
-    /// Why it is `paused`, `held`, `failed` or `unknown`. In another state, what else is amiss.
+    /// Why the copy is `paused`, `held`, `failed` or `unknown`. In another state, what else is
+    /// amiss.
     pub reason: Option<String>,
 }
 
@@ -61,24 +62,26 @@ pub struct Vm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum VmState {
-    /// Its VMM is being launched, to boot it.
+    /// The VMM is being launched, to boot the VM.
     Starting,
-    /// It runs here, depends on no other host, and may be moved.
+    /// The VM runs here, depends on no other host, and may be moved.
     Running,
-    /// Its VMM has stopped the guest, after a disk error or because the guest halted. It is not
+    /// The VMM has stopped the guest, after a disk error or because the guest halted. The VM is not
     /// moved until it runs again.
     Paused,
-    /// It is being moved away: running here, or paused and serving pages to its successor.
+    /// The VM is being moved away: it runs here, or is paused and serves pages to the destination.
     Leaving,
-    /// It is being moved here and has not run here yet.
+    /// The VM is being moved here, and has not run here yet.
     Incoming,
-    /// It runs here, but is still fetching pages or tidying up, so it may not move yet.
+    /// The VM runs here, but is still fetching pages or restoring its huge pages, so it may not
+    /// move yet.
     #[serde(alias = "arriving")]
     Postcopy,
-    /// It was handed over and the move then failed. It stays paused until it is released.
+    /// The migration failed after the commit, so the VM may have run elsewhere. This copy stays
+    /// paused until it is resolved.
     Held,
-    /// This copy died. From the controller, it means that the VM is dead. The entry stays until
-    /// the VM is stopped.
+    /// This copy died. From the controller, it means that the VM is dead. The entry stays until the
+    /// VM is destroyed.
     Failed,
     /// Only from the controller: it cannot tell whether the VM lives. `reason` names every host that
     /// may have it, and `host` is the first of those.
@@ -93,7 +96,7 @@ impl VmState {
     };
 }
 
-/// A stretch of what a VM wrote to its serial console. Only the latest output is kept.
+/// Part of what a VM wrote to its serial console. Only the latest output is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Console {
     /// The output.

@@ -13,7 +13,7 @@ use crate::{MAX_STREAMS, net};
 /// Why a migration could not start, or did not complete.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The stream port is not to be had.
+    /// The stream port could not be bound.
     #[error("cannot take streams on {0}: {1}; choose another `stream_port`")]
     Listen(SocketAddr, io::Error),
     /// A record could not be written or read.
@@ -22,7 +22,7 @@ pub enum Error {
     /// Too few streams were asked for, or too many.
     #[error("a migration has 1 to {MAX_STREAMS} streams, not {0}")]
     Streams(u8),
-    /// The id has been used.
+    /// A migration with this ID exists already.
     #[error("migration {0} exists already")]
     Duplicate(MigrationId),
     /// It is too late for what was asked.
@@ -90,9 +90,9 @@ pub enum Error {
     NotConverging {
         /// Rounds tried.
         rounds: u8,
-        /// The shortest pause that any of them offered.
+        /// The shortest downtime that was forecast after any round.
         pause: Duration,
-        /// The part of it that does not depend on the guest's writes.
+        /// The part of that downtime which does not depend on the guest's writes.
         fixed: Duration,
     },
 }

@@ -11,7 +11,7 @@ use crate::{Error, Move, silence};
 /// One copy of a VM.
 #[derive(Clone)]
 pub struct Guest {
-    /// Its process.
+    /// The VMM process.
     pub vmm: Arc<dyn Vmm>,
     /// Its RAM file.
     pub ram: PathBuf,
@@ -40,12 +40,14 @@ impl Guest {
         }
     }
 
-    /// Lets it see all its RAM, untracked and through huge mappings, as if it had never moved.
+    /// Unregisters the guest's RAM from the userfaultfd, and restores its huge page mappings, as if
+    /// it had never moved.
     pub(crate) fn restore(&self) {
         self.tidy_up(|ram, view| view.release().and_then(|()| view.collapse(ram)));
     }
 
-    /// The same, for a guest that has arrived and sees all its RAM already.
+    /// Restores the huge page mappings (`MADV_COLLAPSE`) of a guest whose pages have all been
+    /// published.
     pub(crate) fn collapse(&self) {
         self.tidy_up(|ram, view| view.collapse(ram));
     }

@@ -1,4 +1,4 @@
-//! What an agent's successor needs to know about an attempt.
+//! The on-disk record of a migration, from which a restarted agent recovers it.
 //!
 //! `ID.step` is one byte, and is all that safety rests on. It is overwritten in place, which is
 //! atomic, takes microseconds and needs no room. `ID.json` has the attempt, and its story as last
@@ -68,7 +68,8 @@ impl Record {
 #[derive(Debug)]
 pub struct Files {
     json: PathBuf,
-    /// Open until the attempt ends, so that recording a step needs nothing that could run out.
+    /// The step file stays open until the migration ends, so that recording a step needs no new
+    /// descriptor.
     step: Mutex<Option<File>>,
 }
 
@@ -82,7 +83,7 @@ impl Files {
         self.step.lock().as_ref().expect("no step follows the end").write_all_at(&[step.byte()], 0)
     }
 
-    /// There will be no more steps.
+    /// Closes the step file, once the migration has taken its last step.
     pub fn seal(&self) {
         self.step.lock().take();
     }
@@ -114,7 +115,7 @@ pub fn create(directory: &Path, record: &Record, step: Step) -> io::Result<Files
     written.inspect_err(|_| files.remove()).map(|()| files)
 }
 
-/// Every whole record. Half-made ones are removed: their attempts never began.
+/// Loads every complete record. Incomplete ones are removed: their migrations never began.
 pub fn load_all(directory: &Path) -> io::Result<Vec<(Record, Step, Files)>> {
     let mut records = Vec::new();
     for entry in fs::read_dir(directory)? {
@@ -131,7 +132,8 @@ pub fn load_all(directory: &Path) -> io::Result<Vec<(Record, Step, Files)>> {
     Ok(records)
 }
 
-/// Only for the agent's eyes, since the story holds the ticket.
+/// Opens a file that only the agent's user can read, since a record holds the migration's secret
+/// ticket.
 fn private(path: &Path, truncate: bool) -> io::Result<File> {
     File::options().write(true).create(true).truncate(truncate).mode(0o600).open(path)
 }

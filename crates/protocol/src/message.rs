@@ -137,6 +137,6 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(body) {
         Ok((message, [])) => Ok(message),
-        _ => Err(Malformed::Invalid("it is no known message")),
+        _ => Err(Malformed::Invalid("its message cannot be decoded")),
     }
 }

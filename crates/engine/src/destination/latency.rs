@@ -1,4 +1,5 @@
-//! How long guest threads wait for pages that must be fetched. Time is an argument.
+//! Measures page-fault latency: how long guest threads wait for pages that must be fetched. It
+//! reads no clock.
 
 use std::collections::HashMap;
 use std::time::Instant;
@@ -17,7 +18,8 @@ impl Waits {
         Self { open: HashMap::new(), ended_us: Histogram::new(2).expect("two digits are allowed") }
     }
 
-    /// A fault that is repeated, as after a cut, has waited since the first time.
+    /// Starts to time a fault on `page`. A repeated fault, as after a reconnection, counts from the
+    /// first.
     pub fn begin(&mut self, page: Page, now: Instant) {
         self.open.entry(page).or_insert(now);
     }
@@ -28,7 +30,7 @@ impl Waits {
         }
     }
 
-    /// Of the waits that have ended.
+    /// Percentiles of the waits that have ended.
     pub fn latency(&self) -> Option<Latency> {
         let at = |quantile| self.ended_us.value_at_quantile(quantile);
         (!self.ended_us.is_empty()).then(|| Latency {

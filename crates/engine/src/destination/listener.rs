@@ -1,4 +1,4 @@
-//! The stream port: who may come in, and for which attempt.
+//! Accepts migration connections, authenticates them, and passes each to its migration.
 
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
@@ -32,7 +32,8 @@ pub fn listen(host: &Arc<Host>) {
             .accept()
             .and_then(|(socket, from)| Ok((socket.try_clone()?, socket, from)));
         let Ok((handle, socket, from)) = accepted else {
-            // Out of descriptors, most likely. Handshakes that time out will give some back.
+            // Most likely the process is out of descriptors. Handshakes that time out will free
+            // some.
             std::thread::sleep(TICK);
             continue;
         };
@@ -98,7 +99,7 @@ fn welcome(host: &Host, place: Place, connection: Connection, hello: &Hello) -> 
     }
 }
 
-/// The attempt that a caller is the source of.
+/// The migration that a connection's hello names, if the caller is its source.
 fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move, Refusal> {
     let label = connection.sender.label();
     let this =

@@ -1,4 +1,5 @@
-//! Keeps one path's queue empty while a guest waits for pages on it. Time is an argument.
+//! The pacing rate of a path in postcopy: just under its capacity, so that page faults meet no
+//! queue. Like BBR, it cruises and probes. It reads no clock.
 //!
 //! ```text
 //!             3 samples, a queue              on a timer
@@ -19,7 +20,8 @@ use std::time::{Duration, Instant};
 
 use super::estimator::{Estimator, Sample};
 
-/// Any nearer to the capacity, and frames that bunch make a queue.
+/// The pacing rate while cruising, as a share of the capacity. Any higher, and bursts of frames
+/// make a queue.
 const CRUISE_GAIN: f64 = 0.97;
 
 /// Pacing is judged by the mean of this many samples.
@@ -28,7 +30,8 @@ const JUDGED_SAMPLES: usize = 4;
 /// The delivery rate is too low under this share of the capacity.
 const LOW_SHARE: f64 = 0.85;
 
-/// Pacing must shorten the RTT to this share of plain TCP's. If not, the queue is not ours.
+/// Pacing must shorten the RTT to this share of plain TCP's. If it does not, other traffic is
+/// making the queue.
 const RTT_SHARE: f64 = 0.75;
 
 /// A path that has just changed may well change again, so probes start early and back off.
@@ -36,34 +39,37 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(75);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(600);
 const FIRST_PROBE_EXCESS: f64 = 0.2;
 
-/// How many samples of plain TCP pacing starts from.
+/// How many samples of plain TCP are taken before pacing starts.
 const MEASUREMENT: usize = 3;
 
-/// Where pacing did not shorten the RTT, plain TCP costs faults nothing, and runs for longer.
+/// The number of samples after pacing failed to shorten the RTT. Plain TCP then costs faults
+/// nothing, so it runs for longer.
 const LONG_MEASUREMENT: usize = 12;
 
-/// A queue delays every ping and a late thread only some, so it takes this many, over this long
-/// and an RTT.
+/// A standing queue is inferred from this many slow pings in a row, over at least `QUEUE_TIME` and
+/// one RTT. A late thread delays only some pings.
 const QUEUE_PINGS: u32 = 3;
 const QUEUE_TIME: Duration = Duration::from_millis(3);
 
-/// The tolerance before any backoff, unless half the RTT is more.
+/// The queueing delay that is tolerated before any backoff, unless half the RTT is more.
 const MIN_TOLERANCE: Duration = Duration::from_micros(150);
 const MAX_BACKOFF: u32 = 12;
 
 #[derive(Debug)]
 pub struct Controller {
     state: State,
-    /// The least RTT since pacing began, so that a delay which was there already is not chased.
+    /// The minimum RTT since pacing began. Queueing delay is measured from it, so that a delay
+    /// which pacing cannot remove is ignored.
     base_rtt: Option<Duration>,
-    /// The pings that have all been slow: when the first came, how many, and the least delay.
+    /// The current run of slow pings: when the first came, how many, and the least delay.
     slow_pings: Option<(Instant, u32, Duration)>,
-    /// When the last pause ended. A ping that was sent before then met the queue that it drained.
+    /// When the pacer's last pause ended. Pings sent before then met the old queue, and are
+    /// ignored.
     drained_at: Instant,
     /// How many times the tolerance has doubled.
     backoff: u32,
     probe_interval: Duration,
-    /// Those of cruising that have yet to be judged.
+    /// The samples taken while cruising that have yet to be judged.
     samples: Vec<Sample>,
     was_failing: bool,
 }
@@ -105,12 +111,13 @@ impl Controller {
         }
     }
 
-    /// The longest queue that is left alone.
+    /// The longest queueing delay that does not pause the pacer.
     pub fn tolerance(&self) -> Duration {
         MIN_TOLERANCE.max(self.base_rtt.unwrap_or_default() / 2) * (1 << self.backoff)
     }
 
-    /// Gives how long to pause, if a queue has formed.
+    /// Takes an RTT sample. If a standing queue has formed, returns how long the pacer should pause
+    /// to drain it.
     pub fn on_rtt(&mut self, rtt: Duration, now: Instant) -> Option<Duration> {
         self.gain()?;
         let delay = rtt - *self.base_rtt.insert(self.base_rtt.map_or(rtt, |base| base.min(rtt)));
@@ -122,7 +129,7 @@ impl Controller {
         (*count, *queue) = (*count + 1, delay.min(*queue));
         let is_standing = *count >= QUEUE_PINGS && now - *since >= QUEUE_TIME.max(rtt - delay);
         let (.., queue) = self.slow_pings.take_if(|_| is_standing)?;
-        // A probe's queue has grown since the first of those pings.
+        // While probing the queue is growing, so use the latest delay and not the least.
         let queue = if matches!(self.state, State::Probing { .. }) { delay } else { queue };
         self.drained_at = now + queue;
         Some(queue)
@@ -151,7 +158,8 @@ impl Controller {
                 }
             }
             State::Probing { excess } if share > 1.0 + *excess / 2.0 => *excess *= 2.0,
-            // The last sample counts, since a shaper's burst may have inflated those before.
+            // The probe has found its limit. Take the last sample as the capacity, since a shaper's
+            // burst may have inflated the earlier ones.
             State::Probing { excess }
                 if *excess > FIRST_PROBE_EXCESS && share > 1.0 + FIRST_PROBE_EXCESS =>
             {

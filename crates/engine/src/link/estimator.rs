@@ -1,40 +1,44 @@
-//! Measures one path's RTT and delivery rate. Time is an argument.
+//! Measures one path's RTT and delivery rate. It reads no clock.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A sample lasts at least this long, this many RTTs, and this many acknowledgements. They come in
-/// bursts, which would swamp a shorter one.
+/// A rate sample spans at least this time, `SAMPLE_RTTS` RTTs and `SAMPLE_ACKS` acknowledgements.
+/// Acknowledgements come in bursts, which would distort a shorter one.
 const SAMPLE_TIME: Duration = Duration::from_millis(10);
 const SAMPLE_RTTS: u32 = 3;
 const SAMPLE_ACKS: u32 = 32;
 
-/// A sample waits no longer than this for its acknowledgements, since a wrong rate makes them rare.
+/// After this long a sample ends with fewer acknowledgements, since too low a pacing rate makes
+/// them rare.
 const ACK_TIMEOUT: Duration = Duration::from_millis(80);
 
-/// The capacity is the best mean of this many samples in a row, among the recent ones.
+/// The capacity is the highest mean of this many consecutive samples, among those of the last
+/// `HISTORY`.
 const MEAN_SAMPLES: usize = 16;
 const HISTORY: Duration = Duration::from_millis(700);
 
-/// On a slow or distant path so many samples are kept however old they are.
+/// This many samples are kept however old they are, for the sake of slow or distant paths.
 const MIN_HISTORY: usize = 4;
 
-/// A path's first sample may be a burst that a shaper let through. The mean of this many is close.
+/// The capacity counts as measured after this many samples. The first alone may be a burst that a
+/// shaper let through.
 const MIN_SAMPLES: usize = 3;
 
-/// A sample within this share of the capacity bears it out.
+/// The rate is steady if the latest sample is within this share of the capacity.
 const STEADY: f64 = 0.12;
 
 /// The delivery rate over one interval.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
-    /// Bytes a second.
+    /// Bytes a second that were acknowledged.
     pub rate: f64,
     /// Bytes a second that were written meanwhile.
     pub send_rate: f64,
-    /// The smoothed RTT at its end.
+    /// The smoothed RTT at the interval's end.
     pub rtt: Duration,
-    /// The sender had too little to send for part of it, so the path may carry more.
+    /// The sender had too little to send for part of the interval, so the path may carry more. The
+    /// term is BBR's.
     pub is_app_limited: bool,
 }
 
@@ -43,9 +47,9 @@ pub struct Estimator {
     smoothed_rtt: Duration,
     min_rtt: Option<Duration>,
     jitter: Duration,
-    /// The latest ping's, and when its pong came.
+    /// The latest ping's RTT, and when its pong came.
     latest_rtt: (Duration, Instant),
-    /// The sample in hand was dropped, and the next starts then.
+    /// If set, the current sample was dropped, and the next starts at this time.
     starts_at: Option<Instant>,
     since: Instant,
     bytes: usize,
@@ -53,7 +57,7 @@ pub struct Estimator {
     acks: u32,
     is_app_limited: bool,
     latest_rate: f64,
-    /// What TCP has delivered when nothing held it back, the latest first.
+    /// Samples of plain TCP that were not app-limited, the latest first.
     history: VecDeque<(Instant, Sample)>,
     capacity: Option<f64>,
 }
@@ -106,7 +110,8 @@ impl Estimator {
         self.min_rtt.unwrap_or_default()
     }
 
-    /// The rate of sending changes at `time`. The next sample starts once that shows, an RTT later.
+    /// Drops the current sample, because the sending rate changes at `time`. The next starts one
+    /// RTT after that.
     pub fn restart_sample(&mut self, time: Instant) {
         self.starts_at = Some(time + self.smoothed_rtt);
     }
@@ -119,12 +124,12 @@ impl Estimator {
         self.sent_bytes += bytes;
     }
 
-    /// Counts bytes that are not acknowledged as delivered.
+    /// Counts answers to page faults as delivered at once, since they get no acknowledgement.
     pub fn on_sent_urgently(&mut self, bytes: usize) {
         self.bytes += bytes;
     }
 
-    /// Gives the sample that this acknowledgement completes, if it does.
+    /// Counts an acknowledgement, and returns the sample that it completes, if any.
     pub fn on_ack(&mut self, bytes: usize, now: Instant) -> Option<Sample> {
         if let Some(start) = self.starts_at {
             if now >= start {
@@ -138,7 +143,8 @@ impl Estimator {
         let elapsed = now - self.since;
         let least = if self.acks < SAMPLE_ACKS { ACK_TIMEOUT } else { SAMPLE_TIME };
         if elapsed < least.max(SAMPLE_RTTS * self.smoothed_rtt) {
-            // Frames are sized by the rate, and the first ones are too short to fill a fast link.
+            // Give an early estimate. Frames are sized by the rate, and the first ones are too
+            // short to fill a fast link.
             if self.capacity.is_none() && self.acks >= SAMPLE_ACKS {
                 self.latest_rate = self.latest_rate.max(self.bytes as f64 / elapsed.as_secs_f64());
             }
@@ -151,19 +157,20 @@ impl Estimator {
         Some(Sample { rate: self.latest_rate, send_rate, rtt: self.smoothed_rtt, is_app_limited })
     }
 
-    /// Adds a sample that the path itself limited.
+    /// Adds a sample that was not app-limited, and updates the capacity.
     pub fn record(&mut self, sample: Sample) {
         // `since` is when the sample ended.
         self.history.push_front((self.since, sample));
         let recent = self.history.iter().filter(|(at, _)| self.since - *at < HISTORY).count();
         self.history.truncate(recent.max(MIN_HISTORY));
-        // A mean cancels out bursts of acknowledgements, and the best leaves out a busy host's hiccups.
+        // A mean cancels out bursts of acknowledgements, and the maximum leaves out a busy host's
+        // stalls.
         let rates = Vec::from_iter(self.history.iter().map(|(_, it)| it.rate));
         let means = rates.windows(MEAN_SAMPLES.min(rates.len()));
         self.capacity = means.map(|it| it.iter().sum::<f64>() / it.len() as f64).reduce(f64::max);
     }
 
-    /// A probe has found more room than plain TCP had.
+    /// Replaces the capacity by the higher `rate` that a probe achieved.
     pub fn raise(&mut self, rate: f64) {
         let rtt = self.plain_rtt();
         self.forget_samples();
@@ -175,7 +182,7 @@ impl Estimator {
         self.history.clear();
     }
 
-    /// Whether the latest sample bears the capacity out.
+    /// Whether the latest sample is close to the capacity.
     pub fn is_steady(&self) -> bool {
         self.capacity.is_some_and(|it| (self.latest_rate / it - 1.0).abs() <= STEADY)
     }

@@ -1,4 +1,5 @@
-//! A destination's view of its sources, and its advice to each. Time is an argument.
+//! The destination's side of link sharing: it measures the total receive rate, and advises each
+//! source. It reads no clock.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -11,10 +12,12 @@ use super::BRIEF;
 const LEASE: Duration = Duration::from_millis(500);
 const HANDOVER_LEASE: Duration = Duration::from_millis(100);
 
-/// The time constant of the mean rate. A shaper's burst is small beside it.
+/// The time constant of the receive rate's moving average. It is long enough to hide a shaper's
+/// burst.
 const SMOOTHING: Duration = Duration::from_millis(250);
 
-/// The link counts as full from this share of the peak rate. Sources at their floor stay under it.
+/// The link counts as full from this share of the peak rate. Sources that all send at their minimum
+/// rates stay under it.
 const FULL: f64 = 0.9;
 
 /// The peak rate is forgotten after this long with no ping.
@@ -22,11 +25,11 @@ const MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct Inflow {
-    /// By host name: its latest demand, and when that ends.
+    /// Each source's latest demand and its expiry, by host name.
     sources: BTreeMap<String, (Demand, Instant)>,
     /// When each guest that is in postcopy here began to wait.
     arrivals: Vec<Instant>,
-    /// Bytes a second from all sources: the moving mean, and its highest value.
+    /// Bytes a second from all sources, as a moving average; `peak_rate` is its highest value.
     rate: f64,
     peak_rate: f64,
     measured_at: Instant,
@@ -52,10 +55,11 @@ impl Inflow {
         self.arrivals.iter().any(|&began| now >= began + BRIEF)
     }
 
-    /// All sources together have delivered `bytes` since the last call.
+    /// Counts the `bytes` that all sources together have delivered since the last call.
     pub fn on_received(&mut self, bytes: usize, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        // The bytes count as spread over that time, however long it was.
+        // An exponential moving average that spreads the bytes over `elapsed`, however long that
+        // was.
         self.rate = (self.rate * SMOOTHING.as_secs_f64() + bytes as f64)
             / (SMOOTHING + elapsed).as_secs_f64();
         self.peak_rate = if elapsed < MEMORY { self.peak_rate.max(self.rate) } else { 0.0 };

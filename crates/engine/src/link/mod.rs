@@ -1,4 +1,4 @@
-//! The host's link, which all its migrations share.
+//! Shares the host's network link among its migrations: their order, bandwidth limits and pacing.
 //!
 //! ```text
 //!   workers ──> scheduler ──> pacer ──> TCP (CUBIC) ──> qdisc ──> path ──> destination: inflow
@@ -11,9 +11,10 @@
 //! ```
 //!
 //! TCP fills the link, and its backpressure is all that limits a worker. The [`scheduler`] puts
-//! migrations in order, by what a [`trial`] found of each path. A path is paced only while a guest
-//! waits long for pages: by a [`controller`], or by its [`share`] of a destination that has other
-//! sources. Those have no I/O; this file makes threads wait.
+//! migrations in order, by the rate and bottleneck that a [`trial`] measured for each path. A path
+//! is paced only during a long postcopy, to keep page faults out of queues: by a [`controller`], or
+//! by its [`share`] of a destination that has other sources. Those modules have no I/O; this one
+//! makes threads wait.
 
 mod controller;
 mod estimator;
@@ -46,7 +47,7 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// A thread that waits for the link asks again this often, so no event has to wake it.
 const POLL: Duration = Duration::from_millis(1);
 
-/// A demand is repeated this often, since it may have been lost with its connection.
+/// The demand is sent again this often, since it may have been lost with its connection.
 const RETELL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -55,31 +56,32 @@ pub struct Link(Arc<Shared>);
 struct Shared {
     scheduler: Mutex<Scheduler>,
     inflow: Mutex<Inflow>,
-    /// Bytes that `inflow` has yet to hear of.
+    /// Bytes received that are not yet counted in `inflow`.
     received_bytes: AtomicUsize,
 }
 
-/// One outgoing migration's bulk traffic.
+/// One outgoing migration's handle on the link's scheduler.
 pub struct Flow {
     link: Link,
     id: FlowId,
-    /// Held by the one worker that is next, so that the others need no timer.
+    /// Held by the worker whose frame is next, so that only one worker polls the scheduler.
     next_in_line: Mutex<()>,
     is_session_closed: AtomicBool,
     /// The demand that the destination was last told, and when.
     told: Mutex<Option<(Demand, Instant)>>,
-    /// Answers to faults that the scheduler has yet to hear of. A fault must not wait for its lock.
+    /// Bytes of answers to page faults that are not yet counted in the scheduler. A fault must not
+    /// wait for its lock.
     urgent_bytes: AtomicUsize,
     /// The scheduler's latest answers, which workers read for each frame.
     frame_bytes: AtomicUsize,
     is_link_bound: AtomicBool,
 }
 
-/// Marks a guest as in postcopy on this host, until it is dropped. Its sources then pace.
+/// Marks a guest as in postcopy on this host, until it is dropped. Sources are then told to pace.
 pub struct ArrivalGuard(Link, Instant);
 
 impl Link {
-    /// `cap` is the operator's limit, in bytes a second.
+    /// `cap` is the operator's bandwidth limit for the host, in bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
         let now = Instant::now();
         Self(Arc::new(Shared {
@@ -89,7 +91,8 @@ impl Link {
         }))
     }
 
-    /// `cap` is a limit for this flow alone, which holds until it is urgent.
+    /// Registers a migration to the host `to`. `cap` is its own bandwidth limit, which ends at the
+    /// switchover.
     pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
         Flow {
             link: self.clone(),
@@ -109,12 +112,12 @@ impl Link {
         ArrivalGuard(self.clone(), now)
     }
 
-    /// Whether a guest that is arriving here depends on short queues.
+    /// Whether a guest here is in a long postcopy, and so needs short network queues.
     pub fn has_arrivals(&self) -> bool {
         self.0.inflow.lock().has_arrivals(Instant::now())
     }
 
-    /// A frame has come from some source.
+    /// Counts a frame received from any source.
     pub fn on_received(&self, bytes: usize) {
         self.0.received_bytes.fetch_add(bytes, Relaxed);
     }
@@ -128,12 +131,13 @@ impl Link {
 }
 
 impl Flow {
-    /// Waits until a frame of `bytes` may be written. Any number of threads may call it.
+    /// Blocks until the scheduler and the pacer let a frame of `bytes` be written. Any number of
+    /// threads may call it.
     pub fn await_turn(&self, bytes: usize) {
         if self.with(|scheduler, now| scheduler.on_ready(self.id, bytes, now)) {
             return;
         }
-        // By default a sleep may run 50 µs over, which is half the gap between two paced frames.
+        // Lower the timer slack: the default of 50 µs is half the gap between two paced frames.
         _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
         let _next_in_line = self.next_in_line.lock();
         let take_turn = |scheduler: &mut Scheduler, now| {
@@ -149,37 +153,41 @@ impl Flow {
         }
     }
 
-    /// Whether it has pages to send, and at least half its usable streams have no room.
+    /// Records whether this migration has pages to send, and is limited by full send buffers.
     pub fn set_sockets_full(&self, are_full: bool) {
         self.with(|scheduler, now| scheduler.set_sockets_full(self.id, are_full, now));
     }
 
-    /// Says whether it should start to send. If not, it is queued, and should ask again soon.
+    /// Returns whether this migration may start to send. If not, it is queued, and should ask again
+    /// soon.
     pub fn try_start(&self) -> bool {
         self.with(|scheduler, now| scheduler.try_start(self.id, now))
     }
 
-    /// Leaves the queue, whatever is ahead.
+    /// Takes this migration out of the queue, whatever is ahead of it.
     pub fn dequeue(&self) {
         self.with(|scheduler, _| scheduler.dequeue(self.id));
     }
 
-    /// Lets the next in the queue start shortly before this one ends.
+    /// Records the bytes left to send, so that the next migration in the queue can start shortly
+    /// before this one ends.
     pub fn set_remaining(&self, bytes: u64) {
         self.with(|scheduler, _| scheduler.set_remaining(self.id, bytes));
     }
 
-    /// Whether only a hot guest's hot pages are left. It then gets the link, if it needs that.
+    /// Records that only a hot guest's hot pages are left. The migration then gets the link to
+    /// itself, if it needs that to converge.
     pub fn set_converging(&self, is_converging: bool) {
         self.with(|scheduler, _| scheduler.set_converging(self.id, is_converging));
     }
 
-    /// Whether its guest waits for pages. Urgent flows go first, paced.
+    /// Records whether the guest is waiting for pages. Urgent flows go first, and are paced.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.with(|scheduler, now| scheduler.set_urgent(self.id, is_urgent, now));
     }
 
-    /// Precopy is over, and the flow is urgent. A brief postcopy is not paced at first.
+    /// Ends precopy, and makes the flow urgent. If the postcopy `is_brief`, it is not paced at
+    /// first.
     pub fn begin_handover(&self, is_brief: bool) {
         self.with(|scheduler, now| scheduler.begin_handover(self.id, is_brief, now));
     }
@@ -193,12 +201,12 @@ impl Flow {
         }
     }
 
-    /// The commit has been sent, so other migrations may go on.
+    /// Lets other migrations send again, once the commit has been sent.
     pub fn end_handover(&self) {
         self.with(|scheduler, now| scheduler.end_handover(self.id, now));
     }
 
-    /// An answer to a fault has gone ahead of everything.
+    /// Counts an answer to a page fault, which was sent without waiting for its turn.
     pub fn on_sent_urgently(&self, bytes: usize) {
         self.urgent_bytes.fetch_add(bytes, Relaxed);
     }
@@ -210,7 +218,7 @@ impl Flow {
         });
     }
 
-    /// What to tell the destination before the next ping, if anything.
+    /// The demand to send to the destination before the next ping, if one is due.
     pub fn poll_demand(&self) -> Option<Demand> {
         let (demand, now) = self.with(|scheduler, now| (scheduler.demand(self.id, now), now));
         let mut told = self.told.lock();
@@ -230,7 +238,8 @@ impl Flow {
         self.is_session_closed.store(false, Relaxed);
     }
 
-    /// Lets the session's workers go, so that they find their sockets closed.
+    /// Releases the workers that wait in [`Self::await_turn`], so that they find their sockets
+    /// closed.
     pub fn on_session_closed(&self) {
         self.is_session_closed.store(true, Relaxed);
         self.with(|scheduler, now| scheduler.on_disconnected(self.id, now));
@@ -241,27 +250,27 @@ impl Flow {
         self.with(|scheduler, _| scheduler.ping_interval(self.id))
     }
 
-    /// Its path's round-trip time with no queue, or zero until that is known.
+    /// The path's minimum RTT, or zero until that is known.
     pub fn min_rtt(&self) -> Duration {
         self.with(|scheduler, _| scheduler.path_of(self.id).estimator.min_rtt())
     }
 
-    /// Bytes a second that its path carries, once that has been measured.
+    /// Bytes a second that the path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
         self.with(|scheduler, _| scheduler.rate(self.id))
     }
 
-    /// Bytes a second that it would get with the link to itself, as far as a trial has shown.
+    /// Bytes a second that the path carried in its trial, with the link to itself.
     pub fn rate_alone(&self) -> Option<f64> {
         self.with(|scheduler, _| scheduler.path_of(self.id).rate_alone())
     }
 
-    /// Whether another migration is keeping it off the link.
+    /// Whether another migration is keeping this one off the link.
     pub fn is_held(&self) -> bool {
         self.with(|scheduler, now| scheduler.is_held(self.id, now))
     }
 
-    /// Whether it has been held since this was last asked.
+    /// Whether another migration has kept this one off the link since the last call.
     pub fn has_yielded(&self) -> bool {
         self.with(|scheduler, _| scheduler.take_yielded(self.id))
     }

@@ -1,15 +1,16 @@
-//! A token bucket, kept as the time at which the next frame may go.
+//! The pacer: a token bucket, kept as the time at which the next frame may go.
 
 use std::time::{Duration, Instant};
 
-/// How far answers to faults may delay the next frame. They never wait, so they can outrun the rate
-/// for as long as a guest faults, and the link has long carried them by the time that it stops.
+/// The most that answers to page faults may delay the next paced frame. They bypass the pacer, so
+/// without this limit a guest that faults for long would build up a debt for bytes that have long
+/// been delivered.
 const MAX_DEBT: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub struct Pacer {
     next: Instant,
-    /// A writer that woke late may catch up on this much.
+    /// The bucket's size, as time: a worker that woke late may catch up by this much.
     pub burst: Duration,
 }
 
@@ -22,13 +23,13 @@ impl Pacer {
         self.next
     }
 
-    /// `rate` is in bytes a second.
+    /// Charges a frame of `bytes` at `rate` bytes a second.
     pub fn on_sent(&mut self, bytes: usize, rate: f64, now: Instant) {
         let start = self.next.max(now.checked_sub(self.burst).unwrap_or(now));
         self.next = start + Duration::from_secs_f64(bytes as f64 / rate);
     }
 
-    /// The same for bytes that did not wait for their turn.
+    /// Charges bytes that bypassed the pacer, up to [`MAX_DEBT`].
     pub fn on_sent_urgently(&mut self, bytes: usize, rate: f64, now: Instant) {
         let latest = self.next.max(now + MAX_DEBT);
         self.on_sent(bytes, rate, now);
@@ -40,7 +41,7 @@ impl Pacer {
         self.next = self.next.max(now + time);
     }
 
-    /// Lets the next frame go by `deadline`, whatever is owed.
+    /// Lets the next frame go by `deadline` at the latest, whatever the debt.
     pub fn open_by(&mut self, deadline: Instant) {
         self.next = self.next.min(deadline);
     }

@@ -1,4 +1,5 @@
-//! The way to one destination: its verdict, and its pacing while a guest waits. Time is an argument.
+//! The network path to one destination: its measured rate and bottleneck, and its pacing in
+//! postcopy. It reads no clock.
 
 use std::time::{Duration, Instant};
 
@@ -10,12 +11,13 @@ use super::pacer::Pacer;
 use super::share::{self, Share};
 use super::trial::{Bottleneck, Trial, Verdict};
 
-/// How long a frame takes the path. Long frames cost less CPU. But a fault may wait behind one, and a
-/// handover waits for the two or three in each socket.
+/// Frames are sized to take this long at the path's rate. Longer frames cost less CPU, but a page
+/// fault may wait behind one, and a switchover waits for the two or three in each socket.
 const FRAME_TIME: Duration = Duration::from_micros(200);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
-/// A fault hardly notices a frame that takes half the path's jitter, up to this.
+/// On a path with jitter a frame may take half the jitter, up to this, since a page fault hardly
+/// notices that.
 const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
 
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
@@ -23,25 +25,27 @@ const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
 const MIN_QDISC_BYTES: f64 = 65_536.0;
 
-/// A path is tried again when its rate leaves this range, as shares of what its trial measured.
+/// A path gets a new trial when its rate leaves this range, as shares of what the last trial
+/// measured.
 const STEADY_RANGE: std::ops::Range<f64> = 0.6..4.0 / 3.0;
 
-/// The least time between two trials of a path. It doubles each time that they agree.
+/// The least time between two trials of a path. It doubles each time that two trials agree.
 const MIN_RETRIAL: Duration = Duration::from_millis(250);
 
-/// A path that gets less than this share of its rate is being crowded out.
+/// A path that gets less than this share of its trial's rate is being crowded out by other paths.
 const CROWDED: f64 = 0.8;
 
-/// A path that has acknowledged nothing for this long, and two RTTs, may be cut.
+/// A path that has acknowledged nothing for this long plus two RTTs may be down.
 const SILENCE: Duration = Duration::from_millis(50);
 
 /// A source that gets under half its share of a destination asks for short queues for this long.
 const STARVED: Duration = Duration::from_secs(3);
 
-/// A source yields to other hosts' handovers for this long at once, and for half its time in all.
+/// A source yields to other hosts' switchovers for at most this long at a time, and for at most
+/// half of all its time.
 const MAX_YIELD: Duration = Duration::from_millis(300);
 
-/// The longest that pacing keeps a frame back. A cut or a stalled host makes rates and RTTs absurd,
+/// The longest that pacing delays a frame. An outage or a stalled host makes rates and RTTs absurd,
 /// and nothing corrects them until frames flow again.
 const MAX_WAIT: Duration = Duration::from_millis(100);
 
@@ -58,7 +62,7 @@ pub struct SocketQueues {
 enum Pacing {
     /// Plain TCP.
     Off,
-    /// This host is the destination's only source.
+    /// Paced, with this host as the destination's only source.
     Alone(Controller),
     Shared(Share),
 }
@@ -66,28 +70,29 @@ enum Pacing {
 #[derive(Debug)]
 pub struct Path {
     pub estimator: Estimator,
-    /// The sum of its migrations' sockets.
+    /// The total queued in the sockets of the path's migrations.
     pub queues: SocketQueues,
     pub last_used: Instant,
     acked_at: Option<Instant>,
     verdict: Option<Verdict>,
-    /// The verdict no longer fits the rate, or there is none yet.
+    /// The path has had no trial, or its rate has changed much since the last.
     needs_trial: bool,
-    /// Its latest sample was far under what the verdict expects.
+    /// The latest sample was far below the trial's rate.
     is_lagging: bool,
     trial: Option<Trial>,
-    /// When it was judged, and how long that stands at least.
+    /// When the last trial ended, and the least time until the next.
     judged: (Instant, Duration),
     pacing: Pacing,
     pacer: Pacer,
-    /// The destination's latest, and when that came.
+    /// The destination's latest advice, and when that came.
     advice: (Advice, Instant),
-    /// Each moment of yielding pushes this on by two.
+    /// Bounds yielding to other hosts: time spent yielding moves this forward twice as fast as the
+    /// clock.
     yield_debt: Instant,
     starved_until: Instant,
 }
 
-/// Events.
+/// Methods that update the path.
 impl Path {
     pub fn new(now: Instant) -> Self {
         Self {
@@ -126,7 +131,8 @@ impl Path {
         }
     }
 
-    /// Says whether that completed a sample which the network limited.
+    /// Counts an acknowledgement. Returns whether it completed a rate sample that was not
+    /// app-limited.
     pub fn on_ack(&mut self, bytes: usize, now: Instant) -> bool {
         self.acked_at = Some(now);
         let Some(sample) = self.estimator.on_ack(bytes, now) else { return false };
@@ -144,8 +150,8 @@ impl Path {
         !sample.is_app_limited
     }
 
-    /// Asks for a new trial if the rate has changed much. With `paths` sending, this one among
-    /// them, it may get only its share of the link.
+    /// Asks for a new trial if the rate has changed much. `paths` is how many paths are sending,
+    /// this one included, since each may get only its share of the link.
     pub fn review_verdict(&mut self, paths: usize, now: Instant) {
         let Some(verdict) = self.verdict else { return };
         let (least, latest) = (STEADY_RANGE.start / paths as f64, self.estimator.latest_rate());
@@ -158,7 +164,8 @@ impl Path {
             && now - self.judged.0 > self.judged.1;
     }
 
-    /// Takes a reading of the sockets, or `None` if the path is idle or does not have the link.
+    /// Feeds the trial the current bottleneck. `None` means that the path is idle or held back, and
+    /// aborts the trial.
     pub fn on_reading(&mut self, bottleneck: Option<Bottleneck>, now: Instant) {
         let Some(bottleneck) = bottleneck.filter(|_| self.is_on_trial()) else {
             return self.trial = None;
@@ -190,7 +197,7 @@ impl Path {
         let (min_rtt, fair) = (self.estimator.min_rtt(), self.fair_rate().unwrap_or(0.0));
         let has_queue = rtt - min_rtt > share::TOLERANCE.max(min_rtt / 2);
         let is_low = self.estimator.measured().is_some_and(|rate| rate < fair / 2.0);
-        // TCP shares a link by streams, and is hard on a latecomer.
+        // TCP shares a link by connections, and new connections can starve behind a standing queue.
         let is_starved = has_queue && is_low && self.is_delivering(now) && !self.is_fast();
         match &mut self.pacing {
             Pacing::Off if is_starved => self.starved_until = now + STARVED,
@@ -207,11 +214,11 @@ impl Path {
         }
     }
 
-    /// Starts or stops pacing. The arguments say whether a guest of this host's waits for pages on
-    /// the path, and whether one does so only briefly.
+    /// Starts or stops pacing. `is_waiting`: a guest from this host is in a long postcopy on the
+    /// path. `is_brief`: one is in a brief postcopy.
     pub fn update_pacing(&mut self, is_waiting: bool, is_brief: bool, now: Instant) {
         let was_paced = self.pacing_rate().is_some();
-        // An older destination reports a brief postcopy too.
+        // An older destination asks for short queues in a brief postcopy too; ignore that.
         let is_asked = self.advice.0.needs_short_queues && !(is_brief && self.is_only_source());
         let is_wanted = is_waiting || is_asked;
         match (self.fair_rate(), &self.pacing) {
@@ -232,7 +239,8 @@ impl Path {
         self.drain(was_paced, now);
     }
 
-    /// Pacing may have started or stopped. If it has started, it first lets TCP's queue drain.
+    /// Resets the pacer if pacing has just started or stopped. On a start, it pauses until TCP's
+    /// queue has drained.
     fn drain(&mut self, was_paced: bool, now: Instant) {
         if was_paced == self.pacing_rate().is_some() {
             return;
@@ -246,26 +254,28 @@ impl Path {
     }
 }
 
-/// Questions.
+/// Methods that only read the path.
 impl Path {
-    /// Whether it wants the link to itself, to be judged. Pacing would spoil the readings.
+    /// Whether the path wants the link to itself for a trial. A paced path cannot have one, since
+    /// pacing would limit its rate.
     pub fn is_on_trial(&self) -> bool {
         self.needs_trial && !self.needs_short_queues()
     }
 
-    /// Whether it carries all that this host can send.
+    /// Whether the path carries all that this host can send.
     pub fn is_fast(&self) -> bool {
         !(self.needs_trial || self.is_lagging)
             && self.verdict.is_some_and(|it| it.bottleneck != Bottleneck::Remote)
     }
 
-    /// Whether it gets clearly less than it did alone. `None` until it has been judged.
+    /// Whether the path gets clearly less than it did alone. `None` until it has had a trial.
     pub fn is_crowded(&self) -> Option<bool> {
         let rates = self.verdict.filter(|_| !self.needs_trial)?.rate.zip(self.estimator.measured());
         Some(rates.is_some_and(|(alone, now)| now < CROWDED * alone))
     }
 
-    /// Bytes a second that it carries, unless that is unknown, or the sender could not fill it.
+    /// Bytes a second that the path carries, unless that is unknown, or the sender could not fill
+    /// it.
     pub fn rate(&self) -> Option<f64> {
         match self.verdict {
             // No trial can run, so this is the best that is known.
@@ -275,7 +285,7 @@ impl Path {
         }
     }
 
-    /// Bytes a second that it carried alone, whatever the limit was.
+    /// Bytes a second that the path carried in its trial, whatever the bottleneck was.
     pub fn rate_alone(&self) -> Option<f64> {
         self.verdict?.rate
     }
@@ -308,7 +318,7 @@ impl Path {
         !matches!(self.pacing, Pacing::Off)
     }
 
-    /// Bytes a second. `None` is plain TCP.
+    /// The pacing rate in bytes a second. `None` is plain TCP.
     pub fn pacing_rate(&self) -> Option<f64> {
         match &self.pacing {
             Pacing::Off => None,

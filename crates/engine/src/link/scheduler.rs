@@ -1,4 +1,5 @@
-//! Decides whose frame goes into the kernel next, and when. Time is an argument.
+//! The link's scheduler: decides which migration's frame is written next, and when. It reads no
+//! clock.
 //!
 //! Congestion control is TCP's. This only puts migrations in order, since sharing the link evenly
 //! would give every guest longer to dirty what was sent. A migration holds back those below it:
@@ -11,7 +12,7 @@
 //! | has its path on [trial](super::trial) | all |
 //! | is older | those on its path; and if that is fast, those on other fast paths |
 //!
-//! None holds back a guest in postcopy, and none holds another back while it has nothing to send.
+//! No migration holds back one that is in postcopy, or holds back any while it has nothing to send.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -24,41 +25,48 @@ use super::pacer::Pacer;
 use super::path::{Path, SocketQueues};
 use super::trial::Bottleneck;
 
-/// How much of an operator's limit may be saved up.
+/// The burst that an operator's bandwidth limit allows, as time at that rate.
 const CAP_BURST: Duration = Duration::from_millis(5);
 
-/// A backlog counts for this long after it has gone, while the sockets still hold its last frames.
+/// A flow counts as backlogged for this long after its backlog has gone, while the sockets still
+/// hold its last frames.
 const BACKLOG_LINGER: Duration = Duration::from_millis(2);
 
-/// The same in a long postcopy. A migration that converges or is on trial keeps the link this long
-/// after each frame, even with no backlog: on a busy host, others would take its cores.
+/// The linger in a long postcopy. A migration that converges or is on trial also keeps the link
+/// this long after each frame, even with no backlog: on a busy host, others would take its cores.
 const LONG_LINGER: Duration = Duration::from_millis(8);
 
-/// A path that is slower than this share of the best would waste the link if it had that to itself.
+/// A path that is slower than this share of the best path is never given the link to itself to
+/// converge, since it would waste it.
 const MIN_LINK_SHARE: f64 = 0.25;
 
-/// A busy host can lower a fast path's reading to this share of another's.
+/// Two fast paths count as equal if one's rate is at least this share of the other's. A busy host
+/// can lower a reading that far.
 const SAME_LINK: f64 = 0.6;
 
-/// The longest that each step of a handover keeps others waiting, besides two RTTs of up to 100 ms.
+/// The longest that each step of a switchover keeps other migrations waiting, plus two RTTs of up
+/// to 100 ms each.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
 
 /// A postcopy does not count as brief if its handover takes longer than this.
 const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
 
-/// A handover may start when a ping meets no more queue than this, or a quarter of the RTT.
+/// The guest may be paused once a ping meets no more queueing delay than this, or a quarter of the
+/// RTT.
 const HANDOVER_QUEUE: Duration = Duration::from_millis(1);
 
 /// A queued migration starts when those ahead of it have had no backlog for this long.
 const IDLE_LINK: Duration = Duration::from_millis(50);
 
-/// It also starts when they have this little left, since it needs a moment to get going.
+/// A queued migration also starts when those ahead have this little sending time left, since it
+/// needs a moment to get going.
 const NEARLY_DONE: Duration = Duration::from_millis(150);
 
-/// What was learnt of a path is forgotten this long after its last migration.
+/// A path's measurements are forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
 
-/// The time between pings while queues matter, unless half the RTT is more; otherwise; and while queued.
+/// The time between pings while queues matter, unless half the RTT is more. Otherwise it is
+/// `MAX_PING_INTERVAL`, or `QUEUED_PING_INTERVAL` for a queued migration.
 const MIN_PING_INTERVAL: Duration = Duration::from_micros(300);
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(4);
 const QUEUED_PING_INTERVAL: Duration = Duration::from_millis(20);
@@ -66,44 +74,45 @@ const QUEUED_PING_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(u64);
 
-/// One outgoing migration's bulk traffic.
+/// The scheduler's state for one outgoing migration.
 #[derive(Debug)]
 struct Flow {
     id: FlowId,
     to: IpAddr,
     is_queued: bool,
     is_converging: bool,
-    /// Other paths have taken much of its rate while it was converging.
+    /// Other paths have taken much of this flow's rate while it was converging.
     was_crowded: bool,
-    /// Its own guest waits for pages, or is about to.
+    /// The flow's guest waits for pages, or is about to.
     is_urgent: bool,
-    /// Until then its postcopy counts as brief.
+    /// Until this time the flow's postcopy counts as brief, and is not paced.
     brief_until: Instant,
-    /// For its handover it has its path to itself until the first, and the link until the second.
+    /// For its switchover the flow has its path to itself until this time, and the whole link until
+    /// `link_reserved_until`.
     path_reserved_until: Instant,
     link_reserved_until: Instant,
-    /// Its own limit, in bytes a second.
+    /// The migration's own bandwidth limit, in bytes a second.
     cap: Option<f64>,
     pacer: Pacer,
     are_sockets_full: bool,
-    /// How many of its frames wait for their turn.
+    /// How many of the flow's frames wait for their turn.
     waiting: usize,
     last_backlog: Instant,
     last_frame: Instant,
-    /// Its sockets, as last read.
+    /// The bytes queued in the flow's sockets, as last read.
     queues: SocketQueues,
     remaining_bytes: u64,
-    /// It has been held back since that was last asked.
+    /// The flow has been held back since the last [`Scheduler::take_yielded`].
     has_yielded: bool,
 }
 
 impl Flow {
-    /// A guest that waits for its pages is not held to a limit.
+    /// The bandwidth limit now in force. There is none while the guest waits for pages.
     fn cap(&self) -> Option<f64> {
         self.cap.filter(|_| !self.is_urgent)
     }
 
-    /// Whether it had a backlog within `time`.
+    /// Whether the flow has had more to send than the network took, within the last `time`.
     fn is_backlogged(&self, time: Duration, now: Instant) -> bool {
         self.are_sockets_full || self.waiting > 0 || now < self.last_backlog + time
     }
@@ -127,7 +136,7 @@ pub struct Scheduler {
     cap_pacer: Pacer,
 }
 
-/// Events.
+/// Methods that update the scheduler.
 impl Scheduler {
     pub fn new(cap: Option<u64>, now: Instant) -> Self {
         Self {
@@ -214,8 +223,9 @@ impl Scheduler {
         self.update_pacing(id, now);
     }
 
-    /// Reserves its path, on which its last frames of precopy are still to arrive. A hot guest keeps
-    /// the link too, since it would dirty many pages while others' frames drained.
+    /// Reserves the flow's path, on which its last frames of precopy are still to arrive. A hot
+    /// guest reserves the link too, since it would dirty many pages while other flows' frames
+    /// drained.
     pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
         let until = self.handover_step(id, now);
         let keeps_link = self.flows[&id].is_converging && self.needs_link(&self.flows[&id]);
@@ -226,8 +236,8 @@ impl Scheduler {
         self.set_urgent(id, true, now);
     }
 
-    /// Reserves the link. Says whether others' frames, which were last let go at `since`, are
-    /// out of the way, or have been waited for long enough.
+    /// Reserves the link for the pause. Returns whether other flows' frames, the last of which were
+    /// sent at `since`, have drained, or have been waited for long enough.
     pub fn clear_link(&mut self, id: FlowId, since: Instant, now: Instant) -> bool {
         let until = self.handover_step(id, now);
         let flow = self.flow(id);
@@ -240,7 +250,7 @@ impl Scheduler {
             || now >= self.handover_step(id, since)
     }
 
-    /// The handover's last message is on its way.
+    /// Ends the flow's reservations, once the commit has been sent.
     pub fn end_handover(&mut self, id: FlowId, now: Instant) {
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until, flow.last_frame) = (now, now, now);
@@ -254,7 +264,8 @@ impl Scheduler {
         }
     }
 
-    /// A frame of `bytes` is ready. Says whether it may go at once. If not, it waits.
+    /// Offers a frame of `bytes`, and returns whether it may go at once. If not, the frame counts
+    /// as waiting.
     pub fn on_ready(&mut self, id: FlowId, bytes: usize, now: Instant) -> bool {
         let may_go = self.flows[&id].waiting == 0 && self.next_turn(id, now) <= now;
         match may_go {
@@ -264,7 +275,7 @@ impl Scheduler {
         may_go
     }
 
-    /// A frame that waited goes now.
+    /// Records that a frame which waited is being written.
     pub fn on_turn(&mut self, id: FlowId, bytes: usize, now: Instant) {
         let flow = self.flow(id);
         (flow.waiting, flow.last_backlog) = (flow.waiting - 1, now);
@@ -282,13 +293,13 @@ impl Scheduler {
         if let Some(limit) = limit {
             flow.pacer.on_sent(bytes, limit, now);
         }
-        // A guest that got no page for long would be given up for lost.
+        // Let a frame go at least this often, or the postcopy timeout could kill the guest.
         if flow.is_urgent {
             flow.pacer.open_by(now + BRIEF);
         }
     }
 
-    /// Answers to faults have gone without waiting for a turn.
+    /// Counts answers to page faults, which were sent without waiting for a turn.
     pub fn on_sent_urgently(&mut self, id: FlowId, bytes: usize, now: Instant) {
         if let Some(cap) = self.cap {
             self.cap_pacer.on_sent_urgently(bytes, cap, now);
@@ -331,7 +342,8 @@ impl Scheduler {
         let is_queue = self.path_of(id).is_queue(queues.qdisc);
         let flow = self.flow(id);
         flow.queues = queues;
-        // Only as many workers run as it takes, so the link can be full though the sockets have room.
+        // A queue in the qdisc counts as a backlog: only as many workers run as are needed, so the
+        // link can be full though the sockets have room.
         if is_queue && now < flow.last_frame + BACKLOG_LINGER {
             flow.last_backlog = now + BACKLOG_LINGER;
         }
@@ -363,7 +375,7 @@ impl Scheduler {
     }
 }
 
-/// Questions.
+/// Methods that answer questions.
 impl Scheduler {
     /// When a frame of `id` may go, or at least when to ask again.
     pub fn next_turn(&mut self, id: FlowId, now: Instant) -> Instant {
@@ -385,7 +397,7 @@ impl Scheduler {
         self.flows[&id].waiting > 0 && self.is_held_back(&self.flows[&id], now)
     }
 
-    /// Whether `id` has been held since this was last asked.
+    /// Whether `id` has been held back since the last call.
     pub fn take_yielded(&mut self, id: FlowId) -> bool {
         std::mem::take(&mut self.flow(id).has_yielded)
     }
@@ -417,8 +429,8 @@ impl Scheduler {
         self.on_path(self.flows[&id].to).map(of_flow).max().unwrap_or(Demand::Idle)
     }
 
-    /// Bytes a second that its path carries. Paths that fill the link are equal, unless their
-    /// readings are so far apart that a verdict must be wrong.
+    /// Bytes a second that the path of `id` carries. All paths that fill the link report the
+    /// highest of their rates, unless those are so far apart that a trial must have been wrong.
     pub fn rate(&self, id: FlowId) -> Option<f64> {
         let (path, rate) = (self.path_of(id), self.path_of(id).rate()?);
         let peers = self.paths.values().filter(|it| path.is_fast() && it.is_fast());
@@ -437,7 +449,8 @@ impl Scheduler {
         now + HANDOVER_STEP + 2 * self.path_of(id).estimator.smoothed_rtt().min(2 * HANDOVER_STEP)
     }
 
-    /// Bytes a second: its cap, or else its part of a paced path that has other guests in postcopy.
+    /// A flow's rate limit in bytes a second: its cap in precopy, or its share of a paced path that
+    /// has other guests in postcopy.
     fn own_limit(&self, flow: &Flow, now: Instant) -> Option<f64> {
         if !flow.is_urgent {
             return flow.cap;
@@ -447,7 +460,7 @@ impl Scheduler {
         Some(self.paths[&flow.to].pacing_rate().filter(|_| rivals > 0)? / (rivals + 1) as f64)
     }
 
-    /// The migrations on a path that may send as fast as it lets them.
+    /// The migrations on a path that are not capped, queued or held back.
     fn unhindered(&self, to: IpAddr, now: Instant) -> impl Iterator<Item = &Flow> {
         let flows = self.on_path(to).filter(|flow| flow.cap().is_none() && !flow.is_queued);
         flows.filter(move |flow| !self.is_held_back(flow, now))
@@ -457,12 +470,14 @@ impl Scheduler {
         self.unhindered(to, now).any(|flow| flow.is_backlogged(BACKLOG_LINGER, now))
     }
 
-    /// What limits a path just now, unless that is another migration, or it is idle.
+    /// A path's bottleneck just now. `None` if the path is idle, or another migration holds it
+    /// back.
     fn bottleneck(&self, to: IpAddr, now: Instant) -> Option<Bottleneck> {
         let path = &self.paths[&to];
         let flow = self.unhindered(to, now).find(|it| it.is_sending(IDLE_LINK, now))?;
         let is_capped = self.cap.is_some() && self.cap_pacer.next() > now;
-        // A guest in postcopy is never held back, and a queue that its path helps to make proves nothing.
+        // A queue in the qdisc proves nothing about this path if another is sending too, as one in
+        // postcopy may.
         let is_alone =
             self.paths.keys().all(|&other| other == to || !self.is_saturated(other, now));
         (path.is_delivering(now) || flow.are_sockets_full).then(|| match () {
@@ -472,7 +487,7 @@ impl Scheduler {
         })
     }
 
-    /// Whether a guest would suffer if others took the link.
+    /// Whether the flow's guest would suffer if other paths took the link.
     fn needs_link(&self, flow: &Flow) -> bool {
         flow.was_crowded || (flow.is_urgent || flow.is_converging) && self.paths[&flow.to].is_fast()
     }
@@ -481,7 +496,7 @@ impl Scheduler {
         self.paths[&flow.to].is_on_trial() && flow.cap().is_none()
     }
 
-    /// The lowest goes first.
+    /// The flow's sort key for priority. The lowest goes first.
     fn rank(&self, flow: &Flow) -> impl Ord + use<> {
         let claims = [flow.is_urgent, self.needs_link(flow), self.is_on_trial(flow)];
         (claims.map(|it| !it), !flow.is_converging, flow.id)
@@ -501,7 +516,7 @@ impl Scheduler {
         })
     }
 
-    /// Whether it has used the link within `time` more than it may linger.
+    /// Whether the flow has used the link within the last `time`, plus its linger.
     fn is_busy(&self, flow: &Flow, time: Duration, now: Instant) -> bool {
         match () {
             () if flow.is_converging || self.is_on_trial(flow) => {

@@ -1,9 +1,11 @@
-//! Paces a source while it shares a destination that needs short queues. Time is an argument.
+//! The pacing rate of a source that shares a destination which needs short queues. It is
+//! delay-based, with multiplicative decrease. It reads no clock.
 //!
 //! The rate rises while pings meet no queue, and falls multiplicatively while they do, so the
 //! sources' rates converge. It never falls far under the fair share that the destination names. If
-//! pings stay slow even there, though the destination's link is not full, the delay is not the
-//! sources' doing and the tolerance doubles. So neither that nor jitter can make the rate collapse.
+//! pings stay slow even there, though the destination's link is not full, other traffic is causing
+//! the delay, and the tolerance doubles. So neither cross traffic nor jitter can make the rate
+//! collapse.
 
 use std::time::{Duration, Instant};
 
@@ -11,30 +13,35 @@ use decant_protocol::message::FairShare;
 
 use super::estimator::Estimator;
 
-/// The least rate, as a share of the fair one. With all sources there, the queue drains.
+/// The minimum rate, as a share of the fair rate. With all sources at it, the queue drains.
 const FLOOR: f64 = 0.85;
 
-/// A destination that has yet to be filled names far too low a share. No rate starts under this.
+/// The lowest starting rate, in bytes a second. A destination whose link has not yet been full
+/// names far too low a share.
 const MIN_START: f64 = 10e6;
 
-/// The time constant of a decrease, in time and in RTTs. The times below are in these.
+/// The time constant of a decrease: this time or this many RTTs, whichever is longer. It is the
+/// unit of the times below.
 const RESPONSE: (Duration, u32) = (Duration::from_millis(100), 10);
 
-/// The most time that one ping stands for.
+/// The most time that one ping accounts for.
 const MAX_STEP: f64 = 0.2;
 
-/// An increase is this much slower than a decrease. As in CUBIC, it quickens the longer there has
-/// been no queue.
+/// The least and the most speed of an increase, relative to a decrease. As in CUBIC, it grows the
+/// longer there has been no queue.
 const INCREASE: (f64, f64) = (0.25, 1.2);
 
-/// The queue that is left alone at first, unless half the RTT is more, and how far that can double.
+/// The queueing delay that is tolerated at first, unless half the RTT is more. It can double
+/// `MAX_BACKOFF` times.
 pub const TOLERANCE: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: u32 = 4;
 
-/// Twice the jitter is left alone besides, up to this. A lost ping looks like great jitter.
+/// Twice the jitter is tolerated too, counting at most this much jitter, since a lost ping looks
+/// like a great deal.
 const MAX_JITTER: Duration = Duration::from_millis(5);
 
-/// The tolerance doubles after this long at the floor, and halves after this long with a full link.
+/// The tolerance doubles after the first time with a queue at the minimum rate, and halves after
+/// the second with a full link.
 const PATIENCE: (f64, f64) = (1.0, 5.0);
 
 #[derive(Debug)]
@@ -44,7 +51,7 @@ pub struct Share {
     changed_at: Instant,
     /// For how long the rate has risen.
     rising: f64,
-    /// Time stuck at the floor, less time with a full link.
+    /// The time spent with a queue at the minimum rate, less the time with a full link.
     stuck: f64,
     backoff: u32,
 }
@@ -59,7 +66,8 @@ impl Share {
         self.rate
     }
 
-    /// The rate rises only if it `is_binding`, so that frames wait for the pacer.
+    /// Adjusts the rate for the latest RTT. It rises only if `is_binding`: if frames are waiting
+    /// for the pacer.
     pub fn on_rtt(&mut self, estimator: &Estimator, share: FairShare, is_binding: bool) {
         let fair = share.rate.max(1) as f64;
         let (min_rtt, (rtt, now)) = (estimator.min_rtt(), estimator.latest_rtt());

@@ -1,22 +1,23 @@
-//! Judges a path while it has this host's link to itself. Time is an argument.
+//! A trial: measures a path's rate and bottleneck, while the path has this host's link to itself.
+//! It reads no clock.
 
 use std::time::{Duration, Instant};
 
 use super::estimator::Sample;
 
-/// Nothing counts at first, in time and in RTTs: TCP is in slow start, a shaper spends its burst,
-/// and other migrations' sockets drain.
+/// Samples are ignored for this time or this many RTTs, whichever is longer: TCP is in slow start,
+/// a shaper spends its burst, and other migrations' sockets drain.
 const WARM_UP: (Duration, u32) = (Duration::from_millis(20), 8);
 
-/// A trial then lasts until it has this many samples that the sender did not limit, and this long.
+/// After the warm-up, a trial needs this many samples that are not app-limited, and `MIN_TIME`.
 const SAMPLES: usize = 3;
 const MIN_TIME: Duration = Duration::from_millis(60);
 
-/// Without them it ends after this long, in time and in RTTs.
+/// A trial that lacks those samples ends after this time or this many RTTs, whichever is longer.
 const TIMEOUT: (Duration, u32) = (Duration::from_millis(250), 24);
 
-/// Sockets refill in bursts, so the rate of sending is the rougher one. It counts only if the
-/// acknowledged rate is this many times as high.
+/// The send rate replaces the acknowledged rate only if the latter is this many times as high. The
+/// send rate is noisier, since sockets refill in bursts.
 const CATCHING_UP: f64 = 1.15;
 
 /// What limits a path's rate.
@@ -63,7 +64,7 @@ impl Trial {
         }
     }
 
-    /// Takes a reading of the sockets. Gives the verdict, once there is one.
+    /// Counts a reading of the bottleneck. Returns the trial's result, once it has one.
     pub fn on_reading(&mut self, bottleneck: Bottleneck, now: Instant) -> Option<Verdict> {
         self.readings[bottleneck as usize] += u32::from(now >= self.warm_at);
         let is_measured = self.samples.iter().filter(|it| !it.is_app_limited).count() >= SAMPLES;
@@ -78,8 +79,8 @@ impl Trial {
             () => Bottleneck::Remote,
         };
         self.samples.retain(|it| !(is_measured && it.is_app_limited));
-        // The median leaves out a hiccup. A destination that catches up after a long one acknowledges
-        // more than the path can carry, and only what was sent shows that.
+        // The median leaves out a short stall. A destination that catches up after a long one
+        // acknowledges faster than the path can carry, which only the send rate reveals.
         let median = |of: fn(&Sample) -> f64| {
             let mut rates = Vec::from_iter(self.samples.iter().map(of));
             rates.sort_by(f64::total_cmp);

@@ -42,7 +42,7 @@ pub enum Error {
     Unexpected,
     /// The key has reached [`KEY_RECORDS`]. The connection is then replaced like a broken one, so
     /// TLS's `KeyUpdate` is not needed.
-    #[error("the connection has carried all that its key should")]
+    #[error("the TLS key has reached its limit of records, so the connection must be replaced")]
     WornOut,
 }
 

@@ -12,11 +12,11 @@ use super::dialer::Input;
 use super::worker::Workers;
 use crate::net::{Connection, Error};
 
-/// More fetches in one answer would keep the first of them waiting.
+/// The most page requests answered by one frame. More would delay the first of them.
 const FETCHES_PER_ANSWER: usize = 8;
 
-/// Fetches are dropped while this much of earlier answers waits for the socket. Their pages are
-/// still owed, so the workers send them.
+/// Page requests are dropped while this many bytes of earlier answers wait for the socket. Their
+/// pages stay pending, so the background push sends them.
 const MAX_UNSENT_ANSWERS: usize = 1 << 20;
 
 /// The receiving end of one connection.
@@ -61,7 +61,8 @@ impl<'a> Replies<'a> {
         };
         let has_more = message.is_ok() && receiver.has_more();
         let outcome = message.and_then(|message| self.handle(message));
-        // One answer to all the fetches that are waiting costs little more than an answer to one.
+        // Batch the waiting page requests: one frame for all costs little more than a frame for
+        // one.
         if self.fetches.len() == self.fetches_per_answer || !(self.fetches.is_empty() || has_more) {
             self.answer_fetches();
         }
@@ -127,7 +128,7 @@ impl<'a> Replies<'a> {
         {
             let label = dialer.this.label();
             let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, label) };
-            // A write that fails closes the connection, and the next read finds that out.
+            // A failed write closes the connection, which the next read then sees.
             let sent = sender.frame(header, self.answer.finish()).unwrap_or(0);
             dialer.flow.on_sent_urgently(sent);
             dialer.this.count_sent(sent);
