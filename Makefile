@@ -107,7 +107,7 @@ packages:
 	@scripts/install-packages build-essential ca-certificates curl iproute2 nftables
 
 corpus-packages: packages
-	@scripts/install-packages e2fsprogs mmdebstrap zstd
+	@scripts/install-packages e2fsprogs mmdebstrap mount zstd
 	@$(SUDO) scripts/install-qemu
 
 test-packages: corpus-packages

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use dump::{Dump, RUN_PAGES};
@@ -51,10 +51,10 @@ fn decompress(from: &Path, to: &Path) -> Result<()> {
     let zstd = Command::new("zstd").arg("-dc").arg(from).stdout(Stdio::piped()).spawn();
     let mut zstd = zstd.context("cannot run zstd: run `make corpus`")?;
     let created = Dump::create(to, zstd.stdout.take().expect("it is piped"));
-    let is_whole = zstd.wait()?.success();
-    created?;
-    ensure!(is_whole, "{} is damaged: delete it, and it will be built again", from.display());
-    Ok(())
+    let status = zstd.wait()?;
+    let whole =
+        if status.success() { created } else { created.and(Err(anyhow!("zstd: {status}"))) };
+    whole.with_context(|| format!("cannot unpack {}; if it is damaged, delete it", from.display()))
 }
 
 fn side_by_side<T: Send>(
