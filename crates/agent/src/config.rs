@@ -28,9 +28,9 @@ pub struct Config {
     pub stream_port: u16,
     /// The limit on the sum of this host's VMs' memory.
     pub capacity_mib: u64,
-    /// For guests' RAM, on a huge-page tmpfs.
+    /// The directory for guests' RAM, on a huge-page tmpfs.
     pub memory_dir: PathBuf,
-    /// For records and sockets, on an ordinary tmpfs.
+    /// The directory for records and sockets, on an ordinary tmpfs.
     pub state_dir: PathBuf,
     /// The host's certificate directory.
     pub certs: Option<PathBuf>,

@@ -7,7 +7,8 @@ use decant_api::MigrationId;
 use decant_api::agent::{Attempt, MAX_CLOCK_SKEW_MS, counter_limit};
 use serde::{Deserialize, Serialize};
 
-/// Far more VMs than pass through a host while a request can be delayed.
+/// How many VMs' epochs are remembered: far more than pass through a host while a request can be
+/// delayed.
 const MAX_VMS: usize = 1024;
 
 /// The time of day, from which a VM's first epoch is taken.
@@ -29,7 +30,8 @@ pub struct Epochs {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Newest {
     epoch: u64,
-    /// There can be several: an attempt of which the source never heard does not raise its epoch.
+    /// The attempts seen at this epoch. There can be several: an attempt of which the source never
+    /// heard does not raise the VM's epoch.
     attempts: Vec<MigrationId>,
     seen_as: u64,
 }
@@ -40,13 +42,14 @@ impl Epochs {
         self.vms.get(vm).map_or(0, |newest| newest.epoch)
     }
 
-    /// The highest seen for any VM, but for those that a controller would not believe.
+    /// The highest epoch seen for any VM, leaving out those that a controller would not believe.
     pub fn highest(&self, now_ms: u64) -> u64 {
         let epochs = self.vms.values().map(|newest| newest.epoch);
         epochs.filter(|&epoch| epoch <= counter_limit(now_ms)).max().unwrap_or(0)
     }
 
-    /// Forgets epochs that only a false report can have given, since they bar their VMs' names.
+    /// Forgets epochs that only a false report can have given, since they would make every later
+    /// attempt on those VMs stale.
     pub fn forget_implausible(&mut self, now_ms: u64) {
         self.vms.retain(|_, newest| newest.epoch <= counter_limit(now_ms));
     }

@@ -157,7 +157,8 @@ pub fn unusable(path: &Path) -> impl FnOnce(io::Error) -> Error {
 fn lock(directory: &Path, name: &str) -> io::Result<File> {
     create_private(directory)?;
     let file = File::create(directory.join(name))?;
-    // An agent that was just killed holds on until it has unmapped its guests' memory.
+    // Wait for the lock: an agent that was just killed holds it until it has unmapped its guests'
+    // memory.
     let deadline = Instant::now() + Duration::from_secs(5);
     while file.try_lock().is_err() {
         if Instant::now() > deadline {

@@ -21,7 +21,7 @@ pub struct HostState {
     pub inventory: Inventory,
     pub engine: Arc<Engine>,
     pub files: Files,
-    /// One for each of the inventory's entries.
+    /// The runtime of each of the inventory's entries, by VM name.
     runtimes: BTreeMap<String, VmRuntime>,
     /// Each thread that is freeing memory holds a clone.
     freeing: Arc<()>,
@@ -75,7 +75,7 @@ impl HostState {
     /// From now on the entry's state is taken from its migration.
     pub fn follow(&mut self, name: &str, moving: Move) {
         self.runtime(name).moving = Some(moving);
-        // Each copy keeps its latest move, by which a controller settles it if it is held.
+        // Keep each copy's latest migration, by which a controller resolves the copy if it is held.
         let entries = self.inventory.entries.values();
         self.engine.forget_old(|id| entries.clone().any(|entry| entry.attempt == Some(id)));
         self.changes.send_replace(());
@@ -123,7 +123,7 @@ impl HostState {
         self.free(move || vm_dir.free_memory());
     }
 
-    /// Marks a released copy as running, unless it has died since.
+    /// Marks a held copy that was resumed as running, unless it has died since.
     pub fn resumed(&mut self, name: &str) {
         if self.inventory.entries.get(name).is_some_and(|entry| entry.state == CopyState::Resuming)
         {
@@ -203,7 +203,7 @@ impl HostState {
         self.runtimes.get(name)?.vmm.as_ref()?.stop_reason()
     }
 
-    /// Fails if a VM's memory is out of the agent's reach.
+    /// Fails if the agent could not attach to a VM's memory.
     pub fn check_attached(&self, name: &str) -> Result<(), RequestError> {
         let vmm = self.runtimes.get(name).and_then(|runtime| runtime.vmm.as_ref());
         match vmm.and_then(|vmm| vmm.why_unmovable()) {
@@ -237,7 +237,8 @@ impl HostState {
             let allocated = self.runtimes[name].vm_dir.allocated_mib();
             footprint_mib(entry.spec.memory_mib).saturating_sub(allocated)
         });
-        // In this order, a file that grows meanwhile counts twice rather than not at all.
+        // Read the growth before the free space, so that a file that grows meanwhile counts twice
+        // rather than not at all.
         let growth = growth.sum();
         Ok(self.files.free_mib()?.saturating_sub(growth))
     }

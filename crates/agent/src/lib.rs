@@ -38,7 +38,7 @@ pub enum Error {
     Config {
         /// The file.
         path: PathBuf,
-        /// What is wrong with it.
+        /// What is wrong with the file.
         cause: String,
     },
     /// One of the agent's directories cannot be used.
@@ -132,7 +132,8 @@ pub async fn run(config: &Path) -> Result<(), Error> {
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
 }
 
-/// A dozen migrations of 64 streams each need more than the usual 1,024.
+/// Raises `RLIMIT_NOFILE`: a dozen migrations of 64 streams each need more than the usual 1,024
+/// descriptors.
 fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {

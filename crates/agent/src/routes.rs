@@ -24,7 +24,7 @@ use futures_util::{Stream, StreamExt};
 use crate::commands::Agent;
 use crate::metrics;
 
-/// The longest time between reports on a watch: during a migration, and otherwise.
+/// The longest time between reports on a watch during a migration. Otherwise it is `IDLE_INTERVAL`.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(900);
 

@@ -17,9 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
 
-/// One page is sampled in this many: 8 MiB.
+/// One page is sampled in this many, which is one in every 8 MiB.
 const SPACING: u64 = 2048;
-/// Bounds the cost of a big guest, at 4 MB read a second.
+/// The most pages sampled in a guest, which bounds its cost at 4 MB read a second.
 const MAX_SAMPLES: u64 = 512;
 /// The dirty rate is a mean over about this many intervals.
 const SMOOTHING: u32 = 16;
@@ -31,7 +31,7 @@ pub struct Sampler(BTreeMap<PathBuf, Sample>);
 struct Sample {
     /// Each page's offset, and its hash unless it was zero.
     pages: Vec<(u64, Option<u64>)>,
-    /// How much memory one of them stands for.
+    /// How much memory each sampled page stands for.
     bytes_each: u64,
     read_at: Option<Instant>,
     intervals: u32,
@@ -55,7 +55,7 @@ impl Sampler {
 }
 
 impl Sample {
-    /// Draws one page from each of some equal stretches.
+    /// A stratified sample: one random page from each of some equal ranges.
     fn draw(pages: u64) -> Self {
         let count = pages.div_ceil(SPACING).min(MAX_SAMPLES);
         let stretch = pages / count.max(1);
@@ -75,7 +75,7 @@ impl Sample {
             file.read_exact_at(&mut page, *offset)?;
             let hash = (page != [0; PAGE_BYTES]).then(|| xxh3_64(&page));
             nonzero_bytes += self.bytes_each * u64::from(hash.is_some());
-            // A page's first write is growth. Counting it would make every booting guest look hot.
+            // Do not count a zero page's first write, or every booting guest would look hot.
             dirty_bytes += self.bytes_each * u64::from(last_hash.is_some() && *last_hash != hash);
             *last_hash = hash;
         }

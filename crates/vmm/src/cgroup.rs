@@ -33,12 +33,13 @@ pub struct Cgroups {
     pub max_tasks: u16,
 }
 
-/// An emulated guest alone has up to 1 GiB of translated code.
+/// The default is this high because an emulated guest alone has up to 1 GiB of translated code.
 fn default_overhead_mib() -> u32 {
     2048
 }
 
-/// QEMU starts up to 64 threads for each of its event loops, and aborts if one is refused.
+/// The default is this high because QEMU starts up to 64 threads for each of its event loops, and
+/// aborts if one is refused.
 fn default_max_tasks() -> u16 {
     1024
 }
@@ -96,7 +97,8 @@ impl Cgroups {
                     record.create(true).append(true).open(plan.directory.join(RECORD))?;
                 record.write_all(format!("{}\n", cgroup.display()).as_bytes())?;
                 fs::create_dir_all(&cgroup)?;
-                // First, so that the other limits hold even if the kernel refuses one.
+                // Join the cgroup first, so that the other limits hold even if the kernel refuses
+                // one.
                 set(&cgroup, "cgroup.procs", pid)?;
                 match controller {
                     Controller::Memory => self.limit_memory(&cgroup, parent.is_v2, plan.ram),
@@ -118,8 +120,8 @@ impl Cgroups {
     /// arrive by migration, but the limit has to allow for a guest that touches all of them itself.
     fn limit_memory(&self, cgroup: &Path, is_v2: bool, ram: &Path) -> io::Result<()> {
         let ram_bytes = ram.metadata()?.len();
-        // Write tracking splits huge mappings, in the VMM's page tables and in KVM's. Those and KVM's
-        // reverse map then take 8 bytes a page each, which is 0.6%.
+        // Allow for page tables. Dirty tracking splits huge mappings, in the VMM's page tables and
+        // in KVM's. Those and KVM's reverse map then take 8 bytes a page each, which is 0.6%.
         let bytes = ram_bytes + ram_bytes / 32 + (u64::from(self.overhead_mib) << 20);
         let (memory, swap) = match is_v2 {
             true => ("memory.max", "memory.swap.max"),

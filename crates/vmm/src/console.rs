@@ -13,13 +13,14 @@ use std::path::{Path, PathBuf};
 
 use crate::output::{CONSOLE, KEPT_BYTES};
 
-/// Ends where the VMM's own file begins. Absent on the host where the VM booted.
+/// The file with the output from earlier hosts, which ends where the VMM's own file begins. Absent
+/// on the host where the VM booted.
 const EARLIER: &str = "console-earlier";
 
-/// A stretch of a console's output.
+/// Part of a console's output.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Output {
-    /// How much came before it.
+    /// The offset of these bytes since the VM's boot.
     pub offset: u64,
     /// What the guest wrote.
     pub bytes: Vec<u8>,
@@ -38,7 +39,7 @@ pub fn read(directory: &Path, from: u64) -> io::Result<Output> {
     Ok(Output { offset, bytes })
 }
 
-/// Carries on a console from another host.
+/// Continues a console from the output that another host sent.
 pub(crate) fn restore(directory: &Path, output: &Output) -> io::Result<()> {
     let draft = directory.join(EARLIER).with_added_extension("new");
     let kept = &output.bytes[output.bytes.len().saturating_sub(KEPT_BYTES as usize)..];

@@ -44,16 +44,16 @@ pub struct Plan<'a> {
     pub ram: &'a Path,
     /// An empty, private directory for this process's sockets, log and identity.
     pub directory: &'a Path,
-    /// The id of the migration that it waits for. Without one it boots.
+    /// The ID of the migration that the VMM waits for. Without one it boots the guest.
     pub migration: Option<&'a str>,
     /// This copy's epoch.
     pub epoch: u64,
-    /// How to bound its resources, if at all.
+    /// How to limit the VMM's resources, if at all.
     pub cgroups: Option<&'a Cgroups>,
 }
 
 impl Launcher {
-    /// The adapter that it uses.
+    /// The adapter that drives this VMM.
     pub fn kind(&self) -> Kind {
         match self {
             Self::Process { .. } => Kind::Process,

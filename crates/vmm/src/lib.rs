@@ -1,4 +1,5 @@
-//! What decant asks of a virtual machine monitor. Nothing here knows about pages.
+//! The interface to a virtual machine monitor (VMM): pause, device state and resume. Nothing here
+//! knows about pages.
 
 pub mod attach;
 pub mod cgroup;
@@ -22,10 +23,10 @@ pub use throttle::Throttle;
 /// Why a VMM did not do as asked.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// Its process has ended.
+    /// The VMM's process has ended.
     #[error("the VMM has exited")]
     Exited,
-    /// It is alive, and refused or failed.
+    /// The VMM is alive, and refused or failed.
     #[error("the VMM could not {action}: {reason}")]
     Failed {
         /// What was asked.
@@ -48,7 +49,7 @@ pub struct Attachment<'a> {
     pub pid: i32,
     /// A pidfd of that process.
     pub process: BorrowedFd<'a>,
-    /// A copy of its userfaultfd. The VMM holds its own for life and never uses it.
+    /// A copy of the VMM's userfaultfd. The VMM holds its own for life and never uses it.
     pub userfaultfd: BorrowedFd<'a>,
     /// The address at which it maps the whole RAM file, shared.
     pub address: u64,
@@ -59,7 +60,7 @@ pub struct Attachment<'a> {
 /// Every call returns in bounded time, and `kill`, `is_alive` and `stop_reason` never wait behind
 /// another call.
 pub trait Vmm: Send + Sync {
-    /// Where its RAM is.
+    /// The VMM's process, userfaultfd and RAM mapping.
     fn attachment(&self) -> Attachment<'_>;
 
     /// Stops the guest. On return nothing writes to its RAM, devices included.
@@ -77,7 +78,7 @@ pub trait Vmm: Send + Sync {
     /// Whether the guest has ever run in this process.
     fn has_run(&self) -> Result<bool, Error>;
 
-    /// Waits for the device writes to RAM that are now in flight, which write tracking cannot see.
+    /// Waits for the DMA to guest RAM that is now in flight, which dirty tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
 
     /// `false` if [`await_device_writes`](Self::await_device_writes) is known to have nothing to
@@ -86,7 +87,8 @@ pub trait Vmm: Send + Sync {
         true
     }
 
-    /// Keeps the guest's vCPUs stopped for `percent` of the time, until the result is dropped.
+    /// Auto-converge: keeps the guest's vCPUs stopped for `percent` of the time, until the result
+    /// is dropped.
     fn throttle(&self, percent: u8) -> Result<Throttle, Error>;
 
     /// Finds out whether the VMM has stopped the guest by itself, and retries failed disk I/O.
@@ -98,7 +100,8 @@ pub trait Vmm: Send + Sync {
         None
     }
 
-    /// Why its memory is out of the agent's reach, if it is. No move of it may then begin.
+    /// Why the agent could not attach to the VMM's memory, if it could not. No migration may then
+    /// begin.
     fn why_unmovable(&self) -> Option<&str> {
         None
     }
@@ -106,6 +109,6 @@ pub trait Vmm: Send + Sync {
     /// Ends the process, and returns once no thread of the guest can run again.
     fn kill(&self);
 
-    /// Whether its process still exists.
+    /// Whether the VMM's process still exists.
     fn is_alive(&self) -> bool;
 }

@@ -21,9 +21,9 @@ use crate::{Attachment, Error, Plan};
 
 const IDENTITY: &str = "process";
 
-/// The child becomes the VMM only once it has read a line, which the agent writes after recording
-/// who the child is. An agent that dies sooner closes the pipe, so no VMM is ever unaccounted for.
-/// The line is empty, or a command that drops the child's privileges.
+/// A shell script that becomes the VMM only once it has read a line, which the agent writes after
+/// recording the child's identity. An agent that dies sooner closes the pipe, so no VMM is ever
+/// unaccounted for. The line is empty, or a command that drops the child's privileges.
 const GATE: &str = r#"read -r wrapper && exec $wrapper env "$@" </dev/null"#;
 
 /// A process, held by a pidfd so that a reused pid cannot be mistaken for it.
@@ -40,7 +40,8 @@ pub struct Process {
 pub(crate) struct Memory {
     pub userfaultfd: OwnedFd,
     pub address: u64,
-    /// Why the other two could not be found. They are then placeholders, and every use of them fails.
+    /// Why the userfaultfd or the mapping could not be found. Those fields are then placeholders,
+    /// and every use of them fails.
     pub flaw: Option<String>,
 }
 
@@ -83,7 +84,8 @@ impl Process {
             let recorded = fs::read_to_string(directory.join(IDENTITY))?;
             let pid = recorded.split(' ').next().and_then(|pid| pid.parse::<u32>().ok());
             let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
-            // Open first and compare after: a match then proves whom the pidfd holds.
+            // Open the pidfd first and compare the identity after: a match then proves which
+            // process the pidfd holds.
             let process = Self::open(pid.ok_or(Errno::SRCH)?, directory)?;
             io::Result::Ok((identity(process.pid)? == recorded).then_some(process))
         };
@@ -115,18 +117,19 @@ impl Process {
         self.pid
     }
 
-    /// Whether a signal such as `SIGSTOP` has stopped it.
+    /// Whether a signal such as `SIGSTOP` has stopped the process.
     pub(crate) fn is_stopped(&self) -> bool {
         let status = fs::read(format!("/proc/{}/status", self.pid)).unwrap_or_default();
         String::from_utf8_lossy(&status).lines().any(|line| line.starts_with("State:\tT"))
     }
 
-    /// Whether it can still run.
+    /// Whether the process can still run.
     pub fn is_alive(&self) -> bool {
         !self.killed.load(Ordering::Relaxed) && !self.exits_within(Duration::ZERO)
     }
 
-    /// Returns once none of its threads can run again. Its memory may take much longer to unmap.
+    /// Sends `SIGKILL`, and returns once none of the process's threads can run again. Its memory
+    /// may take much longer to unmap.
     pub fn kill(&self) {
         // The only possible failure is that it is gone already.
         let _ = process::pidfd_send_signal(&self.pidfd, Signal::KILL);
@@ -139,7 +142,7 @@ impl Process {
         self.killed.store(true, Ordering::Relaxed);
     }
 
-    /// Waits until it has exited, and collects the zombie if it is our child.
+    /// Waits until the process has exited, and collects the zombie if it is our child.
     pub fn reap(&self) {
         while !self.exits_within(Duration::from_secs(60)) {}
         let _ = process::waitid(WaitId::PidFd(self.as_fd()), WaitIdOptions::EXITED);
@@ -174,7 +177,8 @@ impl Process {
         }
     }
 
-    /// Tells a dying process from a live one: it stops answering some time before it is gone.
+    /// Turns a failed call into `Exited` if the process is dying. It stops answering some time
+    /// before it is gone.
     pub(crate) fn blame(&self, action: &'static str, error: io::Error) -> Error {
         if self.all_threads_are_exiting() || self.exits_within(Duration::from_millis(100)) {
             return Error::Exited;
@@ -182,7 +186,8 @@ impl Process {
         Error::failed(action, error)
     }
 
-    /// Takes its userfaultfd and finds where it maps `ram`, with no help from the process.
+    /// Copies the process's userfaultfd (`pidfd_getfd`) and finds where it maps `ram`, with no help
+    /// from the process.
     pub(crate) fn inspect(&self, ram: &Path) -> io::Result<Memory> {
         let is_userfaultfd = |entry: &fs::DirEntry| {
             fs::read_link(entry.path()).is_ok_and(|to| to == Path::new("anon_inode:[userfaultfd]"))
@@ -199,8 +204,9 @@ impl Process {
         Ok(Memory { userfaultfd, address, flaw: None })
     }
 
-    /// The same, for a VMM that may have been taken over. A live one that hides its memory must not
-    /// keep the agent from starting, and can still be resumed, killed, or drained of its last pages.
+    /// Like [`Self::inspect`], for a VMM that a guest may have taken over. A live one that hides
+    /// its memory must not keep the agent from starting, and can still be resumed, killed, or
+    /// drained of its last pages.
     pub(crate) fn inspect_or_disable(&self, ram: &Path) -> Result<Memory, Error> {
         match self.inspect(ram).map_err(|error| self.blame("be inspected", error)) {
             Err(error @ Error::Failed { .. }) => {
@@ -229,7 +235,7 @@ impl Process {
         File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))
     }
 
-    /// Whether it has exited, after waiting up to `time` for that.
+    /// Whether the process has exited, after waiting up to `time` for that.
     pub fn exits_within(&self, time: Duration) -> bool {
         let time = Timespec::try_from(time).expect("a short time");
         poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&time)) == Ok(1)

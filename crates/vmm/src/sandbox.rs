@@ -26,7 +26,7 @@ pub(crate) const PID_LIMIT: u32 = 1 << 22;
 const SYSTEM: [&str; 4] = ["/usr", "/bin", "/lib", "/lib64"];
 const DEVICES: [&str; 2] = ["/dev/null", "/dev/urandom"];
 
-/// All that the process can write to its root directory, which is in memory.
+/// The size of the sandbox's root tmpfs, which bounds what the process can write there.
 const SCRATCH_BYTES: u64 = 80 << 20;
 
 /// What a process that is yet to be started will be able to reach.

@@ -25,7 +25,7 @@ impl Socket {
         Self { stream, deadline: None, descriptor: None }
     }
 
-    /// Fails rather than waits if a frozen listener's queue is full.
+    /// Connects, and fails rather than waits if a frozen listener's queue is full.
     pub fn connect(path: &Path) -> io::Result<Self> {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
@@ -35,7 +35,7 @@ impl Socket {
         Ok(Self::new(stream))
     }
 
-    /// Everything from now on must be over within `time`.
+    /// Sets a deadline, `time` from now, for all further reads and writes.
     pub fn allow(&mut self, time: Duration) {
         self.deadline = Some(Instant::now() + time);
     }
@@ -45,7 +45,7 @@ impl Socket {
         self.descriptor.take()
     }
 
-    /// Writes all of `bytes`, with a copy of `descriptor` on the first.
+    /// Writes all of `bytes`, and passes `descriptor` with the first (`SCM_RIGHTS`).
     pub fn write_with(&mut self, bytes: &[u8], descriptor: BorrowedFd<'_>) -> io::Result<()> {
         let sent = self.send(bytes, &[descriptor])?;
         self.write_all(&bytes[sent..])

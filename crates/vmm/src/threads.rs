@@ -58,7 +58,8 @@ impl Thread {
         }
     }
 
-    /// How many calls to read or write it has returned from, if the kernel counts them.
+    /// How many read and write calls the thread has completed (`syscr` and `syscw`), if the kernel
+    /// counts them.
     pub fn completed_io_calls(self) -> Option<u64> {
         let text = self.read("io").ok()?;
         let count = |key| text.lines().find_map(|line| line.strip_prefix(key)?.parse::<u64>().ok());

@@ -44,12 +44,13 @@ pub enum CopyState {
     #[serde(rename = "arriving")]
     Postcopy,
     Held(String),
-    /// Told to run again, and perhaps running already, so it can no longer be discarded.
+    /// A held copy that was told to resume. It may be running already, so it can no longer be
+    /// discarded.
     Resuming,
     Failed(String),
 }
 
-/// What to do about a request to release a held copy.
+/// What to do about a request to resolve a held copy.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Resolution {
     Resume,

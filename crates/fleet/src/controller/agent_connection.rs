@@ -24,7 +24,7 @@ pub(super) struct AgentConnection {
     host: String,
     pub address: SocketAddr,
     client: AgentClient,
-    /// The agent's boot and clock, and when they were heard.
+    /// The agent's boot ID and clock reading, and when they were received.
     clock: Mutex<Option<(String, u64, Instant)>>,
     /// The fleet knows all that the host did before this time on its clock. Zero while the host is
     /// unreachable.
@@ -95,7 +95,8 @@ impl AgentConnection {
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
-                // First, so that nothing is taken from a host or done for an operator that is revoked.
+                // Exchange revocation lists first, so that nothing is taken from a revoked host, or
+                // done for a revoked operator.
                 let mut crl_sync =
                     CrlSync::new(&self.host, &self.client, leader.setup.identity.as_ref());
                 timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
@@ -115,7 +116,8 @@ impl AgentConnection {
                     timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
                     whole = false;
                     backoff = MIN_BACKOFF;
-                    // The next report may always be there already.
+                    // Yield, since a host that always has another report ready would otherwise keep
+                    // this thread.
                     tokio::task::yield_now().await;
                 }
             };

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 
 /// A task may use a tenth of a core on average.
 const SLOWDOWN: u32 = 10;
-/// After a quiet spell it may use a tenth of this without a break.
+/// After being idle, a task may use a tenth of this much CPU time without a break.
 const BURST: Duration = Duration::from_secs(5);
 
 /// Runs `task`, and holds it back while it is over its share. The task must yield now and then.

@@ -9,7 +9,8 @@ use tokio::process::Command;
 use super::leader::Leader;
 
 impl Leader {
-    /// If this term ends first, the hook runs on: to kill it could leave a host half patched.
+    /// Runs the patch hook for a host. If this term ends first, the hook runs on: killing it could
+    /// leave the host half patched.
     pub async fn patch(&self, host: &str) {
         tracing::info!(host, "handed over to be patched");
         let Some((program, arguments)) = self.setup.patch_hook.split_first() else { return };
@@ -40,7 +41,8 @@ async fn run(mut command: Command, limit: Duration) -> Result<(), String> {
         Ok(Ok(status)) => Err(format!("ended with {status}")),
         Ok(Err(error)) => Err(format!("could not be waited for: {error}")),
         Err(_) => {
-            // Left alive, it might reboot the host after an operator has put that back in service.
+            // Kill the hook's process group. Left alive, it might reboot the host after an operator
+            // has put that back in service.
             if let Some(group) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
                 let _ = kill_process_group(group, Signal::KILL);
             }

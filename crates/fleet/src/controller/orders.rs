@@ -82,8 +82,8 @@ impl Leader {
         let outcome =
             self.command(&boot.host, async |agent| agent.start_vm(&boot.spec).await).await;
         if let Err(Error::Unanswered { sent: true, .. }) = outcome {
-            // The command may yet arrive. Until its fence has expired, the host cannot be called
-            // drained.
+            // The command may yet arrive. Until its fencing token has expired, the host cannot be
+            // called drained.
             let leader = self.clone();
             self.spawn(async move {
                 sleep(LEASE * 2).await;
@@ -118,7 +118,8 @@ impl Leader {
                 Error::Refused(problem) => {
                     make_printable(&mut problem.message);
                     problem.message.insert_str(0, &format!("host `{host}`: "));
-                    // Passed on, this would send the operator round the other controllers.
+                    // Do not pass on an agent's `not-leader`: the operator's client would try the
+                    // other controllers.
                     if problem.kind == ProblemKind::NotLeader {
                         problem.kind = ProblemKind::Internal;
                     }

@@ -1,7 +1,7 @@
 //! Chooses the hosts that a rollout takes out next.
 //!
-//! A host is taken only together with a booking for each of its VMs, so one that is out never waits
-//! for room.
+//! A host is taken only together with a reservation for each of its VMs, so one that is out never
+//! waits for capacity.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -11,20 +11,20 @@ use decant_api::controller::Blocker;
 use super::capacity::{CapacityTable, Fit, Strictness, VmToPlace};
 use super::snapshot::{Limits, Mobility, Patch};
 
-/// What a host's VMs may cost, from one move each upwards. Every host is tried at one price before
-/// any at the next.
+/// How many moves it may take to empty a host. Every host is tried at one cost before any at the
+/// next.
 #[derive(Clone, Copy, Debug)]
 enum Cost {
-    /// They go to patched hosts, and stay.
+    /// The host's VMs go to patched hosts, and stay there.
     OneMove,
-    /// Some go to unpatched hosts, and move again.
+    /// Some of the VMs go to unpatched hosts, and must move again.
     TwoMoves,
     /// Other VMs move too, to make room.
     Evictions,
 }
 
-/// How many hosts one plan tries to make room for, in vain, while others are out. It is the costly
-/// search.
+/// While other hosts are out, one plan gives up on evictions after failing for this many hosts,
+/// since that search is costly.
 const EVICTION_TRIES: usize = 32;
 
 impl<'a> CapacityTable<'a> {
@@ -78,9 +78,10 @@ impl<'a> CapacityTable<'a> {
     fn rank(&self, queue: &mut [usize], cost: Cost) {
         let sizes = |host: usize| self.snapshot.hosts[host].vms.iter().map(|vm| vm.mib());
         match cost {
-            // Big VMs fit only on hosts fresh from patching, so they get those.
+            // Hosts with the biggest VMs first: those fit only on hosts that are empty from
+            // patching.
             Cost::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
-            // Small ones fit in the gaps of other hosts.
+            // Hosts with small VMs first: those fit in the gaps of other hosts.
             _ => queue.sort_by_cached_key(|&host| sizes(host).map(|mib| mib * mib).sum::<i64>()),
         }
     }
@@ -101,8 +102,8 @@ impl<'a> CapacityTable<'a> {
         placed
     }
 
-    /// The roomiest patched host. It takes all of one host's VMs that it can, since two drains that
-    /// share a destination wait for its link in turn.
+    /// The patched host with the most free memory. It takes all of one host's VMs that it can,
+    /// since two drains that share a destination wait for its link in turn.
     fn partner_for(&self, biggest: VmToPlace<'a>) -> Option<usize> {
         let mut hosts =
             self.candidates(biggest, biggest.vm.mib(), Fit::Roomiest, Strictness::KnownGood);
@@ -125,8 +126,8 @@ impl<'a> CapacityTable<'a> {
         best.inspect(|&host| self.reserve_move(subject, host)).is_some()
     }
 
-    /// Why hosts that are due have not been taken. Lack of room counts only if no host is out to
-    /// bring any.
+    /// Why hosts that are due have not been taken out. Lack of capacity counts only if no host is
+    /// out, since one that returns brings capacity.
     pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let hosts = &self.snapshot.hosts;
         let moving = |vm: &super::Vm| matches!(vm.mobility, Mobility::Leaving | Mobility::Arriving);
@@ -149,7 +150,7 @@ impl<'a> CapacityTable<'a> {
         held_back
     }
 
-    /// Blames only the VMs that are left when the others have been placed.
+    /// The blockers of only those VMs that are left after the host's others have been placed.
     fn blockers_after_packing(&mut self, host: usize) -> Vec<Blocker> {
         self.set_open(host, false);
         for subject in self.waiting_on(&[host]) {

@@ -5,7 +5,7 @@ use decant_api::controller::Blocker;
 use super::capacity::{CapacityTable, Strictness, VmToPlace};
 use super::snapshot::{FailedMoves, Mobility, Vm};
 
-/// How many hosts of each kind an explanation goes through.
+/// How many hosts of each class an explanation names.
 const EXAMPLES: usize = 3;
 
 impl<'a> CapacityTable<'a> {
@@ -34,7 +34,7 @@ impl<'a> CapacityTable<'a> {
         host.vms.iter().filter(|vm| stuck(vm)).map(blocker).collect()
     }
 
-    /// The failure for which a VM may go nowhere just now.
+    /// The failure whose backoff keeps a VM from moving to any host just now.
     pub(super) fn backoff_of<'v>(&self, vm: &Vm<'v>) -> Option<&'v FailedMoves> {
         vm.failed_moves
             .iter()

@@ -1,4 +1,4 @@
-//! The books: how much room each host has left, and which host suits a VM.
+//! The capacity table: each host's free and reserved memory, and which hosts suit a VM.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -31,24 +31,25 @@ pub(super) struct Assignment<'a> {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct HostCapacity<'a> {
-    /// Neither used nor booked. Negative if a booking counts on room that is still to be vacated.
+    /// Memory that is neither used nor reserved. Negative if a reservation counts on memory that is
+    /// still to be vacated.
     pub free_mib: i64,
-    /// Taken by VMs that are leaving or booked to.
+    /// Memory of VMs that are leaving, or have reservations elsewhere.
     pub vacating_mib: i64,
-    /// Taken by VMs that are arriving or booked to.
+    /// Memory of VMs that are arriving, or have reservations here.
     pub inbound_mib: i64,
     reserved_in: Vec<&'a VmSpec>,
 }
 
-/// Whether to consider hosts that have failed this VM before, or whose features are unlike and
-/// untried.
+/// Whether to consider hosts that have failed this VM before, or whose stream features differ from
+/// its source's and are untried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Strictness {
     KnownGood,
     Any,
 }
 
-/// Why a host cannot take a VM, room aside.
+/// Why a host cannot take a VM, apart from its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Unsuitable<'a> {
     #[error("does not answer (`decant host list` says why)")]
@@ -69,15 +70,15 @@ pub(super) enum Unsuitable<'a> {
     NotKnownGood,
 }
 
-/// Open hosts that differ only in room, in order of it. Finding a host thus takes no scan of the
-/// fleet.
+/// An index of open hosts with the same patch state and features, sorted by free memory. Finding a
+/// host thus takes no scan of the fleet.
 #[derive(Debug)]
 struct Class<'a> {
     kind: (Patch, &'a [String]),
     by_room: BTreeSet<(i64, usize)>,
 }
 
-/// Which end of the hosts with enough room to start from.
+/// Best fit or worst fit: whether to try the hosts with the least or the most free memory first.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Fit {
     Tightest,
@@ -92,7 +93,7 @@ pub(super) struct CapacityTable<'a> {
     classes: Vec<Class<'a>>,
     reservations: Vec<Assignment<'a>>,
     reserved_vms: HashSet<&'a str>,
-    /// Those of the bookings that are to measure a path.
+    /// The reservations whose purpose is to measure a path's rate.
     pub probes: Vec<Assignment<'a>>,
 }
 
@@ -123,12 +124,12 @@ impl<'a> CapacityTable<'a> {
         &self.hosts[host]
     }
 
-    /// Oldest first.
+    /// The reservations, oldest first.
     pub fn reservations(&self) -> &[Assignment<'a>] {
         &self.reservations
     }
 
-    /// A host's VMs that may move and are not booked, biggest first.
+    /// A host's VMs that may move and have no reservation, biggest first.
     pub fn waiting(&self, host: usize) -> Vec<VmToPlace<'a>> {
         let mut waiting: Vec<_> = (self.snapshot.hosts[host].vms.iter())
             .filter(|vm| vm.mobility == Mobility::Movable && !self.is_reserved(vm))
@@ -145,7 +146,7 @@ impl<'a> CapacityTable<'a> {
         self.reservations.push(assignment);
     }
 
-    /// Cancels all bookings but the oldest `count`.
+    /// Cancels all reservations but the oldest `count`.
     pub fn roll_back(&mut self, count: usize) {
         for assignment in self.reservations.split_off(count) {
             self.reserved_vms.remove(&*assignment.vm.spec.name);
@@ -154,14 +155,14 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Cancels the bookings that are `unwanted`, and gives their VMs.
+    /// Cancels the reservations that are `unwanted`, and returns their VMs.
     pub fn unreserve(&mut self, unwanted: impl Fn(&Assignment) -> bool) -> Vec<VmToPlace<'a>> {
         let (cancelled, kept): (Vec<_>, _) = self.reservations.iter().partition(|it| unwanted(it));
         self.restore(kept);
         cancelled.iter().map(|it| VmToPlace { vm: it.vm, source: Some(it.source) }).collect()
     }
 
-    /// Replaces all bookings.
+    /// Replaces all reservations.
     pub fn restore(&mut self, reservations: Vec<Assignment<'a>>) {
         self.roll_back(0);
         reservations.into_iter().for_each(|assignment| self.reserve(assignment));
@@ -173,7 +174,7 @@ impl<'a> CapacityTable<'a> {
         self.hosts[assignment.source].vacating_mib += mib;
     }
 
-    /// Takes from a host's free room, or gives back to it.
+    /// Subtracts `mib`, which may be negative, from a host's free memory.
     pub fn take_capacity(&mut self, host: usize, mib: i64) {
         let before = self.hosts[host].free_mib;
         let class = self.class_of(host);
@@ -194,7 +195,7 @@ impl<'a> CapacityTable<'a> {
     }
 
     /// The open hosts that suit a VM and have at least `free_mib`: patched ones first, and each
-    /// kind by `fit`.
+    /// class in the order of `fit`.
     pub fn candidates(
         &self,
         subject: VmToPlace<'a>,
@@ -214,7 +215,7 @@ impl<'a> CapacityTable<'a> {
             .filter(move |&host| self.check_host(subject, host, strictness).is_ok())
     }
 
-    /// The roomiest open hosts of each kind, whether or not they suit anyone.
+    /// The open hosts of each class with the most free memory, whether or not they suit any VM.
     pub fn roomiest(&self, of_each: usize) -> impl Iterator<Item = usize> {
         let classes = self.classes.iter();
         classes.flat_map(move |class| class.by_room.iter().rev().take(of_each).map(|entry| entry.1))
@@ -256,7 +257,8 @@ impl<'a> CapacityTable<'a> {
         Ok(())
     }
 
-    /// Unlike features may still share a format, as two releases do. Only the engines can tell.
+    /// Checks that two hosts' stream features are compatible. Different sets may be, as those of
+    /// two releases are, and only a handshake can tell.
     fn check_features(
         &self,
         subject: VmToPlace,
@@ -290,7 +292,7 @@ impl HostCapacity<'_> {
         }
     }
 
-    /// What will be free once all that is under way or booked has happened.
+    /// The memory that will be free once every move that is under way or reserved has ended.
     pub fn free_soon_mib(&self) -> i64 {
         self.free_mib + self.vacating_mib
     }

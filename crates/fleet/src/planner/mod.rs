@@ -1,9 +1,10 @@
 //! Decides which VM goes where, and when. A pure function.
 //!
-//! A drain books a destination for every VM of its host at once, so that the first VMs cannot take
-//! the room that the last ones need. Bookings are not stored: each plan is handed those of the one
-//! before and keeps what still makes sense. So they cannot leak, and a new controller simply makes
-//! its own. Once a move starts, the destination's own admission holds the room.
+//! A drain reserves a destination for every VM of its host at once, so that the first VMs cannot
+//! take the capacity that the last ones need. Reservations are not stored: each plan is handed
+//! those of the one before and keeps what still makes sense. So they cannot leak, and a new
+//! controller simply makes its own. Once a move starts, the destination's own admission control
+//! holds the memory.
 
 mod admit;
 mod blockers;
@@ -28,18 +29,18 @@ pub use snapshot::{
     Compatibility, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot, Transfer, Vm,
 };
 
-/// Moves that leave one host at once at full speed. Its agent gives the link to the oldest, and the
-/// others fill that one's gaps.
+/// How many moves leave one host at once on full-speed paths. The agent gives its link to the
+/// oldest, and the others fill that one's gaps.
 const MOVES_OUT: usize = 4;
 
-/// Room set aside for a move.
+/// Memory set aside on a destination, for a move that has not started.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reservation {
     /// The VM.
     pub vm: String,
-    /// Where it is.
+    /// The host that the VM is on.
     pub source: String,
-    /// Where it will go.
+    /// The host that the VM will go to.
     pub destination: String,
     /// The draining host that the move serves: the source, unless the VM is making room for
     /// another.
@@ -59,7 +60,7 @@ pub struct Plan {
     pub blocked: BTreeMap<String, Vec<Blocker>>,
     /// Hosts that the rollout takes out now. They must be draining in the next snapshot.
     pub admitted: Vec<String>,
-    /// Hosts that it cannot take out.
+    /// Hosts that the rollout cannot take out, and why.
     pub held_back: BTreeMap<String, Vec<Blocker>>,
 }
 
@@ -76,8 +77,8 @@ pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
     Plan { starts, redirects, reservations, blocked, admitted, held_back }
 }
 
-/// What [`plan`] would book for `host`, were its drain asked for now. Asking forgives its VMs'
-/// failures.
+/// What [`plan`] would reserve for `host`, were its drain asked for now. A request for a drain
+/// resets its VMs' backoff, so that is ignored here.
 pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> DrainPlan {
     let host = snapshot.find(host).expect("the host is known");
     snapshot.hosts[host].service = Service::Draining;
@@ -104,8 +105,8 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
 ///
-/// This is for an operator's request, so earlier failures are no bar. The error says why no host
-/// will do.
+/// This is for an operator's request, so the backoff from earlier failures does not apply. The
+/// error says why no host will do.
 pub fn choose<'a>(
     snapshot: &Snapshot<'a>,
     spec: &VmSpec,
@@ -130,7 +131,8 @@ pub fn choose<'a>(
 }
 
 impl<'a> CapacityTable<'a> {
-    /// Books what it can for every draining host, and gives those hosts.
+    /// Reserves destinations for as many VMs of draining hosts as possible, and returns those
+    /// hosts.
     fn reserve_drains(&mut self, earlier: &[Reservation]) -> Vec<usize> {
         let hosts = &self.snapshot.hosts;
         let draining: Vec<usize> =
@@ -143,8 +145,8 @@ impl<'a> CapacityTable<'a> {
         draining
     }
 
-    /// Renews bookings in their order, so that a VM which makes room comes before the one that
-    /// needs it.
+    /// Renews the last plan's reservations in their order, so that a VM which makes room comes
+    /// before the one that needs it.
     fn keep(&mut self, earlier: &[Reservation]) {
         for reservation in earlier {
             if let Some(assignment) = self.renewal(reservation) {
@@ -162,8 +164,8 @@ impl<'a> CapacityTable<'a> {
         let suitability =
             self.check_host(VmToPlace { vm, source: Some(source) }, destination, Strictness::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
-            // A rollout has no room to spare, so it waits a blip out. If that lasts, its host is
-            // put back.
+            // A rollout has no capacity to spare, so it keeps a reservation through a short outage.
+            // After a long one, the draining host is put back in service.
             matches!(suitability, Ok(()) | Err(Unsuitable::Unreachable))
         } else {
             suitability.is_ok() && snapshot.hosts[source].reachable
@@ -175,7 +177,8 @@ impl<'a> CapacityTable<'a> {
         valid.then_some(Assignment { vm, source, destination, purpose })
     }
 
-    /// Books as many VMs of these hosts as can be, by the gentlest means that place them all.
+    /// Reserves destinations for these hosts' VMs. It tries in turn: placing by time, tight
+    /// packing, repacking, and evicting other VMs.
     fn reserve_all(&mut self, hosts: &[usize]) {
         if hosts.is_empty() || self.replace_by_rates(hosts) {
             return;
@@ -189,7 +192,8 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Places all their VMs afresh, by the latest rates. The earlier bookings stand if that fails.
+    /// Places all these hosts' VMs afresh, by the latest path rates. The earlier reservations stand
+    /// if that fails.
     fn replace_by_rates(&mut self, hosts: &[usize]) -> bool {
         let earlier = self.reservations().to_vec();
         self.unreserve(|assignment| hosts.contains(&assignment.purpose));
@@ -224,10 +228,11 @@ impl<'a> CapacityTable<'a> {
         (vms, on_hold)
     }
 
-    /// Books the VMs of a rollout's hosts, when a move has failed or this controller is new.
+    /// Reserves destinations for the VMs of a rollout's hosts, when a move has failed or this
+    /// controller is new.
     ///
-    /// Spreading would break the spare room into useless pieces. Nor is room made after a failed
-    /// move: what that move had is likely to come free again.
+    /// They are packed tightly, since spreading would fragment the spare capacity. No VM is evicted
+    /// for one whose move has failed: the memory that it had reserved is likely to come free again.
     fn reserve_again(&mut self, hosts: &[usize]) {
         for subject in self.waiting_on(hosts) {
             if subject.vm.failed_moves.is_empty() {
@@ -238,7 +243,7 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Starts afresh, in case it is only the earlier bookings that are in the way.
+    /// Packs from scratch, in case only the earlier reservations are in the way.
     fn repack(&mut self, hosts: &[usize]) -> bool {
         let earlier = self.reservations().to_vec();
         self.roll_back(0);
@@ -265,7 +270,8 @@ impl<'a> CapacityTable<'a> {
             .collect();
         let soon =
             |failed: &FailedMoves| failed.is_transient && failed.until_ms > self.snapshot.now_ms;
-        // A failed move leaves a copy on its destination for a moment, which hides the true obstacle.
+        // A failed move leaves a copy on its destination for a moment, which hides the true
+        // blocker.
         let is_being_cleared = |vm: &Vm| {
             let answering = self.snapshot.hosts.iter().filter(|host| host.reachable);
             let mut copies = answering.flat_map(|host| &host.vms);
@@ -293,7 +299,7 @@ impl<'a> CapacityTable<'a> {
             .all(|&host| self.snapshot.hosts[host].reachable)
     }
 
-    /// Splits the bookings into those that can start now and the rest.
+    /// Splits the reservations into those that can start now and the rest.
     fn schedule(&self, on_hold: &[usize]) -> (Vec<Reservation>, Vec<Reservation>) {
         let hosts = &self.snapshot.hosts;
         let awaits_probes = self.awaits_probes();

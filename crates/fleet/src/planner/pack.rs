@@ -1,4 +1,5 @@
-//! Ways to find room for VMs. Each books all that it is given and returns true, or books nothing.
+//! Bin packing of VMs onto hosts. Each method reserves for all the VMs that it is given and returns
+//! true, or reserves nothing.
 
 use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
 
@@ -9,7 +10,7 @@ const SHORTLIST: usize = 8;
 const SEARCH_BUDGET: usize = 500;
 
 impl<'a> CapacityTable<'a> {
-    /// Packs tightly, and backtracks at a dead end.
+    /// Packs by best fit, and backtracks at a dead end.
     pub(super) fn search(&mut self, vms: &[VmToPlace<'a>]) -> bool {
         self.search_within(vms, &mut SEARCH_BUDGET.clone())
     }
@@ -30,13 +31,13 @@ impl<'a> CapacityTable<'a> {
         false
     }
 
-    /// Finds one VM a place by any means: a proven host, then an unproven one, then by moving
-    /// others.
+    /// Places one VM by any means: on a known-good host, then on any suitable one, then by evicting
+    /// other VMs.
     pub(super) fn place_or_evict(&mut self, subject: VmToPlace<'a>) -> bool {
         self.fit(subject) || self.make_room(subject)
     }
 
-    /// The same, without moving others.
+    /// Places one VM by best fit, without evicting others.
     pub(super) fn fit(&mut self, subject: VmToPlace<'a>) -> bool {
         self.tightest(subject).inspect(|&host| self.reserve_move(subject, host)).is_some()
     }
@@ -48,7 +49,7 @@ impl<'a> CapacityTable<'a> {
         first(Strictness::KnownGood).or_else(|| first(Strictness::Any))
     }
 
-    /// Clears the host where that takes the fewest moves, and then the fewest bytes.
+    /// Evicts VMs from the host where that takes the fewest moves, and then the fewest bytes.
     fn make_room(&mut self, subject: VmToPlace<'a>) -> bool {
         let before = self.reservations().len();
         let hosts = self.candidates(subject, 0, Fit::Roomiest, Strictness::Any);
@@ -65,14 +66,14 @@ impl<'a> CapacityTable<'a> {
         cheapest.is_some_and(|(_, host)| self.evict_for(host, subject))
     }
 
-    /// Evicts VMs from a host until the traveller fits. They go only where there is room already,
-    /// so no two moves can wait for each other. On failure the caller rolls back.
+    /// Evicts VMs from a host until `subject` fits. They go only where memory is free already, so
+    /// no two moves can wait for each other. On failure the caller rolls back.
     fn evict_for(&mut self, host: usize, subject: VmToPlace<'a>) -> bool {
         let purpose = subject.source();
         let mut residents = self.waiting(host);
         while self.capacity(host).free_soon_mib() < subject.vm.mib() {
             let lacking = subject.vm.mib() - self.capacity(host).free_soon_mib();
-            // The smallest that is enough; failing that, the biggest.
+            // Evict the smallest VM that frees enough; failing that, the biggest.
             residents.sort_by_key(|it| (it.vm.mib() < lacking, (it.vm.mib() - lacking).abs()));
             if residents.is_empty() {
                 return false;

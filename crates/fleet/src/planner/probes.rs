@@ -10,7 +10,7 @@ use super::snapshot::Patch;
 use super::timing::overload;
 
 impl<'a> CapacityTable<'a> {
-    /// Books a source's smallest VMs, one to each untried path, unless its best rate is
+    /// Sends a source's smallest VMs, one down each untried path, unless its best rate is
     /// confirmed, and is enough for all its VMs.
     pub(super) fn reserve_probes(&mut self, source: usize) {
         let waiting = self.waiting(source);
@@ -39,7 +39,8 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Tells whether a booking must wait, since a path is being measured that may suit it better.
+    /// Returns a test of whether a reservation must wait, since a path is being measured that may
+    /// suit it better.
     pub(super) fn awaits_probes(&self) -> impl Fn(&Assignment) -> bool {
         let mut probe_mib = HashMap::new();
         for probe in self.probes_under_way().chain(self.probes.iter().copied()) {
@@ -57,7 +58,8 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Whether there is more than one destination to choose from. A rollout has too little room.
+    /// Whether a drain has more than one destination to choose from. A rollout's is taken to have
+    /// none, since capacity is tight.
     fn has_choice(&self, source: usize) -> bool {
         self.snapshot.hosts[source].patch != Patch::Out && self.roomiest(2).count() > 1
     }

@@ -4,7 +4,8 @@
 
 use std::collections::HashMap;
 
-/// Assumed of a source that has measured nothing: 10 Gbit/s. Its paths then all count as equal.
+/// The rate assumed for a source that has measured nothing: 10 Gbit/s. Its paths then all count as
+/// equal.
 const DEFAULT_RATE: f64 = 1.25e9;
 /// Paths with at least this share of a source's best rate count as equally fast, so that noise
 /// steers nothing.
@@ -12,7 +13,8 @@ const FULL_SPEED: f64 = 0.75;
 /// A source's best rate may be only that of a slow destination, until a second path has reached it.
 /// Meanwhile untried paths are assumed to be this many times as fast.
 const OPTIMISM: f64 = 2.0;
-/// A hiccup lowers a reading, so a path's rate is its highest of one or two windows this long.
+/// A path's rate is the highest reading of the last one or two windows this long, since a brief
+/// stall lowers a reading.
 const WINDOW_MS: u64 = 400;
 /// A path that no move has used for this long is forgotten.
 const EXPIRY_MS: u64 = 3_600_000;
@@ -24,9 +26,9 @@ pub struct PathRates(HashMap<String, Source>);
 #[derive(Debug, Default)]
 struct Source {
     paths: HashMap<String, Path>,
-    /// The highest rate of those, or 0.
+    /// The highest rate among `paths`, or 0.
     best: f64,
-    /// Whether two of them are at full speed.
+    /// Whether two of the paths are at full speed.
     is_confirmed: bool,
 }
 
@@ -38,7 +40,7 @@ struct Path {
     window: (u64, f64),
     /// The highest reading since `dropped_ms`.
     peak: f64,
-    /// When its rate last fell by half.
+    /// When the path's rate last fell by half.
     dropped_ms: u64,
     used_ms: u64,
 }
@@ -61,7 +63,7 @@ pub(super) struct PathEstimate {
     /// Whether a move has used the path, with or without a reading.
     pub is_tried: bool,
     pub is_measured: bool,
-    /// When its rate last fell by half, or else when it was first measured.
+    /// When the path's rate last fell by half, or else when it was first measured.
     pub dropped_ms: u64,
 }
 
@@ -79,7 +81,8 @@ impl PathRates {
         path.used_ms = now_ms;
         let Reading { path_rate, inflow } = reading;
         if path_rate > 0 {
-            // A destination that is busy with other sources is not slow.
+            // Count the destination's total inflow: one that is busy with other sources is not
+            // slow.
             path.record((inflow as f64).min(source.best).max(path_rate as f64), now_ms);
         }
         source.summarise();

@@ -1,4 +1,4 @@
-//! What the planner is told.
+//! The planner's input: a snapshot of the fleet.
 
 use decant_api::VmSpec;
 use decant_api::agent::MemoryStats;
@@ -16,7 +16,7 @@ pub struct Snapshot<'a> {
     pub transfers: Vec<Transfer<'a>>,
     /// What moves have shown of the paths between hosts.
     pub rates: &'a PathRates,
-    /// What handshakes between unlike hosts have shown.
+    /// Which differing sets of stream features are compatible, as handshakes have shown.
     pub compatibility: &'a [Compatibility],
     /// What a rollout may do.
     pub limits: Limits,
@@ -27,7 +27,7 @@ pub struct Snapshot<'a> {
 pub struct Limits {
     /// Hosts that may be [`Patch::Out`] at once.
     pub max_unavailable: usize,
-    /// The same, for one rack.
+    /// Hosts of one rack that may be out at once.
     pub max_unavailable_per_rack: usize,
     /// Moves that may leave one host at once. `None` leaves that to the planner.
     pub moves_out: Option<usize>,
@@ -42,23 +42,23 @@ impl Snapshot<'_> {
 /// A host.
 #[derive(Clone, Debug)]
 pub struct Host<'a> {
-    /// Its name.
+    /// The host's name.
     pub name: &'a str,
-    /// Whether its agent answers.
+    /// Whether the host's agent answers.
     pub reachable: bool,
-    /// What operators want of it.
+    /// Whether the host is open, cordoned or draining.
     pub service: Service,
-    /// Where it stands in a rollout.
+    /// Where the host stands in a rollout.
     pub patch: Patch,
-    /// Its rack.
+    /// The host's rack.
     pub rack: Option<&'a str>,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
-    /// The stream features that it speaks.
+    /// The stream features that the host supports.
     pub features: &'a [String],
-    /// The VMMs that it can launch.
+    /// The VMMs that the host can launch.
     pub vmms: &'a [String],
-    /// All that takes up its capacity. A moving VM is on both of its hosts.
+    /// Every VM that takes up the host's capacity. A moving VM is on both of its hosts.
     pub vms: Vec<Vm<'a>>,
 }
 
@@ -67,7 +67,7 @@ impl Host<'_> {
         self.reachable && self.service == Service::Open
     }
 
-    /// The room left, were nothing booked.
+    /// The host's free memory, ignoring reservations.
     pub(super) fn free_mib(&self) -> i64 {
         self.capacity_mib as i64 - self.vms.iter().map(Vm::mib).sum::<i64>()
     }
@@ -76,48 +76,49 @@ impl Host<'_> {
 /// What operators want of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
-    /// It takes VMs.
+    /// The host takes VMs.
     Open,
-    /// It takes none.
+    /// The host takes no VMs.
     Cordoned,
-    /// It takes none, and its own must leave.
+    /// The host takes no VMs, and its own must leave.
     Draining,
 }
 
 /// Where a host stands in a rollout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Patch {
-    /// It has had its turn, or needs none. A VM that goes here can stay.
+    /// The host is patched, or needs no patch. A VM that goes here can stay.
     Done,
-    /// Its turn is still to come.
+    /// The host is still to be patched.
     Due,
-    /// It is having its turn.
+    /// The host is out of service, being drained or patched.
     Out,
 }
 
 /// A copy of a VM.
 #[derive(Clone, Debug)]
 pub struct Vm<'a> {
-    /// What it needs.
+    /// What the VM needs of a host.
     pub spec: &'a VmSpec,
-    /// Whether it may be moved.
+    /// Whether the VM may be moved.
     pub mobility: Mobility,
-    /// How much it has to send, and how fast it dirties that.
+    /// The VM's non-zero bytes and dirty rate.
     pub stats: MemoryStats,
-    /// Whether its goals forbid a long postcopy.
+    /// Whether the VM's parameters forbid a long postcopy.
     pub must_converge: bool,
-    /// Its failed moves since the last that worked.
+    /// The VM's failed moves since the last that worked.
     pub failed_moves: &'a [FailedMoves],
-    /// The destination of its last move, if the planner cancelled that.
+    /// The destination of the VM's last move, if the planner cancelled that.
     pub redirected_from: Option<&'a str>,
 }
 
 impl<'a> Vm<'a> {
-    /// With no failures. Until it is sampled, it counts as full and idle.
+    /// A VM with no failed moves. Without `stats`, it counts as having no zero pages and a dirty
+    /// rate of 0.
     pub fn new(spec: &'a VmSpec, mobility: Mobility, stats: Option<&MemoryStats>) -> Self {
         let bytes = spec.memory_mib << 20;
         let stats = MemoryStats {
-            // Even a sample of nothing but zeros has missed something.
+            // Assume some data even if every sampled page was zero.
             nonzero_bytes: stats.map_or(bytes, |it| it.nonzero_bytes.clamp(bytes / 64, bytes)),
             dirty_rate: stats.map_or(0, |it| it.dirty_rate),
         };
@@ -136,26 +137,26 @@ impl<'a> Vm<'a> {
     }
 }
 
-/// A move under way, as its source tells of it. Rates are in bytes a second.
+/// A move under way, as its source reports it. Rates are in bytes a second.
 #[derive(Clone, Debug, Default)]
 pub struct Transfer<'a> {
     /// The VM.
     pub vm: &'a str,
-    /// The host that it leaves.
+    /// The host that the VM leaves.
     pub source: &'a str,
-    /// The host that it goes to.
+    /// The host that the VM goes to.
     pub destination: &'a str,
-    /// `None` until it has sent something.
+    /// The bytes left to send. `None` until the move has sent something.
     pub remaining_bytes: Option<u64>,
-    /// What it gets.
+    /// The move's current rate.
     pub transfer_rate: u64,
-    /// What its path can carry, or 0.
+    /// The rate that the move's path can carry, or 0 if that is unknown.
     pub path_rate: u64,
-    /// It is expected to measure its path soon.
+    /// The move is expected to measure its path soon.
     pub is_probing: bool,
-    /// The planner may cancel it, and send the VM elsewhere.
+    /// The planner may cancel the move, and send the VM elsewhere.
     pub may_redirect: bool,
-    /// The planner has, and the source has yet to act on that.
+    /// The planner has cancelled the move, and the source has yet to act on that.
     pub is_redirected: bool,
 }
 
@@ -168,33 +169,34 @@ impl Transfer<'_> {
 /// Whether a copy may be moved, or why not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mobility {
-    /// It may.
+    /// The copy is running, and may be moved.
     Movable,
-    /// It is on its way out.
+    /// The copy is being migrated away.
     Leaving,
-    /// It is on its way in.
+    /// The copy is booting, or being migrated here.
     Arriving,
-    /// It is paused, and in doubt.
+    /// The copy is paused, since the VM may have run elsewhere.
     Held,
-    /// Its VMM has stopped the guest.
+    /// The VMM has stopped the guest.
     Paused,
 }
 
 impl Mobility {
-    /// Whether it cannot be moved until something outside the plan changes.
+    /// Whether the copy cannot be moved until something outside the plan changes.
     pub(super) fn is_stuck(self) -> bool {
         matches!(self, Self::Held | Self::Paused)
     }
 }
 
-/// The memory of a VM's failed moves to one host, or to any.
+/// The backoff from a VM's failed moves to one host, or to any.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FailedMoves {
-    /// None if no other destination would have done better.
+    /// The host that the moves failed to reach. `None` if no other destination would have done
+    /// better.
     pub destination: Option<String>,
-    /// Why the last one failed.
+    /// Why the last move failed.
     pub reason: String,
-    /// How many have.
+    /// How many moves have failed.
     pub failures: u32,
     /// No new attempt is made before this time.
     pub until_ms: u64,
@@ -202,13 +204,13 @@ pub struct FailedMoves {
     pub is_transient: bool,
 }
 
-/// Whether hosts with these features can move a VM, as their engines found.
+/// Whether hosts with these stream features can move a VM, as a handshake showed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Compatibility {
     /// The source's features.
     pub from: Vec<String>,
-    /// The destination's.
+    /// The destination's features.
     pub to: Vec<String>,
-    /// Why they cannot.
+    /// Why the features are incompatible. `None` if they are compatible.
     pub refusal: Option<String>,
 }

@@ -1,4 +1,4 @@
-//! Says which bookings start now.
+//! Decides which reserved moves start now.
 //!
 //! A source's agent shares its link among the moves that it has been given, so the planner need only
 //! keep every path supplied. The rest stay unstarted, where changing their destination is free.
@@ -33,7 +33,7 @@ impl Outflow {
 }
 
 impl<'a> CapacityTable<'a> {
-    /// The bookings to start now.
+    /// The reserved moves to start now.
     pub(super) fn starts(&self, is_on_hold: impl Fn(&Assignment) -> bool) -> Vec<Assignment<'a>> {
         let (hosts, limit) = (&self.snapshot.hosts, self.snapshot.limits.moves_out);
         let count = |mobility| -> Vec<usize> {
@@ -58,11 +58,13 @@ impl<'a> CapacityTable<'a> {
             let is_wanted = if is_slow {
                 on_path < MOVES_ON_SLOW_PATH
             } else {
-                // Paths that are all alike may all be slower than the link, so none is left idle.
+                // Equally fast paths may all be slower than the link, so start a move on each idle
+                // one.
                 leaving[source] - outflow.on_slow_paths < limit.unwrap_or(MOVES_OUT)
                     || on_path == 0 && (path.is_measured || has_spare_link.contains(&source))
             };
-            // More may arrive than leave, since a VM still counts as arriving while it tidies up.
+            // More may arrive than leave, since a VM still counts as arriving while its huge pages
+            // are restored.
             let can_start = is_wanted
                 && !is_on_hold(assignment)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)

@@ -12,21 +12,23 @@ use super::snapshot::{Host, Mobility, Transfer, Vm};
 
 /// How many hosts are compared for one VM.
 const SHORTLIST: usize = 24;
-/// Where room is tight, each choice is checked by packing all the VMs that follow it. That is
-/// quadratic, so more VMs than this are packed by room alone.
+/// Where capacity is tight, each choice is checked by packing all the VMs that follow it. That is
+/// quadratic, so more VMs than this are packed by size alone.
 const MAX_LOOKAHEAD_VMS: usize = 48;
 const LOOKAHEAD_BUDGET: usize = 16;
 /// How many seconds of a drain one second of [`overload`] is worth.
 const OVERLOAD_WEIGHT: f64 = 4.0;
-/// A redirect must save this share of the drain's cost,
+/// The least share of the drain's cost that a redirect must save.
 const LEAST_SAVING: f64 = 0.1;
-/// and this many seconds; or, if its new path is only assumed to be faster, that many.
+/// The least seconds that a redirect must save. It is `LEAST_ASSUMED_SAVING_S` if the new path is
+/// unmeasured.
 const LEAST_SAVING_S: f64 = 1.0;
 const LEAST_ASSUMED_SAVING_S: f64 = 3.0;
-/// A path's first readings may be those of TCP's slow start.
+/// A path must have been slow for this long before a move is redirected from it, since its first
+/// readings may be of TCP's slow start.
 const LEAST_SLOW_S: f64 = 0.3;
 
-/// How long each destination's link will be busy with the moves that are started or booked.
+/// How long each destination's link will be busy with the moves that are started or reserved.
 #[derive(Debug, Default)]
 struct Timetable {
     busy_s: HashMap<usize, f64>,
@@ -37,8 +39,9 @@ fn duration(vm: &Vm, bytes: u64, rate: f64) -> f64 {
     bytes as f64 / rate * (1.0 + (vm.stats.dirty_rate as f64 / rate).min(1.0))
 }
 
-/// How badly a VM outruns a path, in seconds that grow with the brownout to expect. Zero if each
-/// round of precopy halves the last, or if its goals allow any brownout.
+/// A penalty for a VM whose dirty rate is too high for a path, in seconds that grow with the
+/// expected brownout. Zero if each round of precopy halves the last, or if the VM's parameters
+/// allow any brownout.
 pub(super) fn overload(vm: &Vm, rate: f64) -> f64 {
     let excess = 2.0 * vm.stats.dirty_rate as f64 / rate - 1.0;
     if vm.must_converge { vm.stats.nonzero_bytes as f64 / rate * excess.max(0.0) } else { 0.0 }
@@ -59,12 +62,12 @@ impl<'a> CapacityTable<'a> {
         vm.stats.dirty_rate as f64 > self.path(source, source).best / 8.0
     }
 
-    /// Books all these VMs, each where it will arrive soonest, or books none.
+    /// Reserves for each of these VMs the host where it will arrive soonest, or reserves nothing.
     pub(super) fn place_by_time(&mut self, vms: &[VmToPlace<'a>]) -> bool {
         self.place_without(vms, None)
     }
 
-    /// The same, as if the move of the VM `cancelled` were not under way.
+    /// Like [`Self::place_by_time`], as if the move of the VM `cancelled` were not under way.
     fn place_without(&mut self, vms: &[VmToPlace<'a>], cancelled: Option<&str>) -> bool {
         let mut vms = vms.to_vec();
         vms.sort_by_cached_key(|it| Reverse((self.is_hot(it.vm, it.source()), it.vm.mib())));
@@ -125,7 +128,7 @@ impl<'a> CapacityTable<'a> {
         fits
     }
 
-    /// Every move that is started or booked, with the bytes that it has yet to send.
+    /// Every move that is started or reserved, with the bytes that it has yet to send.
     fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Assignment<'a>, u64)> {
         let started = self.transfers().filter(move |it| Some(it.1.vm) != cancelled);
         let assignment = self.reservations().iter().map(|it| (*it, it.vm.stats.nonzero_bytes));
@@ -168,8 +171,8 @@ impl<'a> CapacityTable<'a> {
         f64::max(sending_s, receiving_s) + OVERLOAD_WEIGHT * overloads
     }
 
-    /// Whether a move from `source` is being cancelled, or has yet to give its room back. The
-    /// host's bookings are about to change.
+    /// Whether a move from `source` is being cancelled, or has yet to free its destination's
+    /// memory. The host's reservations are then about to change.
     pub(super) fn is_redirecting(&self, source: usize) -> bool {
         let snapshot = self.snapshot;
         let has_copy = |vm: &Vm| {
@@ -228,7 +231,8 @@ impl<'a> CapacityTable<'a> {
         let new_path = self.path(source, replanned.expect("it was placed").destination);
         self.roll_back(before);
 
-        // A dip may pass, so it is borne for as long as it would take to redo what is thrown away.
+        // A drop in rate may pass, so wait it out for as long as it would take to resend what a
+        // cancellation throws away.
         let redo_s = (vm.stats.nonzero_bytes - transfer.remaining(vm)) as f64 / new_path.rate;
         let old_path = self.path(source, destination);
         let slow_s = self.snapshot.now_ms.saturating_sub(old_path.dropped_ms) as f64 / 1e3;

@@ -1,5 +1,6 @@
-//! Agents and their links, as a fluid: a migration is a number of bytes. Those whose path is on
-//! trial get the link first, then those bound for a slower link than their source's, then the oldest.
+//! A fluid model of agents and their links: a migration is a number of bytes. Migrations whose path
+//! is on trial get the link first, then those bound for a slower link than their source's, then the
+//! oldest.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -8,28 +9,28 @@ use decant_api::{Failure, FailureKind, Migration, MigrationId, Phase, Vm, VmOutc
 
 use crate::state::ordered;
 
-/// A source tells of its moves' progress this often.
+/// A source reports its moves' progress this often.
 const REPORT_INTERVAL_MS: u64 = 100;
-/// It has measured a path once it has kept it full for this long.
+/// A source has measured a path once it has kept it full for this long.
 const MEASURING_MS: u64 = 100;
 
-/// What one move takes.
+/// The time and bytes that one move takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
-    /// The time before its first byte.
+    /// The time before the move's first byte.
     pub setup_ms: u64,
     /// Bytes on the wire while the guest runs on the source.
     pub precopy_bytes: u64,
-    /// Bytes on the wire after that.
+    /// Bytes on the wire after the switchover.
     pub postcopy_bytes: u64,
 }
 
 struct Transfer {
     migration: Migration,
     left: Work,
-    /// For how long only its path has held it back.
+    /// For how long the move has been limited only by its path.
     measured_ms: u64,
-    /// The time since its first byte.
+    /// The time since the move's first byte.
     sending_ms: u64,
 }
 
@@ -38,9 +39,9 @@ pub(super) struct Hosts {
     unreachable: BTreeSet<String>,
     /// Hosts with something to report.
     changed: BTreeSet<String>,
-    /// Oldest first.
+    /// The moves under way, oldest first.
     transfers: Vec<Transfer>,
-    /// In bytes a second: that of most hosts, and those that differ.
+    /// Most hosts' link rate, in bytes a second. The next field has the exceptions.
     link_rate: u64,
     link_rates: HashMap<String, u64>,
     /// The sources and destinations of the paths that have had their trial.
@@ -204,7 +205,7 @@ impl Hosts {
         report.memory_stats.clear();
     }
 
-    /// What has changed on the hosts that can be heard. Each tells of a migration's end once.
+    /// The reports of the reachable hosts that have changed. Each reports a migration's end once.
     pub fn take_reports(&mut self) -> Vec<Report> {
         let heard = &std::mem::take(&mut self.changed) - &self.unreachable;
         let mut take = |host: &String| {

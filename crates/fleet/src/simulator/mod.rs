@@ -1,7 +1,7 @@
 //! A real [`Fleet`], run on a simulated clock against a model of its hosts.
 //!
-//! This is how a dry run knows the plan and its length. The lab's night adds busy guests and bad
-//! luck to it.
+//! A dry run uses it to find the plan and its length. The lab's simulated night adds busy guests
+//! and failures.
 
 #[cfg(test)]
 mod drain_tests;
@@ -100,8 +100,8 @@ impl<'a> FleetSimulator<'a> {
         orders
     }
 
-    /// Cuts a host off from the controller and its peers, or mends that. Its migrations stand still
-    /// meanwhile.
+    /// Cuts a host off from the controller and its peers, or reconnects it. Its migrations stand
+    /// still meanwhile.
     pub fn set_reachable(&mut self, host: &str, reachable: bool) {
         self.hosts.set_reachable(host, reachable);
         if !reachable {
@@ -126,7 +126,7 @@ impl<'a> FleetSimulator<'a> {
         self.hosts.wipe(host);
     }
 
-    /// The longest that a step of the controller has really taken.
+    /// The longest wall-clock time that a step of the controller has taken.
     pub fn slowest_step(&self) -> Duration {
         self.slowest_step
     }

@@ -26,7 +26,8 @@ impl Backoff {
         self.by_vm.get(&vm.name).map_or(&[], Vec::as_slice)
     }
 
-    /// `from` and `to` are the features of the migration's hosts.
+    /// Updates the backoff and the cache from a migration that has ended. `from` and `to` are its
+    /// hosts' features.
     pub fn learn(&mut self, ended: &Migration, from: &[String], to: &[String], now_ms: u64) {
         let Some(failure) = &ended.failure else {
             self.reset(&ended.vm);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Intent {
     /// The known hosts, by name.
     pub hosts: BTreeMap<String, HostIntent>,
-    /// The VMs that were booted and not stopped since, by name, as last seen at rest.
+    /// The VMs that were booted and not destroyed since, by name, as last seen outside a move.
     pub vms: BTreeMap<String, Vm>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,

@@ -1,4 +1,5 @@
-//! Tells a dead VM from one that is only out of sight. Every view of a VM comes through here.
+//! Tells a dead VM from one that may be alive on an unreachable host. Every view of a VM comes
+//! through here.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -114,7 +115,7 @@ struct Evidence<'a> {
     live: Vec<&'a Vm>,
 }
 
-/// As in "host `a` or `b`".
+/// Lists hosts for a message, as in "host `a` or `b`".
 pub(super) fn either<'a>(hosts: impl IntoIterator<Item = &'a String>) -> String {
     let names: Vec<_> = hosts.into_iter().map(|host| format!("`{host}`")).collect();
     format!("host {}", names.join(" or "))

@@ -63,7 +63,7 @@ pub struct Fleet {
     rates: PathRates,
     /// The repairs that were ordered, and are not finished.
     repairing: Vec<Order>,
-    /// The last plan, whose bookings the next plan keeps.
+    /// The last plan, whose reservations the next plan keeps.
     plan: Plan,
     changes: Changes,
     needs_step: bool,
@@ -139,7 +139,8 @@ impl Fleet {
             );
             return false;
         }
-        // Either party may be the one that is wrong, so this is not held against the reporter.
+        // Drop views that contradict the other host's. Either host may be the one that is wrong, so
+        // the report is not rejected.
         delta.report.migrations.retain(|view| !self.moves.contradicts(view));
         true
     }
@@ -153,8 +154,8 @@ impl Fleet {
         migrations_gone.retain(|id| host.listed.remove(id));
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         for view in views {
-            // Charge now: the outcome may become final at another host's report, and that host
-            // must not pay for it.
+            // Charge this host's write quota now: the outcome may become final at another host's
+            // report, and that host must not pay for it.
             if self.moves.may_settle(&view) {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
                 self.charge(&name, 2, &[&view.source, &view.destination, message]);
@@ -227,7 +228,8 @@ impl Fleet {
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_rollout(now_ms);
-        // What has changed so far is in the plan below. What that changes needs another step.
+        // The plan below covers every change so far. Changes that the plan itself makes set the
+        // flag again.
         self.needs_step = false;
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.reservations);
@@ -293,8 +295,8 @@ impl Fleet {
         for migration in ended {
             let record = self.moves.get_mut(migration.id).expect("it is open");
             record.outcome_pending = false;
-            // One host could invent failures, to bar a VM from moving or to pause a rollout. And a
-            // redirect is no failure.
+            // Ignore a failure that only one host reports: it could invent failures, to keep a VM
+            // from moving or to pause a rollout. Ignore redirects too.
             if !record.is_confirmed() || record.redirected && migration.phase == Phase::Cancelled {
                 continue;
             }

@@ -370,7 +370,7 @@ impl MoveRecords {
     /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        // The fate is in doubt: the move may have gone further than the host's last report.
+        // The outcome is in doubt: the move may have gone further than the host's last report.
         let vm_outcome = VmOutcome::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = "it lost its records, as in a reboot".into();

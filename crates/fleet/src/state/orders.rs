@@ -1,4 +1,4 @@
-//! What the fleet asks its driver to do, and what it hears back.
+//! The orders that the fleet's state machine gives the controller's I/O, and their answers.
 
 use std::net::SocketAddr;
 
@@ -85,7 +85,8 @@ impl Fleet {
         }
     }
 
-    /// A VM's `own` goals, with what the drain of `source` or a rollout at work puts in their place.
+    /// A VM's `own` parameters, with the brownout goal of the drain of `source`, or of a running
+    /// rollout, in place of the VM's.
     pub(super) fn parameters_for(&self, own: Parameters, source: &HostRecord) -> Parameters {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
@@ -93,7 +94,8 @@ impl Fleet {
         Parameters { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
     }
 
-    /// The planner must have found that the VM runs on `source` and suits `destination`.
+    /// Builds the order for a move. The planner must have found that the VM runs on `source` and
+    /// suits `destination`.
     pub(super) fn order_move(
         &mut self,
         vm: &str,

@@ -1,4 +1,4 @@
-//! The VM registry: every VM that was booted and not stopped since, as last seen outside a move.
+//! The VM registry: every VM that was booted and not destroyed since, as last seen outside a move.
 //!
 //! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So
 //! the registry is kept in the store, and read only for VMs of which no host reports a copy.

@@ -1,4 +1,4 @@
-//! Clears up after moves that went wrong: destinations that wait in vain, and copies left behind.
+//! Cleans up after failed moves: destinations whose source never came, and copies left behind.
 
 use decant_api::agent::Resolve;
 use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
@@ -11,7 +11,7 @@ use super::{Fleet, Order};
 pub enum Repair {
     /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
     Cancel(MigrationId),
-    /// Settle this VM's held copy, or clear away a dead one.
+    /// Resolve this VM's held copy, or remove a dead one.
     Resolve(String, Resolve),
 }
 
@@ -27,7 +27,7 @@ impl Fleet {
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,
-                // Left there, the dead copy would be shown whenever the live one is unreachable.
+                // Remove the dead copy, or it would be shown whenever the live one is unreachable.
                 VmState::Failed if self.is_complete_elsewhere(copy) => false,
                 _ => return None,
             };

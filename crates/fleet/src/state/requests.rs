@@ -139,7 +139,8 @@ impl Fleet {
         Ok(Boot { host, spec })
     }
 
-    /// Books a VM's move. Carry the result out as an [`Order::Move`](super::Order::Move).
+    /// Reserves a destination for a VM's move. Carry the result out as an
+    /// [`Order::Move`](super::Order::Move).
     pub fn migrate_vm(&mut self, vm: &str, request: MigrateVm) -> Result<Outgoing, Error> {
         let planned = self.plan_move(vm, request.destination.as_deref())?;
         Ok(self.order_move(vm, &planned.source, &planned.destination, request.parameters))

@@ -14,9 +14,9 @@ use super::intent::{RolloutIntent, RolloutStep};
 use super::{Change, Error, Fleet, HostRecord, Order};
 use crate::planner::{Limits, Patch};
 
-/// By default, a rollout bears one failure for this many hosts.
+/// By default, a rollout tolerates one failure for this many hosts.
 const HOSTS_PER_FAILURE: usize = 20;
-/// How long a blocked host stays draining, with room reserved for it. Passing trouble is shorter.
+/// How long a blocked host stays draining, with its reservations. Transient failures are shorter.
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
 
 impl Fleet {

@@ -74,7 +74,7 @@ impl Fleet {
     }
 
     /// Whether one host says that a migration has completed, and the other answers but has yet to
-    /// report its final figures.
+    /// report its final statistics.
     pub fn awaits_stats(&self, id: MigrationId) -> bool {
         let Some(MoveRecord {
             attempt, source: Some(source), destination: Some(destination), ..

@@ -1,4 +1,4 @@
-//! The default store: one file. Its lock is all the election there is.
+//! The default store: one redb file. Its file lock is the leader election.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -15,7 +15,7 @@ use super::{Entry, Error, Record};
 
 /// After this the next member is tried. Several tries must fit into one lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// Entries in one answer. A big fleet's would not all come within that time.
+/// The most entries in one answer. A big fleet's would not all come within [`REQUEST_TIMEOUT`].
 const PAGE: usize = 200;
 
 /// Where etcd is.

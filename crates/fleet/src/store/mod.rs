@@ -60,7 +60,7 @@ pub enum Error {
     Corrupt {
         /// The record's key.
         key: String,
-        /// What is wrong with it.
+        /// What is wrong with the record.
         cause: serde_json::Error,
     },
 }
@@ -110,7 +110,7 @@ impl Store {
 pub struct Leadership {
     term: u64,
     store_revision: AtomicU64,
-    /// The last leader's term and saves, as the store had them.
+    /// The last leader's term and revision, as the store had them.
     inherited: (u64, u64),
     backend: Backend<Lease>,
 }
@@ -186,7 +186,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("intent can be written as JSON")
 }
 
-/// The last term and its saves, and the intent.
+/// Parses the store's records into the last term and revision, and the intent.
 fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
     fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })

@@ -43,7 +43,8 @@ impl Client {
 
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
         let line = Line { process, path: directory.join(SOCKET), socket: Mutex::new(None) };
-        // It may be frozen, or blocked on a fault that only an attached agent can serve.
+        // Do not ask the VMM: it may be frozen, or blocked on a page fault that only an attached
+        // agent can serve.
         let memory =
             line.attach(REATTACH_TIME).or_else(|_| line.process.inspect_or_disable(ram))?;
         Ok(Self { line, memory })
@@ -91,7 +92,7 @@ impl Vmm for Client {
         Ok(())
     }
 
-    /// The protocol allows no writes but those that tracking sees.
+    /// The attach protocol allows only writes that dirty tracking sees.
     fn has_untracked_writes(&self) -> bool {
         false
     }
@@ -127,7 +128,7 @@ impl Vmm for Client {
 struct Line {
     process: Process,
     path: PathBuf,
-    /// Empty after a call that broke off: its late reply must not pass for the next one's.
+    /// `None` after a call that broke off, so that its late reply cannot pass for the next call's.
     socket: Mutex<Option<Socket>>,
 }
 

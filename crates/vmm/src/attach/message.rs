@@ -39,25 +39,26 @@ pub enum Message {
     Pause,
     /// Asks for the device state.
     Save,
-    /// Brings the device state.
+    /// Loads this device state.
     Load(Vec<u8>),
     /// Lets the guest run.
     Resume,
     /// Asks whether the guest has ever run in this process.
     HasRun,
-    /// The address of the RAM. The userfaultfd comes with it.
+    /// The address at which the VMM maps the RAM. The userfaultfd comes with this message, by
+    /// `SCM_RIGHTS`.
     Attached(u64),
     /// The request was carried out.
     Done,
     /// The device state.
     State(Vec<u8>),
-    /// Yes or no.
+    /// The answer to `HasRun`.
     Answer(bool),
     /// Why the request was not carried out.
     Refused(String),
 }
 
-/// Bytes that are no message.
+/// Bytes that are not a valid message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a malformed message of kind {kind} and {length} bytes")]
 pub struct Malformed {
@@ -66,7 +67,7 @@ pub struct Malformed {
 }
 
 impl Message {
-    /// Its bytes, header included.
+    /// The message's bytes, header included.
     pub fn encode(&self) -> Vec<u8> {
         let frame = |kind: u32, body: &[u8]| {
             let length = u32::try_from(body.len()).unwrap_or(u32::MAX);

@@ -37,12 +37,12 @@ pub struct Launch {
     pub epoch: u64,
     /// The VM's settings, which only the VMM understands.
     pub settings: serde_json::Value,
-    /// Where to listen.
+    /// The Unix socket on which the VMM must listen.
     pub socket: PathBuf,
 }
 
 impl Launch {
-    /// Reads it from the environment.
+    /// Reads the launch parameters from the environment.
     pub fn from_env() -> io::Result<Self> {
         let text = std::env::var(VARIABLE).map_err(|_| {
             io::Error::other(format!("{VARIABLE} is not set: this program is started by an agent"))

@@ -17,7 +17,7 @@ pub trait Machine {
     /// The paused guest's state apart from RAM.
     fn save(&mut self) -> Result<Vec<u8>, String>;
 
-    /// Takes on what `save` returned on another host. It may touch RAM.
+    /// Loads the device state that `save` returned on another host. It may touch RAM.
     fn load(&mut self, state: &[u8]) -> Result<(), String>;
 
     /// Lets the paused guest run.

@@ -24,7 +24,8 @@ const FIXED: [&str; 7] = [
     "-only-migratable",
     "-S",
     "-sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
-    // Only 32-bit Windows gains from this option ROM, and loading its state lengthens the pause.
+    // Turn off the VAPIC option ROM: only 32-bit Windows gains from it, and loading its state
+    // lengthens the downtime.
     "-global apic-common.vapic=off",
 ];
 
@@ -47,7 +48,7 @@ impl Command {
         plan: Plan<'_>,
     ) -> io::Result<Self> {
         let mut sandbox = Sandbox::new(host.first_uid, plan.directory, plan.ram, &host.readable);
-        // First, since the preloaded library expects it as descriptor 3.
+        // Pass this first, since the preloaded library expects it as descriptor 3.
         sandbox.pass(open_device("/dev/userfaultfd")?);
         sandbox.copy(PRELOAD_PATH, PRELOAD, PRELOAD.len() as u64);
         sandbox.add_scratch_file(plan.directory.join(STATE));
@@ -170,7 +171,7 @@ impl Command {
         Ok(())
     }
 
-    /// The tap lasts as long as QEMU's descriptor.
+    /// Adds a virtio-net card, with a tap device that lasts as long as QEMU's descriptor.
     fn add_nic(&mut self, nic: &Nic) -> io::Result<()> {
         let name = format!("vm{:012x}", rand::random::<u64>() >> 16);
         let builder = tun_rs::DeviceBuilder::new().name(&name).layer(tun_rs::Layer::L2);

@@ -67,7 +67,7 @@ impl Checked {
         Ok(Self { handle, path: path.into(), is_device })
     }
 
-    /// Opens it. `direct` is for `O_DIRECT`.
+    /// Opens the file. `direct` is for `O_DIRECT`.
     pub fn open(&self, writable: bool, direct: bool) -> io::Result<File> {
         let flags = if direct { OFlags::DIRECT } else { OFlags::empty() };
         let mut options = File::options();

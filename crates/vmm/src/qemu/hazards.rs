@@ -1,8 +1,8 @@
 //! Arguments that would corrupt a moving guest without any error. No configuration can allow them.
 //!
-//! Write tracking sees only what goes through QEMU's own page tables for the one RAM file.
+//! Dirty tracking sees only writes that go through QEMU's own page tables for the one RAM file.
 
-/// Words that give a hazard away wherever they stand, and why it is one.
+/// Words that make any argument a hazard, each with the reason.
 const WORDS: &[(&[&str], &str)] = &[
     (
         &["vhost-user", "vfio-user", "x-pci-proxy"],

@@ -1,8 +1,9 @@
 //! The adapter for a stock QEMU.
 //!
-//! RAM is the agent's file, and a preloaded library holds the userfaultfd. QEMU's own migration,
-//! told to skip shared memory, saves and loads all the rest, through a file. It also hands over
-//! the disks: pausing gives up their locks, and only resuming takes them, on either host.
+//! RAM is the agent's file, and an `LD_PRELOAD` library holds the userfaultfd. QEMU's own
+//! migration, told to skip shared memory (`x-ignore-shared`), saves and loads all the rest, through
+//! a file. It also hands over the disks: pausing gives up their locks, and only resuming takes
+//! them, on either host.
 
 mod command;
 mod description;
@@ -39,14 +40,14 @@ const MONITOR: &str = "qmp";
 /// Device state on its way out. It exists only in QEMU's sandbox. The agent only reads it, since
 /// QEMU could hold the lock that a write needs.
 const STATE: &str = "state";
-/// Empty. Tells a later agent that the guest may have run here.
+/// An empty file that tells a later agent that the guest may have run here.
 const RESUMED: &str = "resumed";
 /// Tells a later agent why the guest has stopped, until that agent has asked QEMU.
 const STOPPED: &str = "stopped";
 
 const FROZEN: &str = "QEMU's process has been stopped by a signal; send it SIGCONT";
 
-/// Pausing waits for the disks, which can be slow.
+/// The timeout of a QMP call. It is long because pausing waits for the disks.
 const CALL_TIME: Duration = Duration::from_secs(30);
 
 /// A QEMU that takes longer than this to say how it is counts as unresponsive.
@@ -64,13 +65,14 @@ pub(crate) struct Qemu {
     process: Process,
     memory: Memory,
     directory: PathBuf,
-    /// Found out at the first need.
+    /// How to wait for disk reads, found out when first needed.
     disks: OnceLock<Disks>,
     /// Whether QEMU's own migration may have been started since the guest last resumed.
     may_be_saving: AtomicBool,
     /// Whether the guest has been throttled since it was last paused.
     was_throttled: AtomicBool,
-    /// Connected when needed: a QEMU that waits for a page does not answer.
+    /// The QMP connection. It is made when needed, since a QEMU that waits for a page does not
+    /// answer.
     monitor: Mutex<Option<Monitor>>,
     /// Written only under the monitor's lock, so that an old poll cannot overwrite a resume.
     stop_reason: Mutex<Option<String>>,
@@ -81,7 +83,7 @@ pub(crate) struct Qemu {
 /// How to wait for the disk reads in flight.
 enum Disks {
     None,
-    /// Watch the threads, all but these.
+    /// Watch QEMU's threads in `/proc`, all but these vCPU threads.
     Threads {
         vcpus: Vec<i32>,
     },
@@ -172,7 +174,7 @@ impl Qemu {
         Ok(outcome)
     }
 
-    /// `None` if `error` is no timeout.
+    /// The likely cause of a QMP timeout. `None` if `error` is not a timeout.
     fn explain_timeout(&self, error: &io::Error) -> Option<&'static str> {
         (error.kind() == io::ErrorKind::TimedOut).then(|| {
             if self.process.is_stopped() {
@@ -227,7 +229,8 @@ impl Vmm for Qemu {
     /// QEMU's own migration stops the guest, and only after its set-up, which is half of its time.
     /// A guest that had to be throttled is stopped first, or it would write flat out meanwhile.
     fn pause(&self) -> Result<(), Error> {
-        // The request would wait, and stop the guest at some later time.
+        // Do not send the request to a QEMU that is not answering: it would wait, and stop the
+        // guest at some later time.
         if let Some(reason) = *self.unresponsive.lock() {
             return Err(Error::failed("pause", reason));
         }
@@ -248,7 +251,7 @@ impl Vmm for Qemu {
         let read = || {
             let (file, mut devices) =
                 (self.process.open_file(&self.directory.join(STATE))?, Vec::new());
-            // Enough for the engine to see that it is too much.
+            // Read only enough for the engine to see that the state is too big.
             file.take(MAX_STATE_BYTES as u64).read_to_end(&mut devices)?;
             io::Result::Ok(pack(&console::read(&self.directory, 0)?, &devices))
         };
@@ -262,7 +265,7 @@ impl Vmm for Qemu {
             let set = monitor.add_fd(read_only_copy(devices)?.as_fd())?;
             let channels = channels(format!("/dev/fdset/{set}").as_ref());
             let arguments = json!({ "channels": channels, "exit-on-error": false });
-            // Only its log says which device disagreed.
+            // On a failure, add QEMU's log: only that says which device's state was refused.
             monitor.migrate("migrate-incoming", arguments).map_err(|error| {
                 let words = Process::last_words(&self.directory).unwrap_or_default();
                 io::Error::other(format!("{error}; {words}"))
@@ -283,19 +286,20 @@ impl Vmm for Qemu {
             }
             monitor.call("cont", json!({}))?;
             self.set_stop_reason(None);
-            // Tells the switches where the guest's addresses are now. Times are in milliseconds.
+            // Announce the guest's MAC addresses to the switches (RARP). Times are in milliseconds.
             let schedule = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });
             monitor.call("announce-self", schedule).map(drop)
         })
     }
 
-    /// QEMU cannot say, so this errs towards yes: it is whether it was ever about to be told to.
+    /// QEMU cannot say, so this errs towards yes: it is true from just before the first `cont`.
     fn has_run(&self) -> Result<bool, Error> {
         self.directory.join(RESUMED).try_exists().map_err(|error| Error::failed("answer", error))
     }
 
-    /// A direct read pins its buffer first, which tracking sees, and fills it later, which it does
-    /// not. FUSE and CIFS may read that way whatever a disk's `cache` says, so every disk counts.
+    /// An `O_DIRECT` read pins its buffer first, which dirty tracking sees, and fills it later,
+    /// which it does not. FUSE and CIFS may read that way whatever a disk's `cache` says, so every
+    /// disk counts.
     fn await_device_writes(&self) -> Result<(), Error> {
         const ACTION: &str = "wait for its disks";
         match self.disks()? {
@@ -319,9 +323,10 @@ impl Vmm for Qemu {
         Throttle::start(&self.process, vcpus, percent)
     }
 
-    /// The retry cannot start a second copy. On a source, `pause` holds the monitor until QEMU is
-    /// in `postmigrate`, which only `resume` ends. A destination inherits `io-error` with the
-    /// device state, and is left alone until its first `resume`.
+    /// Polls the run state, and retries failed disk I/O with `cont`. That cannot start a second
+    /// copy. On a source, `pause` holds the monitor until QEMU is in `postmigrate`, which only
+    /// `resume` ends. A destination inherits `io-error` with the device state, and is left alone
+    /// until its first `resume`.
     fn poll_status(&self) {
         if !self.has_run().unwrap_or(false) {
             return;

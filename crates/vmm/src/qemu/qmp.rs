@@ -1,4 +1,4 @@
-//! QEMU's monitor protocol: a JSON object a line, with events among the replies.
+//! QMP, QEMU's monitor protocol: a JSON object a line, with events among the replies.
 
 use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -35,7 +35,7 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// Everything from now on must be over within `time`.
+    /// Sets a deadline, `time` from now, for all further calls.
     pub fn allow(&mut self, time: Duration) {
         self.socket.get_mut().allow(time);
     }
@@ -57,7 +57,8 @@ impl Monitor {
         arguments: Value,
         file: Option<BorrowedFd<'_>>,
     ) -> io::Result<Value> {
-        // QEMU may send us its late reply to an earlier connection, even an earlier agent's.
+        // Match replies by a random ID: QEMU may send its late reply to an earlier connection, even
+        // an earlier agent's.
         let id = rand::random::<u64>() >> 1;
         let request = json!({ "execute": command, "arguments": arguments, "id": id });
         let (socket, request) = (self.socket.get_mut(), request.to_string());

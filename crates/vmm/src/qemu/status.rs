@@ -48,7 +48,8 @@ impl Status {
     }
 }
 
-/// Uses none of QEMU's own text, which a guest that has taken QEMU over would choose.
+/// Describes the disk error without any of QEMU's own text, which a guest that has taken QEMU over
+/// would choose.
 fn failed_disk(monitor: &mut Monitor) -> io::Result<String> {
     let disks = monitor.call("query-block", json!({}))?;
     let mut disks = disks.as_array().into_iter().flatten().enumerate();

@@ -1,4 +1,4 @@
-//! Slows a guest by stopping its vCPU threads for a few milliseconds at a time.
+//! Auto-converge: slows a guest by stopping its vCPU threads for a few milliseconds at a time.
 //!
 //! Stopping the whole process would interrupt its disk I/O, which some storage answers with `EINTR`.
 //! So a [tracer] stops single threads with `ptrace`. That needs nothing of the VMM but the
@@ -23,7 +23,8 @@ use crate::{Error, Process};
 /// For how long the guest is stopped at a time, unless [`MIN_RUN`] calls for longer.
 const STOP: Duration = Duration::from_millis(4);
 
-/// In a shorter time the guest's threads would barely have woken.
+/// The shortest time for which the guest runs between two stops. In less, its threads would barely
+/// have woken.
 const MIN_RUN: Duration = Duration::from_micros(200);
 
 /// A slice that seems longer than this means that the agent was frozen, and not the guest.
@@ -43,7 +44,7 @@ struct Slicer {
 struct State {
     percent: u8,
     is_ended: bool,
-    /// The current tracer's.
+    /// The socket of the current tracer.
     socket: Option<Arc<UnixStream>>,
 }
 
@@ -57,8 +58,9 @@ impl Throttle {
         this.set(percent);
         let (slicer, (report, started)) = (this.0.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("throttle".into()).spawn(move || {
-            // Otherwise the guest's threads take the tracer's core as they wake, and run for a whole
-            // timeslice. If real time is not allowed, the slices are merely coarser.
+            // Run at real-time priority, or the guest's threads take the tracer's core as they
+            // wake, and run for a whole timeslice. If that is not allowed, the slices are merely
+            // coarser.
             if make_thread_realtime().is_err() {
                 _ = setpriority_process(Some(rustix::thread::gettid()), -15);
             }
@@ -84,7 +86,8 @@ impl Throttle {
 }
 
 impl Drop for Throttle {
-    /// This does not wait for the tracer: a pause follows, and the guest runs flat out until then.
+    /// Ends the throttle without waiting for the tracer: a pause follows, and the guest runs at
+    /// full speed until then.
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.is_ended = true;
@@ -94,7 +97,7 @@ impl Drop for Throttle {
 }
 
 impl Slicer {
-    /// An empty slice shows whether this host lets the threads be traced.
+    /// Starts a tracer, and tests with an empty slice whether this host lets the threads be traced.
     fn first_tracer(&self) -> io::Result<Tracer> {
         let mut tracer = self.spawn_tracer()?;
         match tracer.stop_for(Duration::ZERO)? {

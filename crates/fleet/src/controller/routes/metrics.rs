@@ -1,5 +1,5 @@
-//! The fleet's gauges. Only what is in trouble is named, so a big fleet has no more series than a
-//! small one.
+//! The fleet's gauges. Only unhealthy hosts and VMs get series of their own, so a big fleet has no
+//! more series than a small one.
 
 use decant_api::overview::{Condition, HostSummary, Overview};
 use decant_api::rollout::Rollout;

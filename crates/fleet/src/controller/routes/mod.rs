@@ -32,7 +32,7 @@ use crate::state::{self, Fleet};
 
 /// How long a request to move a VM waits for the hosts of its last move to tidy up.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a watch waits for the second host's figures. A source that is cut off from its
+/// How long a watch waits for the second host's statistics. A source that is cut off from its
 /// destination may not learn of the end for much longer.
 const STATS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -276,7 +276,7 @@ async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Rep
 }
 
 /// Like [`watch()`], but watchers stop at the end of a migration, so that is held back until it has
-/// its figures and is durable.
+/// its statistics and is durable.
 async fn watch_migration(
     Leading(leader): Leading,
     Path(id): Path<MigrationId>,

@@ -33,7 +33,8 @@ const PAGE: [(&str, &str, &str); 7] = [
     asset!("show.js", "text/javascript"),
 ];
 
-/// The browser itself refuses outside assets, and any script that a host's name might smuggle in.
+/// The Content-Security-Policy: the browser refuses outside assets, and any script that a host's
+/// name might inject.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 pub(super) fn router(setup: Setup) -> Router<CurrentLeader> {
