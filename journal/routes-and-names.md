@@ -39,3 +39,30 @@ and a host that was being patched would have been back in service. Each key now 
 
 cargo-deny takes 100 CPU-seconds to build unoptimised (37 s on six cores) and 2 s to run, so `make test` includes it. It found no licence that we cannot ship under,
 and five crates in several versions, each held by a dependency. rustdoc found 10 bad links. `make check` leaves out the model check (20 s) and the API's flood tests (18 s).
+
+## Public names
+
+**The problem.** The API said `goals`, `figures`, `fate` and `pause_us`, and "downtime" was in the repository twice. But a patch night runs two releases side by side,
+old peers refuse unknown keys in requests and require `fences` in answers, and the agents' records and the controller's store embedded the API's types.
+
+| option | for | against |
+| --- | --- | --- |
+| Rename in Rust only, by `serde(rename)` | No risk. | Operators and OpenAPI keep the old words. |
+| Write both spellings | No negotiation. | Old peers have `deny_unknown_fields` on parameters, so they refuse it. |
+| New names for a client that sends a header | One set of paths. | Release c4d8218 sends no header, and neither does `curl`, so people would get the old names. |
+| `/v2`, with clients that fall back to `/v1` on a 404 | Our own traffic has the new names. | A state in each client, and a path that only a mixed fleet takes. |
+| **`/v2` for people, `/v1` translated from it, and our own clients always on `/v1`** | Chosen. No negotiation. Every test of a fleet exercises what an old peer sees, and operators' scripts go on working. | Each `/v1` answer is parsed and written once more, and the audit trail shows the old names. The cost was not measured. |
+
+None of the others was built. The translation is one table of keys (`api/src/v1.rs`), and does not enter a VMM's settings or a map by VM name.
+
+Stored values have a format of their own (`api/src/stored.rs`), with the old keys, so a rollback can read them too. It is written as serde remote derives and not as
+a second set of types: there is no conversion code, and a field that the API gains does not compile until it has a place on disk.
+
+**Checked:** tests hold JSON in the shape that c4d8218 writes. One forced postcopy was drained with each of the source, the destination and the controller
+in turn from c4d8218 and from a9b7608: six runs, no wrong page.
+
+**What went wrong.** The first translation of paths turned `/v2/watermark` into `/v2/stamp`. The six mixed runs passed all the same, since a drain that goes well does not depend on that route;
+a unit test of the paths and a test of the controller caught it.
+
+Inside, `owed` became `pending`, `Claims` `PageVersions`, a *verdict* a *clean list*, a *survey* a *peek*, and `Outlook` `PrecopyStats`. In the planner `Rooms` became `CapacityTable`,
+a *booking* a *reservation*, `Traveller` `VmToPlace`, and `Motion` `Mobility`.

@@ -19,7 +19,8 @@ use crate::{Caller, ErrorResponse};
 
 /// The log target of the trail's lines.
 pub const AUDIT: &str = "audit";
-/// A ticket lets its holder take a VM, and settings may hold anything.
+/// Fields that are left out of the log. A ticket lets its holder take a VM, and settings may hold
+/// anything.
 const SECRETS: [&str; 2] = ["ticket", "settings"];
 const MAX_CHARS: usize = 1000;
 /// Hosts and monitors may change nothing. Only this many of each one's tries are recorded in a

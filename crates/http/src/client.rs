@@ -34,7 +34,7 @@ const CERT_REFUSAL_WINDOW: Duration = Duration::from_secs(2);
 /// Why a call gave no result.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// The server said no.
+    /// The server refused the request.
     #[error(transparent)]
     Refused(Problem),
     /// No answer came, or none that makes sense.
@@ -154,7 +154,8 @@ impl Client {
             other => format!("{other} at {address}"),
         };
         let mut cause = shorten(&cause.to_string());
-        // rustls explains this with a link to its manual, and HTTP/2 passes on only the text.
+        // Reword the error: rustls explains it with a link to its manual, and HTTP/2 passes on only
+        // the text.
         if cause.contains("close_notify") {
             cause = "the connection was closed without warning; it may have been killed".into();
         }

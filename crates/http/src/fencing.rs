@@ -19,13 +19,13 @@ pub(crate) const TOKEN_HEADER: &str = "decant-fence";
 
 /// Checks the [`FencingToken`] of each request to an agent, and counts the commands that it let in.
 ///
-/// A command is counted before its fence is checked, and a [`Watermark`] reads the count last. So once
-/// a stamp shows a later term or time and nothing busy, an earlier command has either had its
-/// effect or never will.
+/// A command is counted before its token is checked, and a [`Watermark`] reads the count last. So
+/// once a watermark shows a later term or time and nothing busy, an earlier command has either had
+/// its effect or never will.
 #[derive(Debug)]
 pub struct FenceGate {
     boot: String,
-    /// The highest term seen, and the highest store revision (`store_revision`) in it.
+    /// The highest term seen, and the highest store revision in it.
     latest: Mutex<(u64, u64)>,
     busy: AtomicUsize,
 }
@@ -41,7 +41,7 @@ impl FenceGate {
         router.layer(from_fn_with_state(self.clone(), admit))
     }
 
-    /// The stamp for a report. Take it before reading anything else for that report.
+    /// The watermark for a report. Take it before reading anything else for that report.
     pub fn watermark(&self) -> Watermark {
         let (clock_us, (term, store_revision)) = (clock_us(), *self.latest.lock());
         Watermark { clock_us, term, store_revision, busy: self.busy.load(SeqCst) }

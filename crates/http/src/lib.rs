@@ -27,5 +27,5 @@ pub use server::serve;
 
 /// Both ends of a quiet connection ping this often.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// They close the connection when a ping goes unanswered for this long.
+/// Either end closes the connection when a ping goes unanswered for this long.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);

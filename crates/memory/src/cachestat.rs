@@ -41,7 +41,7 @@ pub(crate) fn allocated_pages(file: BorrowedFd, span: Span) -> io::Result<u64> {
     }
 }
 
-/// The stretches of `span` that are not holes, in order. Each page left out was counted as a hole.
+/// The ranges of `span` that are not holes, in order. Each page left out was counted as a hole.
 pub(crate) fn extents(file: BorrowedFd, span: Span) -> io::Result<Vec<Span>> {
     let mut found = Vec::new();
     search(file, span, LARGEST_PART, &mut found)?;

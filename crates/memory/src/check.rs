@@ -25,8 +25,9 @@ pub fn check_kernel() -> Result<(), Error> {
     cachestat::allocated_pages(file.as_fd(), Span::page(0)).map(drop).map_err(Error::NoCachestat)
 }
 
-/// Linux 6.7 has every feature. But until commit 2c7ad9a590d1, in 6.9, `PAGEMAP_SCAN` could report a
-/// written page as clean while that page was being migrated. No probe can force that, so go by name.
+/// Requires Linux 6.9. Linux 6.7 has every feature, but until commit 2c7ad9a590d1 `PAGEMAP_SCAN`
+/// could report a dirty page as clean while the kernel migrated that page. No probe can force that,
+/// so go by the release's number.
 fn check_release(release: &str) -> Result<(), Error> {
     let numbers =
         release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
@@ -39,7 +40,8 @@ fn check_userfaultfd() -> Result<(), Error> {
             io::ErrorKind::PermissionDenied => Error::Privilege,
             _ => Error::Kernel("userfaultfd"),
         })?;
-    // This feature and `PAGEMAP_SCAN` came together.
+    // `UFFD_FEATURE_WP_ASYNC` and `PAGEMAP_SCAN` came in one release, so testing the first covers
+    // both.
     userfault.enable().map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))
 }
 

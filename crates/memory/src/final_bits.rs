@@ -1,4 +1,4 @@
-//! Which pages of an arriving guest are final.
+//! The bitmap of an arriving guest's final pages, which is like QEMU's `receivedmap`.
 //!
 //! The bits are a file beside the RAM, so that they outlive the agent. Page tables cannot stand in
 //! for them: the kernel may unmap a page that the guest has written, and fetching it again would
@@ -14,7 +14,8 @@ use decant_protocol::{PageSet, Span};
 
 use crate::{Error, Mapping};
 
-/// One bit a page. A bit is set after its page is whole and before it is published, and stays set.
+/// One bit a page. A bit is set after its page is completely written and before it is published,
+/// and stays set.
 #[derive(Debug)]
 pub struct FinalBits {
     mapping: Mapping,
@@ -32,7 +33,8 @@ impl FinalBits {
                 .truncate(true)
                 .mode(0o600)
                 .open(path)?;
-            // Allocated now, since a store into a full tmpfs would kill the agent.
+            // Allocate the file now, since a store into a full tmpfs would kill the agent with
+            // `SIGBUS`.
             rustix::fs::fallocate(
                 &file,
                 rustix::fs::FallocateFlags::empty(),
@@ -65,7 +67,7 @@ impl FinalBits {
         }
     }
 
-    /// The stretches of `span` that are final, in order.
+    /// The ranges of `span` that are final, in order.
     pub fn runs(&self, span: Span) -> Vec<Span> {
         let base = Span::around(span.start, PageSet::WORD_PAGES).start;
         let load =

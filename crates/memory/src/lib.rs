@@ -83,9 +83,9 @@ pub enum Error {
     /// A system call failed.
     #[error("could not {action}: {cause}")]
     System {
-        /// What was tried.
+        /// What was being attempted.
         action: &'static str,
-        /// What the kernel said.
+        /// The system call's error.
         cause: io::Error,
     },
 }

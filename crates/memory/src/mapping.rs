@@ -36,12 +36,12 @@ impl Mapping {
         Ok(Self { base: NonNull::new(base.cast()).expect("mmap does not return null"), len })
     }
 
-    /// Where it starts in this process.
+    /// The mapping's address in this process.
     pub fn address(&self) -> u64 {
         self.base.as_ptr() as u64
     }
 
-    /// Its size in bytes.
+    /// The mapping's size in bytes.
     pub fn size(&self) -> usize {
         self.len
     }
@@ -82,7 +82,8 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.base.as_ptr().cast(), self.len / 8) }
     }
 
-    /// Allocates whole pages. On a full tmpfs this fails, where a store would raise `SIGBUS`.
+    /// Allocates whole pages (`MADV_POPULATE_WRITE`). On a full tmpfs this fails, where a store
+    /// would raise `SIGBUS`.
     pub fn populate(&self, bytes: Range<usize>) -> io::Result<()> {
         let start = self.pointer(bytes.start, bytes.len());
         // SAFETY: the range is in bounds, and this advice changes no contents.

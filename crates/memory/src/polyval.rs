@@ -32,7 +32,7 @@ enum Width {
 }
 
 impl Supported {
-    /// Widest first.
+    /// The vector widths that this CPU supports, widest first.
     pub fn detect() -> impl Iterator<Item = Self> {
         let avx2 = is_x86_feature_detected!("vpclmulqdq") && is_x86_feature_detected!("avx2");
         let avx512 = avx2 && is_x86_feature_detected!("avx512f");
@@ -42,7 +42,7 @@ impl Supported {
             .map(Self)
     }
 
-    /// As `/proc/cpuinfo` has it.
+    /// The instruction set's name, as `/proc/cpuinfo` has it.
     pub fn name(self) -> &'static str {
         match self.0 {
             Width::Avx512 => "avx512f",
@@ -55,7 +55,7 @@ impl Supported {
 pub(crate) struct WidePolyval {
     /// `H^16` down to `H`.
     powers: [u128; WORDS],
-    /// Each of them times `x^-64`.
+    /// Each of `powers` times `x^-64`.
     shifted: [u128; WORDS],
     width: Supported,
 }

@@ -1,4 +1,4 @@
-//! What `/proc` says of a VMM's process and descriptors, to hold against what the VMM says.
+//! Reads a VMM's mappings and descriptors from `/proc`, to verify what the VMM claims.
 
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};

@@ -1,4 +1,5 @@
-//! The agent's own way into a guest's RAM. The guest's faults and write tracking do not see it.
+//! The agent's own mapping of a guest's RAM. Accesses through it raise no userfaultfd fault, and
+//! dirty tracking does not see them.
 
 use std::fs::File;
 use std::io;
@@ -104,7 +105,7 @@ impl Ram {
         self.data_in(self.all)
     }
 
-    /// The same within `span`.
+    /// The ranges of `span` that are not holes, in order.
     pub fn data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
         cachestat::extents(self.file.as_fd(), span).map_err(Error::NoCachestat)
     }

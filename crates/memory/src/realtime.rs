@@ -2,7 +2,8 @@
 
 use std::io;
 
-/// Lets the calling thread run ahead of every ordinary one. It must spend nearly all its time asleep.
+/// Gives the calling thread `SCHED_FIFO`, so that it runs ahead of every ordinary one. It must
+/// spend nearly all its time asleep.
 pub fn make_thread_realtime() -> io::Result<()> {
     let lowest = libc::sched_param { sched_priority: 1 };
     // SAFETY: the kernel only reads the parameters. On Linux, pid 0 is the calling thread alone.

@@ -14,7 +14,7 @@ use rustix::mm::{self, MapFlags, ProtFlags};
 
 use crate::{Mapping, PAGE_BYTES};
 
-/// A mapping whose faults are caught.
+/// A mapping in which `SIGBUS` is caught.
 #[derive(Debug)]
 pub(crate) struct Guarded {
     mapping: Mapping,
@@ -22,8 +22,8 @@ pub(crate) struct Guarded {
 }
 
 thread_local! {
-    /// What this thread is copying to or from. With a constant start and no destructor, a signal
-    /// handler may read it.
+    /// The mapping that this thread is copying to or from. With a constant initialiser and no
+    /// destructor, a signal handler may read it.
     static IN_USE: Cell<*const Guarded> = const { Cell::new(ptr::null()) };
 }
 
@@ -60,13 +60,13 @@ impl Guarded {
         self.has_faulted.store(true, Ordering::SeqCst);
     }
 
-    /// Says whether `address` is in the mapping, and can now be accessed.
+    /// Maps a blank page at `address`, if that is in the mapping. Returns whether it did.
     fn blank(&self, address: usize) -> bool {
         let start = self.mapping.address() as usize;
         if !(start..start + self.mapping.size()).contains(&address) {
             return false;
         }
-        // First, since other threads will meet the blank page with no signal.
+        // Set the flag first, since other threads will meet the blank page with no signal.
         self.set_faulted();
         let page = (address - address % PAGE_BYTES) as *mut c_void;
         let (protection, flags) =

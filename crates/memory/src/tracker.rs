@@ -1,7 +1,9 @@
-//! Finds the pages that a guest has written, exactly, from outside its process.
+//! Dirty page tracking, exact and from outside the guest's process: `UFFDIO_WRITEPROTECT` and
+//! `PAGEMAP_SCAN`.
 //!
-//! A protected page loses its protection at the guest's first write, without anybody being woken.
-//! A scan of the page tables then lists the pages that have none.
+//! With `UFFD_FEATURE_WP_ASYNC` the kernel itself lifts a page's write-protection at the guest's
+//! first write, and wakes nobody. `PAGEMAP_SCAN` then lists the pages that are no longer protected:
+//! the dirty ones.
 
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -20,7 +22,7 @@ const PAGEMAP_SCAN: u32 = 0xc060_6610;
 /// unmaps anything meanwhile, that waits for the scan, and the guest's page faults wait behind it.
 const SCAN_BYTES: u64 = 256 * CHUNK_PAGES as u64 * PAGE_BYTES as u64;
 
-/// Write tracking of one guest. It stays on until the view is [released](GuestView::release).
+/// Dirty tracking of one guest. It stays on until the view is [released](GuestView::release).
 #[derive(Debug)]
 pub struct Tracker {
     view: Arc<GuestView>,
@@ -50,7 +52,8 @@ impl Tracker {
         self.scan_checked(span, 0)
     }
 
-    /// The same, protecting them again. The kernel then forgets that they were written.
+    /// Returns the dirty pages of `span` and write-protects them again (`PM_SCAN_WP_MATCHING`),
+    /// which clears their dirty bits.
     pub fn take_dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
         self.scan_checked(span, sys::PM_SCAN_WP_MATCHING)
     }

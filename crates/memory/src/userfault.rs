@@ -1,4 +1,4 @@
-//! The userfaultfd's calls, in addresses of the process that created it.
+//! The userfaultfd's ioctls. Addresses are those of the process that created it.
 
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -32,16 +32,18 @@ pub fn create_userfaultfd() -> io::Result<OwnedFd> {
     Ok(unsafe { rustix::mm::userfaultfd(flags) }?)
 }
 
-/// What a range is registered for. One replaces the other.
+/// The userfaultfd mode that a range is registered in. One replaces the other.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Mode {
-    /// Writes are noted in the page tables, and nobody waits.
+    /// Asynchronous write-protection: a write marks its page dirty in the page tables, and nobody
+    /// waits.
     TrackWrites,
-    /// Any access to an unmapped page waits, whether or not the file has data there.
+    /// Missing and minor faults: any access to an unmapped page waits, whether or not the file has
+    /// data there.
     HoldFaults,
 }
 
-/// How far an install came.
+/// The result of `UFFDIO_CONTINUE`.
 pub(crate) enum Installed {
     /// This many bytes were mapped, which may be fewer than asked.
     Bytes(u64),
@@ -56,12 +58,13 @@ pub(crate) struct Userfault(OwnedFd);
 
 impl Userfault {
     pub(crate) fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        // Polling a blocking userfaultfd reports an error, whatever there is to read.
+        // Set `O_NONBLOCK`: polling a blocking userfaultfd reports an error, whatever there is to
+        // read.
         rustix::io::ioctl_fionbio(&descriptor, true)?;
         Ok(Self(descriptor))
     }
 
-    /// Asks for the features. A descriptor that has its features refuses, and so does an old
+    /// Asks for the features (`UFFDIO_API`). It fails if they were set already, and on an old
     /// kernel.
     pub(crate) fn enable(&self) -> Result<(), Errno> {
         let mut api = sys::uffdio_api { api: UFFD_API, features: FEATURES.into(), ioctls: 0 };
@@ -69,7 +72,7 @@ impl Userfault {
         unsafe { ioctl(self.as_fd(), request::UFFDIO_API, &mut api) }.map(drop)
     }
 
-    /// The features that it has, if anybody has asked for any yet.
+    /// The descriptor's features, if anybody has asked for any yet.
     fn features(&self) -> io::Result<Option<u32>> {
         // `api:features:ioctls`
         let api = procfs::fdinfo(self.as_fd(), "API")?;
@@ -113,7 +116,8 @@ impl Userfault {
         unsafe { ioctl(self.as_fd(), request::UFFDIO_WAKE, &mut range(addresses)) }.map(drop)
     }
 
-    /// Maps whatever the file holds, each page atomically, and may `wake` whoever waits for it.
+    /// Maps whatever the file holds (`UFFDIO_CONTINUE`), each page atomically, and may `wake` the
+    /// threads that wait for it.
     pub(crate) fn install(&self, addresses: Range<u64>, wake: bool) -> Result<Installed, Errno> {
         const UFFDIO_CONTINUE_MODE_DONTWAKE: u64 = 1;
         let mode = if wake { 0 } else { UFFDIO_CONTINUE_MODE_DONTWAKE };
@@ -129,7 +133,7 @@ impl Userfault {
         }
     }
 
-    /// The addresses of some faults that nobody has read yet. Never waits.
+    /// Reads the addresses of some pending page faults. Never blocks.
     pub(crate) fn faults(&self) -> Result<Vec<u64>, Errno> {
         const MESSAGE_BYTES: usize = size_of::<sys::uffd_msg>();
         const ADDRESS: Range<usize> = 16..24;
@@ -143,11 +147,12 @@ impl Userfault {
         Ok(faults.map(|fault| u64::from_ne_bytes(fault[ADDRESS].try_into().unwrap())).collect())
     }
 
-    /// `O_NONBLOCK` is not enough: the VMM shares that flag, and can clear it.
+    /// Reads with `RWF_NOWAIT`. `O_NONBLOCK` is not enough: the VMM shares that flag, and can clear
+    /// it.
     fn read_without_waiting(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
         const NO_OFFSET: u64 = u64::MAX;
         match preadv2(&self.0, &mut [IoSliceMut::new(buffer)], NO_OFFSET, ReadWriteFlags::NOWAIT) {
-            // Before Linux 6.10.
+            // Before Linux 6.10 a userfaultfd does not support `RWF_NOWAIT`.
             Err(Errno::OPNOTSUPP) => rustix::io::read(&self.0, buffer),
             read => read,
         }
@@ -156,7 +161,7 @@ impl Userfault {
     /// Waits up to `timeout` for a fault.
     pub(crate) fn await_fault(&self, timeout: Duration) {
         let mut readable = [PollFd::new(&self.0, PollFlags::IN)];
-        // The next read tells what there is to know.
+        // Ignore errors: the next read reports them.
         _ = rustix::event::poll(&mut readable, Timespec::try_from(timeout).ok().as_ref());
         // The VMM has cleared `O_NONBLOCK`, so every poll fails at once, and the caller would spin.
         if readable[0].revents().contains(PollFlags::ERR) {

@@ -1,4 +1,4 @@
-//! The guest's own mapping of its RAM, worked on from outside its process.
+//! The guest's own mapping of its RAM, controlled from outside its process through its userfaultfd.
 
 use std::io;
 use std::ops::Range;
@@ -47,23 +47,26 @@ impl GuestView {
         attach().map_err(Error::trying("attach to the guest's memory"))
     }
 
-    /// Empties the RAM, and makes the guest wait for every page until it is published.
+    /// Empties the RAM and registers it for missing and minor faults, so that the guest waits for
+    /// every page until it is published.
     pub fn hide_all(&self, ram: &Ram) -> Result<(), Error> {
         self.register(Mode::HoldFaults)?;
-        // In this order: whatever the VMM had mapped would show staged pages without a fault.
+        // Discard before registering: pages that the VMM had mapped would otherwise show staged
+        // contents without a fault.
         ram.discard_all()
     }
 
-    /// Shows pages to the guest, each at once, and wakes whoever waits for them. Holes are skipped.
+    /// Maps pages into the guest (`UFFDIO_CONTINUE`), each atomically, and wakes the threads that
+    /// wait for them. Holes are skipped.
     ///
     /// The kernel checks nothing: the caller must know that the pages are final.
     pub fn publish(&self, span: Span) -> Result<(), Error> {
         self.install(span, true)
     }
 
-    /// The same for several spans, with one wakeup for those that lie close together. Every wakeup
-    /// takes one spinlock, for which all publishing threads would queue. A thread that waits for a
-    /// page in between faults again.
+    /// Publishes several spans, with one `UFFDIO_WAKE` for those that lie close together. Every
+    /// wakeup takes one spinlock, for which all publishing threads would queue. A thread that waits
+    /// for a page in between faults again.
     pub fn publish_all(&self, spans: &[Span]) -> Result<(), Error> {
         let is_close = |a: &Span, b: &Span| (a.end..a.end + CHUNK_PAGES).contains(&b.start);
         spans.chunk_by(is_close).try_for_each(|close| {
@@ -94,7 +97,7 @@ impl GuestView {
         Ok(())
     }
 
-    /// Pages that the guest has begun to wait for. Waits up to `timeout` for the first.
+    /// Reads the guest's new page faults from the userfaultfd. Waits up to `timeout` for the first.
     pub fn faults(&self, timeout: Duration) -> Result<Vec<Page>, Error> {
         if !timeout.is_zero() {
             self.userfault.await_fault(timeout);
@@ -106,8 +109,8 @@ impl GuestView {
         Ok(ours.map(|address| self.page_at(address)).collect())
     }
 
-    /// Makes every waiting thread fault again. The kernel reports a fault only once, so this is how
-    /// to recover those that a dead agent or a dead connection had taken.
+    /// Wakes every waiting thread (`UFFDIO_WAKE`), so that it faults again. The kernel reports a
+    /// fault only once, so this recovers those that were lost with an agent or a connection.
     pub fn repeat_faults(&self) -> Result<(), Error> {
         self.userfault.wake(self.addresses(self.all)).map_err(Error::trying("wake the guest"))
     }
@@ -119,7 +122,8 @@ impl GuestView {
         self.repeat_faults()
     }
 
-    /// Stops tracking or hiding the guest's memory, or what an interrupted call left of either.
+    /// Unregisters the guest's RAM from the userfaultfd, which ends dirty tracking or postcopy. It
+    /// also finishes an interrupted call.
     ///
     /// To stop tracking, the kernel clears every page table entry under the mmap write lock, and
     /// all the guest's page faults wait. So this goes in pieces, and leaves the lock free for at
@@ -133,7 +137,8 @@ impl GuestView {
         self.repeat_faults()
     }
 
-    /// Gives a released or revealed guest its huge mappings back. Holes stay holes.
+    /// Restores a guest's huge page mappings, by `process_madvise(MADV_COLLAPSE)`, after it is
+    /// released or revealed. Holes stay holes.
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
         for piece in ram.data()?.into_iter().flat_map(|extent| extent.split(PIECE_PAGES)) {
@@ -171,8 +176,8 @@ impl GuestView {
     }
 
     pub(crate) fn register(&self, mode: Mode) -> Result<(), Error> {
-        // The kernel would track a private mapping, or another file's, just as well, and the agent
-        // would then send pages that the guest never wrote.
+        // Verify the mapping: the kernel would track a private one, or another file's, just as
+        // well, and the agent would then send pages that the guest never wrote.
         let maps = procfs::maps(self.process.as_fd());
         let maps = maps.map_err(Error::trying("list the VMM's mappings"))?;
         if !procfs::is_shared_mapping(&maps, self.addresses(self.all), self.file) {

@@ -17,7 +17,8 @@ use crate::crl::{Serial, serial, to_pem};
 use crate::{CA, CERT, CRL, Crl, Error, KEY, Principal, write_durably};
 
 const CA_KEY: &str = "ca-key.pem";
-/// Every certificate that was issued, since a renewal leaves the old one valid, and so revocable.
+/// The file of every certificate ever issued. A renewal leaves the old one valid, so revocation
+/// must find that too.
 const ISSUED: &str = "issued.pem";
 const PEM_START: &str = "-----BEGIN CERTIFICATE-----";
 const AUTHORITY_LIFE: Duration = Duration::days(3650);
@@ -40,7 +41,8 @@ impl Authority {
     /// Opens the authority in a directory, first making one if there is none.
     pub fn open_or_create(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let (dir, key_path) = (dir.as_ref(), dir.as_ref().join(CA_KEY));
-        // The key cannot be made again, and every holder has a copy of the other file.
+        // Never create over a lost key: it cannot be made again, and every holder trusts its
+        // certificate.
         if !key_path.exists() && !dir.join(CA).exists() {
             create(dir, "")?;
         }
@@ -59,7 +61,7 @@ impl Authority {
     pub fn replace(dir: &Path) -> Result<Self, Error> {
         create(dir, &read(&dir.join(CA))?)?;
         let this = Self::open_or_create(dir)?;
-        // Signed again, so that the list outlives the old authority.
+        // Sign the revocation list again, so that it outlives the old authority.
         if let Some(crl) = this.crl()? {
             this.sign(crl.number() + 1, crl.revoked)?;
         }
@@ -146,7 +148,7 @@ impl Authority {
         let now = OffsetDateTime::now_utc();
         let params = CertificateRevocationListParams {
             this_update: now - BACKDATING,
-            // A list that expired would stop the fleet with nobody having done anything.
+            // The list must not expire: that would stop the fleet with nobody having done anything.
             next_update: now + AUTHORITY_LIFE,
             crl_number: number.into(),
             issuing_distribution_point: None,

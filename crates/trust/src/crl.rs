@@ -56,7 +56,7 @@ impl Crl {
         let entries = list.iter_revoked_certificates();
         let revoked = entries.map(|it| (it.raw_serial().into(), it.revocation_date.to_datetime()));
         Ok(Self {
-            // Written afresh, so that no text round it is stored or passed on.
+            // Encode the PEM afresh, so that no text round it is stored or passed on.
             pem: to_pem("X509 CRL", &der),
             number,
             revoked: revoked.collect(),

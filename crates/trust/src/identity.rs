@@ -181,7 +181,7 @@ impl Directory {
         let path = self.path.join(name);
         let Some(crl) = Crl::read(&path)? else { return Ok(()) };
         match self.enforce(crl, credentials) {
-            // It was good when it was saved, so its authority has been retired since.
+            // The saved list was good when it was saved, so its authority has been retired since.
             Err(CrlError::Foreign) if name == SAVED_CRL => Ok(()),
             outcome => outcome.map_err(|cause| Error::CrlFile { path, cause }),
         }

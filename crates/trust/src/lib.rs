@@ -42,7 +42,7 @@ pub enum Error {
     Unusable {
         /// The file or its directory.
         path: PathBuf,
-        /// What is wrong with it.
+        /// What is wrong with the file.
         cause: String,
     },
     /// Peers would refuse the certificate.

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use crate::Principal;
 
-/// Controllers share a name, and a host may have several interfaces.
+/// How many addresses are remembered for one peer. Controllers share a name, and a host may have
+/// several interfaces.
 const ADDRESSES_PER_PEER: usize = 8;
 /// The counts of attempts start afresh at this many addresses, or after this long.
 const MAX_COUNTED: usize = 1 << 16;

@@ -67,7 +67,7 @@ pub enum RequestError {
     NoMemory,
     #[error("this host has no VM `{0}`")]
     Unknown(String),
-    #[error("this host already has a VM `{0}`; stop it, or choose another name")]
+    #[error("this host already has a VM `{0}`; destroy it, or choose another name")]
     Taken(String),
     #[error("this host's VM `{0}` is not the one that the attempt describes")]
     Different(String),
@@ -77,7 +77,7 @@ pub enum RequestError {
     Stale { vm: String, asked: u64, known: u64 },
     #[error(
         "`{vm}` has the epoch {epoch}, which only a false report can give; it can move again once \
-         it has been stopped and started"
+         it has been destroyed and started"
     )]
     ImpossibleEpoch { vm: String, epoch: u64 },
     #[error("`{0}` is busy with another migration on this host; try again when that has ended")]
@@ -257,7 +257,7 @@ impl Entry {
             CopyState::Incoming => (VmState::Incoming, None),
             CopyState::Postcopy => (VmState::Postcopy, None),
             CopyState::Held(reason) => (VmState::Held, Some(reason.clone())),
-            CopyState::Resuming => (VmState::Held, Some("it was released, and is resuming".into())),
+            CopyState::Resuming => (VmState::Held, Some("it was resolved, and is resuming".into())),
             CopyState::Failed(reason) => (VmState::Failed, Some(reason.clone())),
         };
         Vm { spec: self.spec.clone(), host: host.into(), epoch: self.epoch, state, reason }

@@ -48,7 +48,7 @@ pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
     findings
 }
 
-/// One finding for each host in trouble, and one for all the rest.
+/// One finding for each unhealthy host, and one for all the rest.
 async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
     let reports = stream::iter(all).map(|it| host(it, identity)).buffered(HOSTS_AT_ONCE);
     let (mut findings, mut well) = (Vec::new(), Vec::new());

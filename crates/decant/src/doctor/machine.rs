@@ -57,7 +57,8 @@ fn privileges() -> Outcome {
     if !geteuid().is_root() {
         return failed("the agent runs as root, and so must these checks; use sudo");
     }
-    // This is how the agent gets a VMM's userfaultfd, and containers often forbid it.
+    // Test `pidfd_getfd`: it is how the agent gets a VMM's userfaultfd, and containers often forbid
+    // it.
     let own = pidfd_open(getpid(), PidfdFlags::empty());
     match own.and_then(|own| pidfd_getfd(&own, own.as_raw_fd(), PidfdGetfdFlags::empty())) {
         Ok(_) => ok("root"),

@@ -1,4 +1,4 @@
-//! Migrations, in words.
+//! Formats migrations for people.
 
 use decant_api::{
     BrownoutMiss, FailureKind, Latency, Migration, Milestone, Phase, Postcopy, StallCause, Vm,
@@ -178,7 +178,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
         (VmState::Failed, _) => {
             format!("`decant vm destroy {name} --if-failed`, and boot it afresh")
         }
-        (VmState::Unknown, _) => "do not stop it; bring back the hosts that may have it".into(),
+        (VmState::Unknown, _) => "do not destroy it; bring back the hosts that may have it".into(),
         (VmState::Paused, _) => format!("remove the cause, or `decant vm destroy {name}`"),
         (VmState::Held, _) => format!(
             "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm resolve \

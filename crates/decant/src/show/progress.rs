@@ -85,7 +85,8 @@ fn status_line(phase: Phase, stats: &Stats, parameters: &Parameters) -> String {
         _ => false,
     };
     if let Some(ms) = left.saturating_mul(1000).checked_div(rate).filter(|_| holds) {
-        // Without postcopy, what such a guest rewrites takes longer to send than what is left now.
+        // Without postcopy, a guest that dirties this fast needs longer than its remaining bytes
+        // suggest.
         let is_outrun = parameters.postcopy == Postcopy::Never && stats.dirty_rate > rate / 2;
         let time = match ms {
             _ if is_outrun && phase == Phase::Active => {

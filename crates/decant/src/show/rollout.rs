@@ -1,4 +1,4 @@
-//! Rollouts and their forecasts, in words.
+//! Formats rollouts and their forecasts for people.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -20,7 +20,7 @@ impl<'a> CapacityTable<'a> {
             _ if !host.reachable => silent.clone(),
             Mobility::Held => format!(
                 "it is held paused, as it may have run elsewhere; bring its last destination back, \
-                 or settle it with `decant vm resolve {}`",
+                 or resolve it with `decant vm resolve {}`",
                 vm.spec.name
             ),
             Mobility::Paused => format!(

@@ -134,7 +134,7 @@ impl MoveRecord {
         measured.or_else(|| self.settled.as_ref()?.downtime_us).or_else(estimate)
     }
 
-    /// The final fate of the VM, if the move has failed.
+    /// The VM's final outcome, if the move has failed.
     pub fn vm_outcome(&self) -> Option<VmOutcome> {
         Some(self.settled.as_ref()?.failure.as_ref()?.vm_outcome)
     }
@@ -160,8 +160,8 @@ impl MoveRecord {
         self.vm_outcome().is_none() && !has_told && !self.destination_removed
     }
 
-    /// Merges the failures: the cause from the host that saw it first, and the VM's fate from the
-    /// host that can be sure of it.
+    /// Merges the failures: the cause from the host that saw it first, and the VM's outcome from
+    /// the host that can be sure of it.
     fn failure(&self) -> Option<Failure> {
         let account = |view: &Option<Migration>, host: &String| {
             let failure = view.as_ref()?.failure.as_ref()?;
@@ -180,7 +180,7 @@ impl MoveRecord {
         // The VM went down with its source only once the destination is known not to have it.
         let vm_outcome = if self.source_lost && never_ran { VmOutcome::Lost } else { vm_outcome };
         // A source that merely lost its peer knows less than the peer does, but only of the peer's
-        // own troubles. A cancel there only follows from what happened at the source.
+        // own failures. A cancel there only follows from what happened at the source.
         let knows_more =
             |it: &Failure| matches!(it.kind, FailureKind::Host | FailureKind::GuestExited);
         let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)

@@ -124,7 +124,9 @@ impl Never {
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits = pause <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
-            return Decision::SwitchOver(format!("the forecast downtime of {pause:.1?} met the goal"));
+            return Decision::SwitchOver(format!(
+                "the forecast downtime of {pause:.1?} met the goal"
+            ));
         }
 
         let has_gained = pause.mul_f64(1.05) < self.shortest;
