@@ -108,9 +108,9 @@ impl Error {
             Self::Cancelled
             | Self::Abandoned
             | Self::PeerGaveUp(Reason { cancelled: true, .. }) => FailureKind::Cancelled,
-            Self::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
-                FailureKind::Incompatible
-            }
+            Self::Refused(
+                Refusal::Format { .. } | Refusal::Size { .. } | Refusal::Layout { .. },
+            ) => FailureKind::Incompatible,
             Self::Refused(_)
             | Self::Connection(_)
             | Self::Silent(..)

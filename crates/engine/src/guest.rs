@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use decant_memory::{GuestView, Ram};
-use decant_vmm::Vmm;
+use decant_protocol::handshake::RegionSize;
+use decant_vmm::{RamLayout, Vmm};
 
 use crate::{Error, Move, silence};
 
@@ -13,15 +14,37 @@ use crate::{Error, Move, silence};
 pub struct Guest {
     /// The VMM process.
     pub vmm: Arc<dyn Vmm>,
-    /// Its RAM file.
+    /// Its RAM file. For a VMM with [regions](RamLayout::Regions) of its own, an empty file on a
+    /// tmpfs stands in, which must exist for as long as the copy does: it carries the latest step.
     pub ram: PathBuf,
 }
 
 impl Guest {
     pub(crate) fn memory(&self) -> Result<(Ram, GuestView), Error> {
-        let (ram, vmm) = (Ram::open(&self.ram)?, self.vmm.attachment());
-        let view = GuestView::new(vmm.process, vmm.userfaultfd, vmm.address, &ram)?;
+        let (ram, vmm) = (self.open_ram()?, self.vmm.attachment());
+        let view = match vmm.ram {
+            RamLayout::File { address } => {
+                GuestView::new(vmm.process, vmm.userfaultfd, address, &ram)?
+            }
+            RamLayout::Regions(regions) => {
+                GuestView::of_regions(vmm.process, vmm.userfaultfd, regions, &ram)?
+            }
+        };
         Ok((ram, view))
+    }
+
+    pub(crate) fn open_ram(&self) -> Result<Ram, Error> {
+        let vmm = self.vmm.attachment();
+        Ok(match vmm.ram {
+            RamLayout::File { .. } => Ram::open(&self.ram)?,
+            RamLayout::Regions(regions) => Ram::of_process(vmm.process, regions)?,
+        })
+    }
+
+    /// What the other host's copy must match. Empty for a RAM file.
+    pub(crate) fn regions(&self) -> Vec<RegionSize> {
+        let RamLayout::Regions(regions) = self.vmm.attachment().ram else { return Vec::new() };
+        regions.iter().map(|it| RegionSize { name: it.name.clone(), bytes: it.bytes }).collect()
     }
 
     /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.

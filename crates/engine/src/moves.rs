@@ -155,6 +155,10 @@ impl Move {
         (bytes / decant_protocol::PAGE_BYTES as u64) as u32
     }
 
+    pub(crate) fn regions(&self) -> Vec<decant_protocol::handshake::RegionSize> {
+        self.0.state.lock().record.regions.clone()
+    }
+
     /// What its threads log under, at whatever level.
     pub(crate) fn span(&self) -> tracing::Span {
         tracing::error_span!("migration", id = %self.id(), vm = self.0.attempt.vm.name)

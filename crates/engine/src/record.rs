@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use decant_api::agent::Attempt;
 use decant_api::{Migration, Stats};
 use decant_protocol::handover::{destination, source};
+use decant_protocol::handshake::RegionSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,9 @@ pub struct Record {
     pub address: Option<SocketAddr>,
     /// The copy's RAM file, which is there for as long as the attempt goes on.
     pub ram: Option<PathBuf>,
+    /// The regions of the copy's RAM, unless that is the file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<RegionSize>,
     #[serde(with = "decant_api::stored")]
     pub migration: Migration,
     /// Whether the source has said that it knows the outcome.
@@ -60,7 +64,7 @@ impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
         let migration = attempt.unstarted(stats);
-        Self { attempt, address, ram: None, migration, acknowledged: false }
+        Self { attempt, address, ram: None, regions: Vec::new(), migration, acknowledged: false }
     }
 }
 

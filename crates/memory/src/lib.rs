@@ -1,24 +1,34 @@
 //! Guest RAM, and all of decant's `unsafe`.
 //!
-//! RAM is a file on a huge-page tmpfs. The VMM maps it and creates a userfaultfd. The agent reads
-//! and writes pages through a second mapping, [`Ram`], and controls what the guest sees of them
-//! from outside, through the [`GuestView`].
+//! The RAM of decant's own VMs is one file on a huge-page tmpfs. The VMM maps it and creates a
+//! userfaultfd. The agent reads and writes pages through a second mapping, [`Ram`], and controls
+//! what the guest sees of them from outside, through the [`GuestView`].
+//!
+//! Any other VM has [regions](Region), which both types join into one space of pages. A region that
+//! is no shared file is read through the VMM's process.
 //!
 //! Real-time scheduling, the locking of the agent's own memory and the SIMD hash for deltas are here
 //! too, because they are `unsafe`.
 #![allow(unsafe_code)]
 
+mod backing;
+mod blocks;
 mod cachestat;
 mod check;
 mod final_bits;
 mod hashers;
 mod lock;
 mod mapping;
+mod pagemap;
 #[cfg(target_arch = "x86_64")]
 mod polyval;
+mod private;
+mod process;
 mod procfs;
 mod ram;
 mod realtime;
+mod region;
+mod shared;
 mod sigbus;
 mod tracker;
 mod userfault;
@@ -27,6 +37,8 @@ mod view;
 use std::io;
 use std::path::PathBuf;
 
+pub use backing::check_regions;
+pub use blocks::{BlockTracker, DirtyRun};
 pub use check::{check_host, check_kernel, check_memory_dir};
 pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
@@ -34,6 +46,7 @@ pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use ram::Ram;
 pub use realtime::make_thread_realtime;
+pub use region::Region;
 pub use tracker::Tracker;
 pub use userfault::create_userfaultfd;
 pub use view::GuestView;
@@ -65,6 +78,17 @@ pub enum Error {
     /// The VMM gave an address at which the guest's writes would not reach the RAM file.
     #[error("the VMM has not mapped the whole RAM file, shared, at the address that it gave")]
     WrongMapping,
+    /// A region is of a kind that decant cannot move.
+    #[error("the guest's memory region `{region}` {why}")]
+    Unsupported {
+        /// Its name.
+        region: String,
+        /// What is wrong with it.
+        why: &'static str,
+    },
+    /// The process whose memory was to be read is gone.
+    #[error("the guest's memory is gone with its VMM, which has exited")]
+    Exited,
     /// The VMM has set up its userfaultfd itself.
     #[error("the VMM's userfaultfd has other features than decant needs: do not call UFFDIO_API")]
     WrongFeatures,
@@ -91,6 +115,10 @@ pub enum Error {
 }
 
 impl Error {
+    fn unsupported(region: &Region, why: &'static str) -> Self {
+        Self::Unsupported { region: region.name.clone(), why }
+    }
+
     /// For `map_err`: says what was being tried.
     fn trying<E: Into<io::Error>>(action: &'static str) -> impl FnOnce(E) -> Self {
         move |cause| match cause.into() {

@@ -1,8 +1,9 @@
-//! A shared mapping of a file.
+//! A mapping that others may write to.
 //!
-//! Another process may write to the file at any moment, so no `&[u8]` ever points into it.
+//! Another process or thread may write at any moment, so no `&[u8]` ever points into it.
 //! Bytes are copied in and out, or seen as atomics.
 
+use std::ffi::c_void;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -12,8 +13,9 @@ use std::sync::atomic::AtomicU64;
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 const CACHE_LINE_BYTES: usize = 64;
+const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
-/// A whole file, mapped shared for reading and writing.
+/// Memory that is mapped for reading and writing.
 #[derive(Debug)]
 pub struct Mapping {
     base: NonNull<u8>,
@@ -26,14 +28,35 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
-    /// Maps `file`, in which an access past the end raises `SIGBUS` if it shrinks.
+    /// Maps all of `file`, shared. An access past the end raises `SIGBUS` if it shrinks.
     pub fn new(file: &File) -> io::Result<Self> {
+        Self::of_file(file, MapFlags::SHARED)
+    }
+
+    /// The same, but writes do not reach the file.
+    pub fn private(file: &File) -> io::Result<Self> {
+        Self::of_file(file, MapFlags::PRIVATE)
+    }
+
+    fn of_file(file: &File, flags: MapFlags) -> io::Result<Self> {
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel chooses the address, so no existing memory is replaced.
+        Ok(Self::at(unsafe { mm::mmap(ptr::null_mut(), len, PROTECTION, flags, file, 0) }?, len))
+    }
+
+    /// Maps anonymous memory with transparent huge pages, as QEMU does for a guest.
+    pub fn anonymous(len: usize) -> io::Result<Self> {
+        // SAFETY: as in `of_file`.
         let base =
-            unsafe { mm::mmap(ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) }?;
-        Ok(Self { base: NonNull::new(base.cast()).expect("mmap does not return null"), len })
+            unsafe { mm::mmap_anonymous(ptr::null_mut(), len, PROTECTION, MapFlags::PRIVATE) }?;
+        let this = Self::at(base, len);
+        // SAFETY: this is the range just mapped, and the advice changes no contents.
+        unsafe { mm::madvise(base, len, Advice::LinuxHugepage) }?;
+        Ok(this)
+    }
+
+    fn at(base: *mut c_void, len: usize) -> Self {
+        Self { base: NonNull::new(base.cast()).expect("mmap does not return null"), len }
     }
 
     /// The mapping's address in this process.
@@ -88,6 +111,13 @@ impl Mapping {
         let start = self.pointer(bytes.start, bytes.len());
         // SAFETY: the range is in bounds, and this advice changes no contents.
         Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxPopulateWrite) }?)
+    }
+
+    /// Frees whole pages of a private mapping, as a balloon does. They then read as zeros.
+    pub fn discard(&self, bytes: Range<usize>) -> io::Result<()> {
+        let start = self.pointer(bytes.start, bytes.len());
+        // SAFETY: the range is in bounds, and to any reader this is one more concurrent write.
+        Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxDontNeed) }?)
     }
 
     /// Lets the kernel swap these pages, even if the process has called `mlockall`.

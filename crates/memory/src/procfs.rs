@@ -2,13 +2,20 @@
 
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
 /// A file's device and inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FileId {
-    pub device: u64,
-    pub inode: u64,
+    device: u64,
+    inode: u64,
+}
+
+impl FileId {
+    pub fn of(metadata: &fs::Metadata) -> Self {
+        Self { device: metadata.dev(), inode: metadata.ino() }
+    }
 }
 
 /// The value of `key` in a descriptor's `fdinfo`.
@@ -25,26 +32,37 @@ pub(crate) fn maps(process: BorrowedFd) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&maps).into_owned())
 }
 
-/// Whether `maps` has all of `addresses` as a shared mapping of `file`, from the file's start on.
-pub(crate) fn is_shared_mapping(maps: &str, addresses: Range<u64>, file: FileId) -> bool {
+/// Where the pages of a mapping come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Anonymous,
+    File { id: FileId, is_shared: bool },
+}
+
+/// The area of `maps` in which `addresses` begin, provided that they are all anonymous memory, or
+/// all one mapping of one file from its start on. The kernel may have cut either into several areas.
+pub(crate) fn mapping_of(maps: &str, addresses: Range<u64>) -> Option<Area> {
+    let first = areas(maps).find(|area| area.addresses.contains(&addresses.start))?;
     let mut next = addresses.start;
-    for area in maps.lines().filter_map(Area::parse) {
-        let origin = area.addresses.start.checked_sub(area.offset);
-        if area.addresses.contains(&next)
-            && (area.is_shared, area.file, origin) == (true, file, Some(addresses.start))
-        {
+    for area in areas(maps) {
+        let is_in_place = area.origin == Origin::Anonymous
+            || area.addresses.start.checked_sub(area.offset) == Some(addresses.start);
+        if area.addresses.contains(&next) && area.origin == first.origin && is_in_place {
             next = area.addresses.end;
         }
     }
-    next >= addresses.end
+    (next >= addresses.end).then_some(first)
+}
+
+pub(crate) fn areas(maps: &str) -> impl Iterator<Item = Area> {
+    maps.lines().filter_map(Area::parse)
 }
 
 /// A line of `maps`: `start-end rw-s offset major:minor inode path`.
-struct Area {
-    addresses: Range<u64>,
-    is_shared: bool,
+pub(crate) struct Area {
+    pub addresses: Range<u64>,
+    pub origin: Origin,
     offset: u64,
-    file: FileId,
 }
 
 impl Area {
@@ -56,7 +74,10 @@ impl Area {
         let offset = hex(fields.next()?)?;
         let (major, minor) = fields.next()?.split_once(':')?;
         let device = rustix::fs::makedev(hex(major)? as u32, hex(minor)? as u32);
-        let file = FileId { device, inode: fields.next()?.parse().ok()? };
-        Some(Self { addresses: hex(start)?..hex(end)?, is_shared, offset, file })
+        let origin = match (device, fields.next()?.parse().ok()?) {
+            (0, 0) => Origin::Anonymous,
+            (device, inode) => Origin::File { id: FileId { device, inode }, is_shared },
+        };
+        Some(Self { addresses: hex(start)?..hex(end)?, origin, offset })
     }
 }

@@ -3,26 +3,38 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::fd::BorrowedFd;
 use std::path::Path;
+use std::sync::Arc;
 
-use decant_protocol::{PAGE_BYTES, Page, Span};
-use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
+use decant_protocol::{CHUNK_PAGES, Page, Span};
 
-use crate::procfs::FileId;
-use crate::sigbus::Guarded;
-use crate::{Error, Mapping, cachestat};
+use crate::backing::Backing;
+use crate::private::{PrivateMemory, PrivateRegion};
+use crate::process::Process;
+use crate::procfs::{FileId, Origin};
+use crate::region::{Layout, Piece};
+use crate::shared::SharedFile;
+use crate::{Error, Region};
 
-/// A RAM file and a mapping of it.
+/// All of a guest's RAM, as one space of pages.
 ///
-/// The VMM can take pages from under a copy. Call [`check`](Self::check) before relying on one.
+/// The VMM can take pages from under a copy, or exit. Call [`check`](Self::check) before relying on one.
 #[derive(Debug)]
-pub struct Ram {
-    file: File,
-    mapping: Guarded,
-    all: Span,
+pub struct Ram(Layout<Part>);
+
+/// One region.
+#[derive(Debug)]
+pub(crate) struct Part {
+    pub origin: Origin,
+    pub is_hugetlb: bool,
+    access: Access,
+}
+
+#[derive(Debug)]
+enum Access {
+    Shared(SharedFile),
+    Private(PrivateRegion),
 }
 
 impl Ram {
@@ -30,94 +42,160 @@ impl Ram {
     pub fn open(path: &Path) -> Result<Self, Error> {
         let open = || {
             let file = File::options().read(true).write(true).open(path)?;
-            let mapping = Mapping::new(&file)?;
-            mapping.unlock()?;
-            match Page::try_from(mapping.size() / PAGE_BYTES) {
-                Ok(pages) if mapping.size() % PAGE_BYTES == 0 => {
-                    Ok(Self { file, mapping: Guarded::new(mapping), all: Span::new(0, pages) })
-                }
-                _ => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
+            let (metadata, mut layout) = (file.metadata()?, Layout::new());
+            let origin = Origin::File { id: FileId::of(&metadata), is_shared: true };
+            let access = Access::Shared(SharedFile::new(file, false)?);
+            match layout.push(metadata.len(), Part { origin, is_hugetlb: false, access }) {
+                Some(_) => Ok(Self(layout)),
+                None => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
             }
         };
         open().map_err(Error::trying("map the guest's memory"))
     }
 
-    /// Every page.
-    pub fn all(&self) -> Span {
-        self.all
+    /// The `regions` of `process` (a pidfd), end to end in that order.
+    pub fn of_process(process: BorrowedFd, regions: &[Region]) -> Result<Self, Error> {
+        let process = Process::new(process).map_err(Error::trying("find the VMM's process"))?;
+        let backings = Backing::find(&process, regions)?;
+        let (private, mut layout) = (Arc::new(PrivateMemory::new(process)?), Layout::new());
+        for (region, backing) in regions.iter().zip(backings) {
+            let (origin, is_hugetlb) = (backing.origin(), backing.is_hugetlb());
+            let access = match backing {
+                Backing::Shared { file, .. } => Access::Shared(
+                    SharedFile::new(file, is_hugetlb)
+                        .map_err(Error::trying("map the guest's memory"))?,
+                ),
+                _ => Access::Private(private.region(region.address, is_hugetlb)),
+            };
+            let span = layout.push(region.bytes, Part { origin, is_hugetlb, access });
+            let span = span.ok_or(Error::unsupported(region, "is not whole pages below 16 TiB"))?;
+            // A chunk is tracked and published at once, so it must be one huge page exactly.
+            if is_hugetlb && (span.start | span.end) % CHUNK_PAGES != 0 {
+                let why = "is on hugetlbfs, and follows a region that is no multiple of 2 MiB";
+                return Err(Error::unsupported(region, why));
+            }
+        }
+        match regions {
+            [] => Err(Error::trying("map the guest's memory")(io::Error::other("it has none"))),
+            _ => Ok(Self(layout)),
+        }
     }
 
-    /// Copies pages out. Reading a hole fills it, so look for holes first.
+    /// Every page.
+    pub fn all(&self) -> Span {
+        self.0.all()
+    }
+
+    /// Copies pages out. Reading a file's hole fills it, so look for holes first.
     pub fn read(&self, span: Span, into: &mut [u8]) {
         assert_eq!(into.len(), span.bytes().len());
-        self.mapping.access(|mapping| mapping.read(span.bytes().start, into));
+        for piece in self.0.split(span) {
+            let into = &mut into[piece.bytes_in(span)];
+            match &piece.region.access {
+                Access::Shared(file) => file.read(piece.local, into),
+                Access::Private(region) => region.read(&[piece.local], into),
+            }
+        }
     }
 
     /// Starts loading a page into the cache, for a [`read`](Self::read) that follows soon. It does
     /// nothing for a hole, or for a page that this mapping has never touched.
     pub fn prefetch(&self, page: Page) {
-        self.mapping.access(|mapping| mapping.prefetch(Span::page(page).bytes()));
-    }
-
-    /// Copies pages out with a system call, which is slower but fills no hole.
-    pub fn read_sparse(&self, span: Span, into: &mut [u8]) {
-        assert_eq!(into.len(), span.bytes().len());
-        if self.file.read_exact_at(into, span.bytes().start as u64).is_err() {
-            self.mapping.set_faulted();
+        for piece in self.0.split(Span::page(page)) {
+            if let Access::Shared(file) = &piece.region.access {
+                file.prefetch(piece.local);
+            }
         }
     }
 
-    /// Fails if any copy so far, by any thread, may have missed the file.
+    /// Copies `spans` out, end to end, with system calls. That is slower, but fills no hole.
+    pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) {
+        let pieces: Vec<_> = spans.iter().flat_map(|&span| self.0.split(span)).collect();
+        for pieces in pieces.chunk_by(|a, b| std::ptr::eq(a.region, b.region)) {
+            let spans: Vec<_> = pieces.iter().map(|piece| piece.local).collect();
+            let len = spans.iter().map(|span| span.bytes().len()).sum();
+            let buffer = into.split_off_mut(..len).expect("the buffer has room for the spans");
+            match &pieces[0].region.access {
+                Access::Shared(file) => file.read_sparse(&spans, buffer),
+                Access::Private(region) => region.read(&spans, buffer),
+            }
+        }
+        assert!(into.is_empty());
+    }
+
+    /// Fails if any copy so far, by any thread, may have missed the guest's memory.
     pub fn check(&self) -> Result<(), Error> {
-        if self.mapping.has_faulted() { Err(Error::Damaged) } else { Ok(()) }
+        self.0.regions().try_for_each(|piece| match &piece.region.access {
+            Access::Shared(file) => file.check(),
+            Access::Private(region) => region.check(),
+        })
     }
 
     /// Copies pages in. They must have been [allocated](Self::allocate).
     pub fn write(&self, span: Span, from: &[u8]) {
         assert_eq!(from.len(), span.bytes().len());
-        self.mapping.access(|mapping| mapping.write(span.bytes().start, from));
+        for piece in self.0.split(span) {
+            piece.file().write(piece.local, &from[piece.bytes_in(span)]);
+        }
     }
 
     /// Stores zeros in pages that have been [allocated](Self::allocate).
     pub fn zero(&self, span: Span) {
-        self.mapping.access(|mapping| mapping.zero(span.bytes()));
+        self.0.split(span).for_each(|piece| piece.file().zero(piece.local));
     }
 
-    /// Gives pages their memory, so that writing them cannot fail.
+    /// Gives pages their memory, so that writing them cannot fail. They must be in shared files.
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
-        let populated = self.mapping.access(|mapping| mapping.populate(span.bytes()));
-        let is_cut_off = || self.file.metadata().is_ok_and(|it| it.len() < span.bytes().end as u64);
-        populated.map_err(|cause| match Errno::from_io_error(&cause) {
-            Some(Errno::FAULT) if is_cut_off() => Error::Damaged,
-            Some(Errno::FAULT) => Error::Full,
-            _ => Error::trying("allocate guest memory")(cause),
-        })
+        self.0.split(span).try_for_each(|piece| piece.file().allocate(piece.local))
     }
 
     /// Whether all of `span` is a hole. A page that is in swap, or being migrated, is not.
     pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
-        let allocated = cachestat::allocated_pages(self.file.as_fd(), span);
-        Ok(allocated.map_err(Error::NoCachestat)? == 0)
+        for piece in self.0.split(span) {
+            let is_hole = match &piece.region.access {
+                Access::Shared(file) => file.is_hole(piece.local)?,
+                Access::Private(region) => region.data_in(piece.local)?.is_empty(),
+            };
+            if !is_hole {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
-    /// The stretches that are not holes, in order.
+    /// The stretches that are not holes, in order. A hole holds zeros for certain, but not every
+    /// page without memory can be found: none on hugetlbfs, nor write-protected anonymous ones.
     pub fn data(&self) -> Result<Vec<Span>, Error> {
-        self.data_in(self.all)
+        self.data_in(self.all())
     }
 
     /// The ranges of `span` that are not holes, in order.
     pub fn data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
-        cachestat::extents(self.file.as_fd(), span).map_err(Error::NoCachestat)
+        let mut data = Vec::new();
+        for piece in self.0.split(span) {
+            let found = match &piece.region.access {
+                Access::Shared(file) => file.data_in(piece.local)?,
+                Access::Private(region) => region.data_in(piece.local)?,
+            };
+            data.extend(found.into_iter().map(|local| piece.global(local)));
+        }
+        Ok(data)
     }
 
-    pub(crate) fn id(&self) -> io::Result<FileId> {
-        let metadata = self.file.metadata()?;
-        Ok(FileId { device: metadata.dev(), inode: metadata.ino() })
+    pub(crate) fn regions(&self) -> impl Iterator<Item = Piece<'_, Part>> {
+        self.0.regions()
     }
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {
-        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        rustix::fs::fallocate(&self.file, punch, 0, self.all.bytes().end as u64)
-            .map_err(Error::trying("empty the guest's memory"))
+        self.0.regions().try_for_each(|piece| piece.file().discard(piece.local))
+    }
+}
+
+impl Piece<'_, Part> {
+    fn file(&self) -> &SharedFile {
+        match &self.region.access {
+            Access::Shared(file) => file,
+            Access::Private(_) => unreachable!("`hide_all` has refused private memory"),
+        }
     }
 }

@@ -12,12 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
 
 use rustix::mm::{self, MapFlags, ProtFlags};
 
-use crate::{Mapping, PAGE_BYTES};
+use crate::Mapping;
 
 /// A mapping in which `SIGBUS` is caught.
 #[derive(Debug)]
 pub(crate) struct Guarded {
     mapping: Mapping,
+    /// The size of its pages. The kernel cannot replace part of a hugetlbfs page.
+    page_bytes: usize,
     has_faulted: AtomicBool,
 }
 
@@ -28,10 +30,10 @@ thread_local! {
 }
 
 impl Guarded {
-    pub fn new(mapping: Mapping) -> Self {
+    pub fn new(mapping: Mapping, page_bytes: usize) -> Self {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
-        Self { mapping, has_faulted: false.into() }
+        Self { mapping, page_bytes, has_faulted: false.into() }
     }
 
     /// Runs `work`, which may meet blank pages in place of the file's.
@@ -68,11 +70,11 @@ impl Guarded {
         }
         // Set the flag first, since other threads will meet the blank page with no signal.
         self.set_faulted();
-        let page = (address - address % PAGE_BYTES) as *mut c_void;
+        let page = (address - address % self.page_bytes) as *mut c_void;
         let (protection, flags) =
             (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
         // SAFETY: this replaces a page of our own mapping, into which no slice points.
-        unsafe { mm::mmap_anonymous(page, PAGE_BYTES, protection, flags) }.is_ok()
+        unsafe { mm::mmap_anonymous(page, self.page_bytes, protection, flags) }.is_ok()
     }
 }
 

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use rustix::io::Errno;
 
-use crate::procfs::{self, FileId};
+use crate::procfs::{self, Origin};
+use crate::region::{self, Layout, Piece};
 use crate::userfault::{Installed, Mode, Userfault, last_errno};
-use crate::{Error, Ram};
+use crate::{Error, HUGE_PAGE_BYTES, Ram, Region};
 
 /// How much memory one call releases or collapses: 64 MiB, which takes a few hundred microseconds.
 const PIECE_PAGES: u32 = 32 * CHUNK_PAGES;
@@ -23,9 +24,17 @@ const PIECE_PAGES: u32 = 32 * CHUNK_PAGES;
 pub struct GuestView {
     userfault: Userfault,
     process: OwnedFd,
-    address: u64,
-    all: Span,
-    file: FileId,
+    layout: Layout<Mapped>,
+    may_discard: bool,
+}
+
+/// One region in the VMM's process.
+#[derive(Debug)]
+pub(crate) struct Mapped {
+    pub address: u64,
+    origin: Origin,
+    is_hugetlb: bool,
+    name: String,
 }
 
 impl GuestView {
@@ -36,13 +45,36 @@ impl GuestView {
         address: u64,
         ram: &Ram,
     ) -> Result<Self, Error> {
+        let all = Region { name: "ram".into(), address, bytes: ram.all().bytes().len() as u64 };
+        // decant's own VMs have no balloon.
+        Ok(Self { may_discard: false, ..Self::of_regions(process, userfaultfd, &[all], ram)? })
+    }
+
+    /// The same for `ram` that [was made of](Ram::of_process) these `regions`.
+    pub fn of_regions(
+        process: BorrowedFd,
+        userfaultfd: BorrowedFd,
+        regions: &[Region],
+        ram: &Ram,
+    ) -> Result<Self, Error> {
         let attach = || {
-            if address.checked_add(ram.all().bytes().end as u64).is_none() {
-                return Err(io::Error::other("its address is out of range"));
+            let mut layout = Layout::new();
+            for (Region { name, address, bytes }, piece) in regions.iter().zip(ram.regions()) {
+                let (origin, is_hugetlb) = (piece.region.origin, piece.region.is_hugetlb);
+                let mapped = Mapped { address: *address, origin, is_hugetlb, name: name.clone() };
+                assert_eq!(layout.push(*bytes, mapped), Some(piece.span()));
+                if address.checked_add(*bytes).is_none() {
+                    return Err(io::Error::other("its address is out of range"));
+                }
             }
+            assert_eq!(layout.all(), ram.all());
             let userfault = Userfault::new(userfaultfd.try_clone_to_owned()?)?;
-            let process = process.try_clone_to_owned()?;
-            Ok(Self { userfault, process, address, all: ram.all(), file: ram.id()? })
+            Ok(Self {
+                userfault,
+                process: process.try_clone_to_owned()?,
+                layout,
+                may_discard: true,
+            })
         };
         attach().map_err(Error::trying("attach to the guest's memory"))
     }
@@ -50,18 +82,49 @@ impl GuestView {
     /// Empties the RAM and registers it for missing and minor faults, so that the guest waits for
     /// every page until it is published.
     pub fn hide_all(&self, ram: &Ram) -> Result<(), Error> {
+        let mut regions = self.layout.regions().map(|piece| piece.region);
+        let is_shared = |it: &Mapped| matches!(it.origin, Origin::File { is_shared: true, .. });
+        if let Some(private) = regions.find(|region| !is_shared(region)) {
+            let why = "is private to the destination's VMM, so no page can be put in it";
+            return Err(Error::Unsupported { region: private.name.clone(), why });
+        }
         self.register(Mode::HoldFaults)?;
-        // Discard before registering: pages that the VMM had mapped would otherwise show staged
+        // Discard after registering: pages that the VMM had mapped would otherwise show staged
         // contents without a fault.
         ram.discard_all()
+    }
+
+    /// Whether any region is on hugetlbfs.
+    pub fn has_hugetlb(&self) -> bool {
+        self.layout.regions().any(|piece| piece.region.is_hugetlb)
+    }
+
+    /// The pages that the guest gets at once if it gets `page`: all of a hugetlbfs page.
+    pub fn granule(&self, page: Page) -> Span {
+        let is_hugetlb = self.split(Span::page(page)).any(|piece| piece.region.is_hugetlb);
+        Span::around(page, if is_hugetlb { CHUNK_PAGES } else { 1 })
     }
 
     /// Maps pages into the guest (`UFFDIO_CONTINUE`), each atomically, and wakes the threads that
     /// wait for them. Holes are skipped.
     ///
-    /// The kernel checks nothing: the caller must know that the pages are final.
+    /// The kernel checks nothing: the caller must know that the pages are final, and give whole
+    /// [granules](Self::granule).
     pub fn publish(&self, span: Span) -> Result<(), Error> {
-        self.install(span, true)
+        self.install(span, true).map(drop)
+    }
+
+    /// The same for pages that a thread waits for. A hole among them, which the guest's balloon has
+    /// punched, gets memory that holds zeros.
+    pub fn publish_or_zero(&self, span: Span, ram: &Ram) -> Result<(), Error> {
+        if self.install(span, true)? == Outcome::SkippedHoles {
+            ram.allocate(span)?;
+            // Punched again, perhaps. The thread then faults again.
+            if self.install(span, true)? == Outcome::SkippedHoles {
+                self.wake(span)?;
+            }
+        }
+        Ok(())
     }
 
     /// Publishes several spans, with one `UFFDIO_WAKE` for those that lie close together. Every
@@ -71,30 +134,42 @@ impl GuestView {
         let is_close = |a: &Span, b: &Span| (a.end..a.end + CHUNK_PAGES).contains(&b.start);
         spans.chunk_by(is_close).try_for_each(|close| {
             let [first, .., last] = close else { return self.publish(close[0]) };
-            close.iter().try_for_each(|&span| self.install(span, false))?;
-            let all = self.addresses(Span::new(first.start, last.end));
-            self.userfault.wake(all).map_err(Error::trying("wake the guest"))
+            close.iter().try_for_each(|&span| self.install(span, false).map(drop))?;
+            self.wake(Span::new(first.start, last.end))
         })
     }
 
-    fn install(&self, span: Span, wake: bool) -> Result<(), Error> {
-        let mut rest = self.addresses(span);
-        while !rest.is_empty() {
-            rest.start += match self.userfault.install(rest.clone(), wake) {
-                Ok(Installed::Bytes(bytes)) => bytes,
-                // Whoever mapped it may not have woken its thread yet.
-                Ok(Installed::Present) if wake => {
-                    let page = rest.start..rest.start + PAGE_BYTES as u64;
-                    self.userfault.wake(page).map_err(Error::trying("wake the guest"))?;
-                    PAGE_BYTES as u64
-                }
-                Ok(Installed::Present | Installed::Hole) => PAGE_BYTES as u64,
-                // Not registered any more: the guest sees everything.
-                Err(Errno::NOENT) => break,
-                Err(error) => return Err(Error::trying("publish pages")(error)),
-            };
+    fn install(&self, span: Span, wake: bool) -> Result<Outcome, Error> {
+        let mut outcome = Outcome::Mapped;
+        for piece in self.split(span) {
+            let page_bytes = if piece.region.is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
+            let (mut rest, page_bytes) = (piece.addresses(), page_bytes as u64);
+            while !rest.is_empty() {
+                rest.start += match self.userfault.install(rest.clone(), wake) {
+                    Ok(Installed::Bytes(bytes)) => bytes,
+                    // Whoever mapped it may not have woken its thread yet.
+                    Ok(Installed::Present) if wake => {
+                        let page = rest.start..rest.start + page_bytes;
+                        self.userfault.wake(page).map_err(Error::trying("wake the guest"))?;
+                        page_bytes
+                    }
+                    Ok(Installed::Present) => page_bytes,
+                    Ok(Installed::Hole) => {
+                        outcome = Outcome::SkippedHoles;
+                        page_bytes
+                    }
+                    // Not registered any more: the guest sees everything.
+                    Err(Errno::NOENT) => break,
+                    Err(error) => return Err(Error::trying("publish pages")(error)),
+                };
+            }
         }
-        Ok(())
+        Ok(outcome)
+    }
+
+    fn wake(&self, span: Span) -> Result<(), Error> {
+        let woken = self.split(span).try_for_each(|it| self.userfault.wake(it.addresses()));
+        woken.map_err(Error::trying("wake the guest"))
     }
 
     /// Reads the guest's new page faults from the userfaultfd. Waits up to `timeout` for the first.
@@ -104,21 +179,19 @@ impl GuestView {
         }
         let addresses =
             self.userfault.faults().map_err(Error::trying("read the guest's faults"))?;
-        let ours =
-            addresses.into_iter().filter(|address| self.addresses(self.all).contains(address));
-        Ok(ours.map(|address| self.page_at(address)).collect())
+        Ok(addresses.into_iter().filter_map(|address| self.page_at(address)).collect())
     }
 
     /// Wakes every waiting thread (`UFFDIO_WAKE`), so that it faults again. The kernel reports a
     /// fault only once, so this recovers those that were lost with an agent or a connection.
     pub fn repeat_faults(&self) -> Result<(), Error> {
-        self.userfault.wake(self.addresses(self.all)).map_err(Error::trying("wake the guest"))
+        self.wake(self.layout.all())
     }
 
     /// Undoes [`hide_all`](Self::hide_all): from now on the guest sees whatever the file holds.
     /// The kernel walks no page tables for that, so it is quick at any size.
     pub fn reveal_all(&self) -> Result<(), Error> {
-        self.unregister(self.all)?;
+        self.unregister(self.layout.all())?;
         self.repeat_faults()
     }
 
@@ -129,7 +202,7 @@ impl GuestView {
     /// all the guest's page faults wait. So this goes in pieces, and leaves the lock free for at
     /// least half the time.
     pub fn release(&self) -> Result<(), Error> {
-        for piece in self.all.split(PIECE_PAGES) {
+        for piece in self.layout.all().split(PIECE_PAGES) {
             let began = Instant::now();
             self.unregister(piece)?;
             std::thread::sleep(began.elapsed());
@@ -141,25 +214,37 @@ impl GuestView {
     /// released or revealed. Holes stay holes.
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
-        for piece in ram.data()?.into_iter().flat_map(|extent| extent.split(PIECE_PAGES)) {
-            // Every call waits for a job on each core, so first try for the whole piece.
-            if piece.len() > CHUNK_PAGES && self.collapse_span(piece).is_ok() {
-                continue;
-            }
-            // The kernel may have stopped at the first chunk that it could not do.
-            for chunk in piece.split(CHUNK_PAGES).filter(|chunk| chunk.len() == CHUNK_PAGES) {
-                // It asks for another try when it finds a page busy.
-                let mut tries = std::iter::repeat_with(|| self.collapse_span(chunk)).take(4);
-                let result = tries.find(|result| *result != Err(Errno::AGAIN));
-                outcome = outcome.and(result.unwrap_or(Err(Errno::AGAIN)));
+        for region in self.layout.regions().filter(|it| !it.region.is_hugetlb) {
+            let data = ram.data_in(region.span())?;
+            for extent in data.into_iter().flat_map(|extent| self.split(extent)) {
+                for piece in extent.local.split(PIECE_PAGES) {
+                    outcome = outcome.and(self.collapse_piece(extent.region.address, piece));
+                }
             }
         }
         outcome.map_err(Error::trying("restore the guest's huge mappings"))
     }
 
-    fn collapse_span(&self, span: Span) -> Result<(), Errno> {
-        let start = self.addresses(span).start;
-        let range = libc::iovec { iov_base: start as *mut _, iov_len: span.bytes().len() };
+    /// `piece` is counted from the start of a region, which is at `address`.
+    fn collapse_piece(&self, address: u64, piece: Span) -> Result<(), Errno> {
+        let collapse = |span| self.collapse_range(region::addresses(address, span));
+        // Every call waits for a job on each core, so first try for the whole piece.
+        if piece.len() < CHUNK_PAGES || collapse(piece).is_ok() {
+            return Ok(());
+        }
+        // The kernel may have stopped at the first chunk that it could not do.
+        let chunks = piece.split(CHUNK_PAGES).filter(|chunk| chunk.len() == CHUNK_PAGES);
+        let results = chunks.map(|chunk| {
+            // It asks for another try when it finds a page busy.
+            let mut tries = std::iter::repeat_with(|| collapse(chunk)).take(4);
+            tries.find(|result| *result != Err(Errno::AGAIN)).unwrap_or(Err(Errno::AGAIN))
+        });
+        results.fold(Ok(()), Result::and)
+    }
+
+    fn collapse_range(&self, addresses: Range<u64>) -> Result<(), Errno> {
+        let iov_len = (addresses.end - addresses.start) as usize;
+        let range = libc::iovec { iov_base: addresses.start as *mut _, iov_len };
         let process = self.process.as_fd().as_raw_fd();
         // SAFETY: the kernel reads one `iovec`, and this advice changes no contents.
         let result = unsafe {
@@ -180,28 +265,49 @@ impl GuestView {
         // well, and the agent would then send pages that the guest never wrote.
         let maps = procfs::maps(self.process.as_fd());
         let maps = maps.map_err(Error::trying("list the VMM's mappings"))?;
-        if !procfs::is_shared_mapping(&maps, self.addresses(self.all), self.file) {
-            return Err(Error::WrongMapping);
+        for piece in self.layout.regions() {
+            let area = procfs::mapping_of(&maps, piece.addresses());
+            if area.is_none_or(|area| area.origin != piece.region.origin) {
+                return Err(Error::WrongMapping);
+            }
         }
-        self.userfault.register(self.addresses(self.all), mode)
+        self.layout.regions().try_for_each(|it| self.userfault.register(it.addresses(), mode))
     }
 
     fn unregister(&self, span: Span) -> Result<(), Error> {
-        let unregistered = self.userfault.unregister(self.addresses(span));
-        unregistered.map_err(Error::trying("release the guest's memory"))
+        let done = self.split(span).try_for_each(|it| self.userfault.unregister(it.addresses()));
+        done.map_err(Error::trying("release the guest's memory"))
     }
 
     pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {
-        self.userfault.write_protect(self.addresses(span)).map_err(Error::trying("protect pages"))
+        let done = self.split(span).try_for_each(|it| self.userfault.write_protect(it.addresses()));
+        done.map_err(Error::trying("protect pages"))
     }
 
-    pub(crate) fn addresses(&self, span: Span) -> Range<u64> {
-        assert!(span.end <= self.all.end, "{span:?} is outside the guest");
-        let bytes = span.bytes();
-        self.address + bytes.start as u64..self.address + bytes.end as u64
+    /// Whether the VMM may free the guest's pages, for its balloon.
+    pub(crate) fn may_discard(&self) -> bool {
+        self.may_discard
     }
 
-    pub(crate) fn page_at(&self, address: u64) -> Page {
-        ((address - self.address) / PAGE_BYTES as u64) as Page
+    pub(crate) fn split(&self, span: Span) -> impl Iterator<Item = Piece<'_, Mapped>> {
+        self.layout.split(span)
+    }
+
+    fn page_at(&self, address: u64) -> Option<Page> {
+        let piece = self.layout.regions().find(|it| it.addresses().contains(&address))?;
+        Some(piece.global(region::pages(piece.region.address, address..address)).start)
+    }
+}
+
+/// What came of mapping pages.
+#[derive(PartialEq, Eq)]
+enum Outcome {
+    Mapped,
+    SkippedHoles,
+}
+
+impl Piece<'_, Mapped> {
+    pub(crate) fn addresses(&self) -> Range<u64> {
+        region::addresses(self.region.address, self.local)
     }
 }

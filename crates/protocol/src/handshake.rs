@@ -122,6 +122,26 @@ pub struct Hello {
     /// The key for [deltas](delta), from a source that offers them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delta_key: Option<delta::Key>,
+    /// The regions that the guest's pages are made of, in order. None for one plain RAM file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<RegionSize>,
+}
+
+/// What both hosts must agree on about one region of a guest's RAM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionSize {
+    /// What the VMM calls it.
+    pub name: String,
+    /// Its length.
+    pub bytes: u64,
+}
+
+impl RegionSize {
+    fn describe(regions: &[Self]) -> String {
+        let each: Vec<_> =
+            regions.iter().map(|it| format!("{} ({} KiB)", it.name, it.bytes >> 10)).collect();
+        if each.is_empty() { "one file".into() } else { crate::text::printable(&each.join(", ")) }
+    }
 }
 
 /// The destination's answer: its own format, or why not.
@@ -154,6 +174,16 @@ pub enum Refusal {
         /// Its pages on the source.
         theirs: u32,
     },
+    /// The hosts disagree about the regions of the guest's RAM.
+    #[error("the guest's RAM is {theirs} on the source but {ours} on the destination")]
+    Layout {
+        /// On the destination.
+        #[serde(deserialize_with = "crate::text::deserialize")]
+        ours: String,
+        /// On the source.
+        #[serde(deserialize_with = "crate::text::deserialize")]
+        theirs: String,
+    },
     /// The connection's session has ended, or is at its limit of connections.
     #[error("the destination has no place for this connection in its session")]
     Session,
@@ -166,12 +196,17 @@ impl Hello {
         &self,
         ticket: &str,
         pages: u32,
+        regions: &[RegionSize],
         ours: &Format,
     ) -> Result<BTreeSet<String>, Refusal> {
         if !bool::from(self.ticket.as_bytes().ct_eq(ticket.as_bytes())) {
             return Err(Refusal::Unknown);
         }
         let features = self.format.agree(ours)?;
+        if self.regions != regions {
+            let [ours, theirs] = [regions, &self.regions].map(RegionSize::describe);
+            return Err(Refusal::Layout { ours, theirs });
+        }
         if self.pages != pages {
             return Err(Refusal::Size { ours: pages, theirs: self.pages });
         }
@@ -231,7 +266,8 @@ mod tests {
             session: 1,
             lane: Lane::Control,
             delta_key: None,
+            regions: Vec::new(),
         };
-        assert_eq!(hello.check("secret", 2, &ours()), Err(Refusal::Unknown));
+        assert_eq!(hello.check("secret", 2, &[], &ours()), Err(Refusal::Unknown));
     }
 }

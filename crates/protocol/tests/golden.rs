@@ -89,6 +89,7 @@ fn the_handshake() {
         session: 1,
         lane: Lane::Control,
         delta_key: None,
+        regions: Vec::new(),
     };
     let header = Header::plain(Kind::Handshake, LABEL).seal(&handshake::encode(&hello));
     assert_greetings("hello", &[hello]);

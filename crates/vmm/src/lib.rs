@@ -15,6 +15,7 @@ mod throttle;
 
 use std::os::fd::BorrowedFd;
 
+pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu};
@@ -51,8 +52,20 @@ pub struct Attachment<'a> {
     pub process: BorrowedFd<'a>,
     /// A copy of the VMM's userfaultfd. The VMM holds its own for life and never uses it.
     pub userfaultfd: BorrowedFd<'a>,
-    /// The address at which it maps the whole RAM file, shared.
-    pub address: u64,
+    /// How it maps RAM.
+    pub ram: RamLayout<'a>,
+}
+
+/// How a VMM maps its guest's RAM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RamLayout<'a> {
+    /// The agent made one file for it.
+    File {
+        /// Where the VMM maps the whole file, shared.
+        address: u64,
+    },
+    /// The VMM allocated it. Both ends of a move must list the same names and sizes, in one order.
+    Regions(&'a [Region]),
 }
 
 /// A launched VMM. It outlives the agent, and a later agent can attach to it again.

@@ -17,7 +17,7 @@ use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, Wa
 
 use crate::output::LOG;
 use crate::sandbox::Sandbox;
-use crate::{Attachment, Error, Plan};
+use crate::{Attachment, Error, Plan, RamLayout};
 
 const IDENTITY: &str = "process";
 
@@ -219,8 +219,9 @@ impl Process {
     }
 
     pub(crate) fn attachment<'a>(&'a self, memory: &'a Memory) -> Attachment<'a> {
+        let ram = RamLayout::File { address: memory.address };
         let userfaultfd = memory.userfaultfd.as_fd();
-        Attachment { pid: self.pid, process: self.as_fd(), userfaultfd, address: memory.address }
+        Attachment { pid: self.pid, process: self.as_fd(), userfaultfd, ram }
     }
 
     /// Opens `path` for reading as the process sees it, which differs if it has a sandbox.

@@ -190,16 +190,15 @@ impl Arrival {
         }
     }
 
-    /// Answers a fault if its page is final, and says whether it was. Its neighbours follow.
-    pub fn answer(&self, page: Page) -> Result<bool, decant_memory::Error> {
-        let answered = self.with_room(is_full, || self.stage.answer(page))?;
-        if answered {
+    /// Answers a fault if its page is final. Its neighbours follow.
+    pub fn answer(&self, page: Page) -> Result<(), decant_memory::Error> {
+        if self.with_room(is_full, || self.stage.answer(page))? {
             self.waits.lock().end(page, Instant::now());
             if self.stage.has_hidden(page) {
                 self.enqueue(&self.soon, Job::Publish(page));
             }
         }
-        Ok(answered)
+        Ok(())
     }
 
     /// Ends the latency measurement of each fault whose page is now final, whichever connection
@@ -276,13 +275,14 @@ impl Arrival {
                 busy_poll.on_waited(std::mem::replace(&mut last_fault, Instant::now()).elapsed());
             }
             for page in faults {
-                if self.answer(page)? {
+                let Some((fetches, last)) = self.stage.memory().fetches_for(page) else {
+                    self.answer(page)?;
                     continue;
-                }
-                self.waits.lock().begin(page, Instant::now());
+                };
+                self.waits.lock().begin(last, Instant::now());
                 // Without a connection the thread waits, and faults again when there is one.
                 let session = self.session.lock().clone();
-                if session.is_some_and(|session| session.fetch(page)) {
+                if session.is_some_and(|session| fetches.iter().all(|&page| session.fetch(page))) {
                     self.this.stats(|stats| stats.remote_faults += 1);
                 }
             }

@@ -111,7 +111,7 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     if !(is_incoming && is_source && label == this.label()) {
         return Err(Refusal::Unknown);
     }
-    hello.check(&attempt.ticket, this.pages(), &host.format)?;
+    hello.check(&attempt.ticket, this.pages(), &this.regions(), &host.format)?;
     Ok(this)
 }
 

@@ -358,9 +358,12 @@ impl Session {
         if header.round != Round::FINAL {
             return Err(Malformed::Invalid("the answer to a fetch is not final").into());
         }
-        let (refused, mut answered) = (arrival.place(&pages, self.hasher.as_ref())?, 0);
+        let (mut to_fetch, mut answered) = (Vec::new(), 0);
+        arrival.place(&pages, self.hasher.as_ref())?;
         // A page may have been final already, by a verdict, or be a hole. Its thread still waits.
         for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
+            // The page itself, if its delta was refused: the source sends a final delta only once.
+            to_fetch.extend(arrival.stage.memory().next_fetch(page));
             arrival.answer(page)?;
             answered += 1;
         }
@@ -369,8 +372,7 @@ impl Session {
         {
             timer.on_answer(answered);
         }
-        // The source sends a page as a final delta only once.
-        refused.into_iter().for_each(|page| _ = self.fetch(page));
+        to_fetch.into_iter().for_each(|page| _ = self.fetch(page));
         Ok(())
     }
 }

@@ -46,6 +46,10 @@ pub trait Memory {
     fn publish_all(&self, spans: &[Span]) -> Result<(), MemoryError> {
         spans.iter().try_for_each(|&span| self.publish(span))
     }
+    /// Shows a page that a thread waits for. If the guest has discarded it since, it holds zeros.
+    fn publish_faulted(&self, page: Page) -> Result<(), MemoryError> {
+        self.publish(Span::page(page))
+    }
 }
 
 /// Why a frame's pages were not stored.
@@ -273,7 +277,7 @@ impl<M: Memory> Stage<M> {
         let is_final = !self.memory.finals(Span::page(page)).is_empty();
         if is_final {
             self.allocate(page)?;
-            self.memory.publish(Span::page(page))?;
+            self.memory.publish_faulted(page)?;
         }
         Ok(is_final)
     }

@@ -24,6 +24,7 @@ fn hello() -> Hello {
         session: 1,
         lane: Lane::Control,
         delta_key: None,
+        regions: Vec::new(),
     }
 }
 

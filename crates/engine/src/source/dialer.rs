@@ -147,6 +147,7 @@ impl Dialer {
             session,
             lane,
             delta_key: Some(self.deltas.key),
+            regions: self.this.regions(),
         };
         let identity = self.host.settings.identity.as_ref();
         let (mut connection, reply) = Connection::dial(

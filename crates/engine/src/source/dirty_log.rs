@@ -9,14 +9,15 @@
 //!
 //! The page tables know nothing of writes to a chunk that is not armed, and some kernels call such
 //! a chunk clean. So they are never asked: **in an unarmed chunk, every page that is not a hole is
-//! dirty.** A page that is still a hole has never been written.
+//! dirty.** A page that is a hole holds zeros, and that is clean only if it was sent as a hole. So a
+//! chunk that is sent as data is armed, even if the guest's balloon has made it a hole since.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use decant_memory::{Error as MemoryError, Ram, Tracker};
 use decant_protocol::backlog::DiskTicket;
-use decant_protocol::{CHUNK_PAGES, Span};
+use decant_protocol::{CHUNK_PAGES, PageSet, Span};
 use decant_sabotage::Sabotage;
 
 use super::disk_barrier::DiskBarrier;
@@ -32,6 +33,7 @@ pub struct DirtyLog {
     ram: Ram,
     /// Whether each chunk has been write-protected.
     is_armed: Vec<AtomicBool>,
+    was_hole: OnceLock<Vec<bool>>,
 }
 
 impl DirtyLog {
@@ -39,7 +41,13 @@ impl DirtyLog {
         let (ram, view) = guest.memory()?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
-        Ok(Self { disks, tracker, ram, is_armed })
+        Ok(Self { disks, tracker, ram, is_armed, was_hole: OnceLock::new() })
+    }
+
+    /// Precopy will send these pages as holes, unless they are found dirty.
+    pub fn start(&self, holes: &PageSet) {
+        let chunks = self.ram.all().split(CHUNK_PAGES);
+        _ = self.was_hole.set(chunks.map(|chunk| holes.count(chunk) == chunk.len()).collect());
     }
 
     pub fn is_armed(&self, chunk: Span) -> bool {
@@ -88,11 +96,12 @@ impl DirtyLog {
         Ok((dirty, ticket))
     }
 
-    /// Arms the chunks of `span` that are not holes, and gives their data.
+    /// Arms the chunks of `span` but those that have been holes from the start, and gives their data.
     fn arm(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
         let mut chunks = Vec::new();
         for chunk in span.split(CHUNK_PAGES) {
-            chunks.extend((!self.ram.is_hole(chunk)?).then_some(chunk));
+            let was_hole = self.was_hole.get().is_some_and(|chunks| chunks[chunk.chunk()]);
+            chunks.extend((!(was_hole && self.ram.is_hole(chunk)?)).then_some(chunk));
         }
         let mut data = Vec::new();
         for (run, _) in self.runs(chunks) {

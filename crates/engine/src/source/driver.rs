@@ -187,9 +187,9 @@ impl Driver {
         }
         match error {
             Error::Refused(Refusal::Unknown) => self.suffer(Event::Heard(Peer::Unknown), error),
-            Error::Refused(Refusal::Format { .. } | Refusal::Size { .. }) => {
-                self.suffer(Event::Abort, error)
-            }
+            Error::Refused(
+                Refusal::Format { .. } | Refusal::Size { .. } | Refusal::Layout { .. },
+            ) => self.suffer(Event::Abort, error),
             _ if self.step == Step::Pausing => _ = self.pause_trouble.get_or_insert(error),
             _ => self.last_trouble = Some(error),
         }

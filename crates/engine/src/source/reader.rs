@@ -1,5 +1,6 @@
 //! Reads the pages of the source's guest RAM. It is thread-safe.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use decant_memory::Ram;
@@ -15,11 +16,21 @@ use crate::{Error, Guest};
 pub struct Reader {
     ram: Ram,
     elide_zeros: bool,
+    /// Whether pages are copied straight from the agent's mapping. That fills holes, so it will not
+    /// do if none are looked for, or if a balloon may punch more. Private memory has no such mapping.
+    is_mapped: bool,
+}
+
+thread_local! {
+    /// The pages of the batch that this thread is reading, if they are not mapped.
+    static GATHERED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 impl Reader {
     pub fn new(guest: &Guest, zero_pages: ZeroPages) -> Result<Self, Error> {
-        Ok(Self { ram: Ram::open(&guest.ram)?, elide_zeros: zero_pages == ZeroPages::Markers })
+        let elide_zeros = zero_pages == ZeroPages::Markers;
+        let is_mapped = elide_zeros && guest.regions().is_empty();
+        Ok(Self { ram: guest.open_ram()?, elide_zeros, is_mapped })
     }
 
     pub fn all(&self) -> Span {
@@ -42,24 +53,54 @@ impl Reader {
 
     /// Copies a page that is not known to be a hole.
     pub fn copy(&self, page: Page, into: &mut [u8; PAGE_BYTES]) {
-        self.read_page(Span::page(page), into);
+        match self.is_mapped {
+            true => self.ram.read(Span::page(page), into),
+            false => self.ram.read_sparse(&[Span::page(page)], into),
+        }
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder.
     pub fn read(&self, batch: &Batch, body: &mut Builder, encoder: Option<&Encoder>) {
+        let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
+        if self.is_mapped {
+            // Each page is fetched into the cache while the one before it is hashed.
+            let mut next_pages = data.flat_map(Span::pages).skip(1);
+            self.encode(batch, body, encoder, |page, into| {
+                self.ram.read(page, into);
+                if let Some(next) = next_pages.next() {
+                    self.ram.prefetch(next);
+                }
+            });
+        } else {
+            // One system call for the batch is three times as fast as one for each page.
+            let spans: Vec<_> = data.collect();
+            GATHERED.with_borrow_mut(|gathered| {
+                gathered.resize(spans.iter().map(|span| span.bytes().len()).sum(), 0);
+                self.ram.read_sparse(&spans, gathered);
+                let mut pages = gathered.chunks(PAGE_BYTES);
+                self.encode(batch, body, encoder, |_, into| {
+                    into.copy_from_slice(pages.next().expect("each page is copied once"))
+                });
+            });
+        }
+        if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
+            self.tag_live_pages(batch, encoder);
+        }
+    }
+
+    /// `copy` is called for each page of data, in order.
+    fn encode(
+        &self,
+        batch: &Batch,
+        body: &mut Builder,
+        encoder: Option<&Encoder>,
+        mut copy: impl FnMut(Span, &mut [u8]),
+    ) {
         body.clear();
-        // Each page is fetched into the cache while the one before it is hashed.
-        let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
-        let mut next_pages = data.flat_map(|run| run.span.pages()).skip(1);
         for &run in &batch.runs {
             if run.fill == Fill::Data {
                 for page in run.span.split(1) {
-                    let copy = |into: &mut [u8]| {
-                        self.read_page(page, into);
-                        if let Some(next) = next_pages.next() {
-                            self.ram.prefetch(next);
-                        }
-                    };
+                    let copy = |into: &mut [u8]| copy(page, into);
                     body.page_or_delta(page, self.elide_zeros, copy, |copy| {
                         encoder?.encode(batch, page.start, copy)
                     });
@@ -67,9 +108,6 @@ impl Reader {
             } else {
                 body.mark(run);
             }
-        }
-        if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
-            self.tag_live_pages(batch, encoder);
         }
     }
 
@@ -87,10 +125,5 @@ impl Reader {
     /// Fails if what has been read so far may be wrong.
     pub fn check(&self) -> Result<(), Error> {
         Ok(self.ram.check()?)
-    }
-
-    /// Without markers no holes are looked for, so any page may be one.
-    fn read_page(&self, page: Span, into: &mut [u8]) {
-        if self.elide_zeros { self.ram.read(page, into) } else { self.ram.read_sparse(page, into) }
     }
 }

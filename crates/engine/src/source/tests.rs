@@ -40,6 +40,16 @@ fn start(chunks: &[Span]) -> (Arc<Puppet>, Arc<Outbox>, tempfile::TempDir) {
     (puppet, outbox.into(), home)
 }
 
+/// It is still owed as data, so whatever the guest puts there next may be sent, and then discarded.
+#[test]
+fn a_chunk_that_the_balloon_empties_before_its_turn_is_armed_all_the_same() {
+    let (puppet, outbox, _home) = start(&[]);
+    let (emptied, hole) = (chunk(0), chunk(CHUNKS - 1));
+    puppet.discard(emptied);
+    outbox.dirty_log().take_dirty(&[emptied, hole]).unwrap();
+    assert_eq!([emptied, hole].map(|chunk| outbox.dirty_log().is_armed(chunk)), [true, false]);
+}
+
 fn next_scan(outbox: &Outbox) -> Option<Vec<Span>> {
     match outbox.next_task(BATCH_PAGES)? {
         Task::Scan(chunks) => Some(chunks),

@@ -2,15 +2,17 @@
 
 use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use decant_engine::Guest;
 use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
-use decant_protocol::Page;
-use decant_vmm::{Attachment, Error, Throttle, Vmm};
+use decant_protocol::{Page, Span};
+use decant_vmm::{Attachment, Error, RamLayout, Region, Throttle, Vmm};
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
 /// Eight chunks and a bit.
@@ -18,10 +20,22 @@ pub const PAGES: u32 = 4200;
 
 type Hook = Box<dyn Fn(&Puppet) -> Result<(), Error> + Send>;
 
+/// What a region is made of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(dead_code, reason = "only Debian's kernel has huge pages")]
+pub enum Backing {
+    Anonymous,
+    Memfd,
+    Hugetlb,
+    PrivateHugetlb,
+}
+
 pub struct Puppet {
     pub path: PathBuf,
     pub pages: u32,
-    ram: Mapping,
+    /// One for each region, or the file's.
+    ram: Vec<(Mapping, Option<File>)>,
+    regions: Vec<Region>,
     userfaultfd: OwnedFd,
     process: OwnedFd,
     running: AtomicBool,
@@ -47,10 +61,28 @@ impl Puppet {
     pub fn with_pages(path: &Path, pages: u32) -> Arc<Self> {
         let file = File::create_new(path).unwrap();
         file.set_len(u64::from(pages) * PAGE_BYTES as u64).unwrap();
+        Self::with_ram(path, vec![(Mapping::new(&file).unwrap(), Some(file))], Vec::new())
+    }
+
+    /// A guest whose VMM has allocated its RAM, in regions of so many pages.
+    pub fn with_regions(path: &Path, layout: &[(&str, Backing, u32)]) -> Arc<Self> {
+        File::create_new(path).unwrap();
+        let ram: Vec<_> = layout.iter().map(|&(_, backing, pages)| backing.map(pages)).collect();
+        let regions = layout.iter().zip(&ram).map(|(&(name, ..), (mapping, _))| Region {
+            name: name.into(),
+            address: mapping.address(),
+            bytes: mapping.size() as u64,
+        });
+        let regions = regions.collect();
+        Self::with_ram(path, ram, regions)
+    }
+
+    fn with_ram(path: &Path, ram: Vec<(Mapping, Option<File>)>, regions: Vec<Region>) -> Arc<Self> {
         Arc::new(Self {
             path: path.into(),
-            pages,
-            ram: Mapping::new(&file).unwrap(),
+            pages: ram.iter().map(|(mapping, _)| (mapping.size() / PAGE_BYTES) as u32).sum(),
+            ram,
+            regions,
             userfaultfd: create_userfaultfd().expect("these tests need root"),
             process: pidfd_open(getpid(), PidfdFlags::empty()).unwrap(),
             running: false.into(),
@@ -68,26 +100,60 @@ impl Puppet {
         Guest { vmm: self.clone(), ram: self.path.clone() }
     }
 
+    /// The region that holds `page`, and its offset there.
+    fn locate(&self, page: Page) -> (&Mapping, Option<&File>, usize) {
+        let mut offset = page as usize * PAGE_BYTES;
+        for (mapping, file) in &self.ram {
+            match offset.checked_sub(mapping.size()) {
+                Some(rest) => offset = rest,
+                None => return (mapping, file.as_ref(), offset),
+            }
+        }
+        panic!("page {page} is outside the guest")
+    }
+
+    pub fn store(&self, page: Page, offset: usize, bytes: &[u8]) {
+        let (mapping, _, start) = self.locate(page);
+        mapping.write(start + offset, bytes);
+    }
+
     pub fn write(&self, page: Page, byte: u8) {
-        self.ram.write(page as usize * PAGE_BYTES, &[byte; PAGE_BYTES]);
+        self.store(page, 0, &[byte; PAGE_BYTES]);
+    }
+
+    /// Frees pages of one region as QEMU's balloon does.
+    pub fn discard(&self, span: Span) {
+        let ((mapping, file, start), len) = (self.locate(span.start), span.bytes().len());
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match file {
+            Some(file) => fallocate(file, punch, start as u64, len as u64).unwrap(),
+            None => mapping.discard(start..start + len).unwrap(),
+        }
+    }
+
+    /// How many pages of its shared files have memory.
+    pub fn allocated_pages(&self) -> u32 {
+        let files = self.ram.iter().filter_map(|(_, file)| file.as_ref());
+        files.map(|file| file.metadata().unwrap().blocks() as u32 / 8).sum()
     }
 
     /// Fills a page with bytes that do not compress.
     pub fn write_noise(&self, page: Page) {
         let mut noise = [0; PAGE_BYTES];
         rand::fill(&mut noise);
-        self.ram.write(page as usize * PAGE_BYTES, &noise);
+        self.store(page, 0, &noise);
     }
 
     /// Writes one byte of a page.
     pub fn poke(&self, page: Page, offset: usize, byte: u8) {
-        self.ram.write(page as usize * PAGE_BYTES + offset, &[byte]);
+        self.store(page, offset, &[byte]);
     }
 
     /// Like any guest, it waits if the page is not there.
     pub fn contents(&self, page: Page) -> [u8; PAGE_BYTES] {
         let mut contents = [0; PAGE_BYTES];
-        self.ram.read(page as usize * PAGE_BYTES, &mut contents);
+        let (mapping, _, start) = self.locate(page);
+        mapping.read(start, &mut contents);
         contents
     }
 
@@ -107,13 +173,34 @@ impl Puppet {
     }
 }
 
+impl Backing {
+    /// Also gives the file, if the mapping is shared.
+    fn map(self, pages: u32) -> (Mapping, Option<File>) {
+        let bytes = pages as usize * PAGE_BYTES;
+        let flags = match self {
+            Self::Anonymous => return (Mapping::anonymous(bytes).unwrap(), None),
+            Self::Memfd => MemfdFlags::empty(),
+            Self::Hugetlb | Self::PrivateHugetlb => MemfdFlags::HUGETLB,
+        };
+        let file = File::from(memfd_create("ram", flags | MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(bytes as u64).unwrap();
+        match self {
+            Self::PrivateHugetlb => (Mapping::private(&file).unwrap(), None),
+            _ => (Mapping::new(&file).unwrap(), Some(file)),
+        }
+    }
+}
+
 impl Vmm for Puppet {
     fn attachment(&self) -> Attachment<'_> {
         Attachment {
             pid: getpid().as_raw_pid(),
             process: self.process.as_fd(),
             userfaultfd: self.userfaultfd.as_fd(),
-            address: self.ram.address(),
+            ram: match &self.regions[..] {
+                [] => RamLayout::File { address: self.ram[0].0.address() },
+                regions => RamLayout::Regions(regions),
+            },
         }
     }
 

@@ -26,6 +26,7 @@ mod pair;
 mod peer;
 mod progress;
 mod ram_file;
+mod regions;
 mod revocation;
 mod tracking;
 mod wiretap;

@@ -13,7 +13,7 @@ use decant_protocol::Page;
 use decant_vmm::Vmm;
 use tempfile::TempDir;
 
-use crate::guest::Puppet;
+use crate::guest::{Backing, Puppet};
 use crate::wiretap::{self, Fate, Frame, Tap};
 
 /// The guest starts with this in the first `FILLED` pages, and holes after them.
@@ -48,6 +48,20 @@ impl Pair {
         let mut pair = Self::new(postcopy);
         for guest in [&mut pair.old, &mut pair.new] {
             *guest = Puppet::with_pages(&guest.path.with_extension("sized"), pages);
+        }
+        pair.old.resume().unwrap();
+        pair
+    }
+
+    /// A pair whose guests have these regions, all of them holes.
+    pub fn with_regions(
+        postcopy: Postcopy,
+        source: &[(&str, Backing, u32)],
+        destination: &[(&str, Backing, u32)],
+    ) -> Self {
+        let mut pair = Self::new(postcopy);
+        for (guest, layout) in [(&mut pair.old, source), (&mut pair.new, destination)] {
+            *guest = Puppet::with_regions(&guest.path.with_extension("regions"), layout);
         }
         pair.old.resume().unwrap();
         pair

@@ -44,6 +44,7 @@ pub fn hello(attempt: &Attempt, lane: Lane) -> Hello {
         session: 1,
         lane,
         delta_key: None,
+        regions: Vec::new(),
     }
 }
 

@@ -21,10 +21,10 @@ use crate::wiretap::Fate;
 
 /// Lets other threads act as the old copy's vCPUs, which stop at the pause.
 #[derive(Clone)]
-struct Vcpus(Arc<Mutex<Option<Arc<Puppet>>>>);
+pub struct Vcpus(Arc<Mutex<Option<Arc<Puppet>>>>);
 
 impl Vcpus {
-    fn of(pair: &Pair) -> Self {
+    pub fn of(pair: &Pair) -> Self {
         let this = Self(Arc::new(Some(pair.old.clone()).into()));
         let running = this.0.clone();
         *pair.old.on_pause.lock() = Some(Box::new(move |_| {
@@ -35,7 +35,7 @@ impl Vcpus {
     }
 
     /// Says whether the guest was still running.
-    fn run(&self, work: impl FnOnce(&Puppet)) -> bool {
+    pub fn run(&self, work: impl FnOnce(&Puppet)) -> bool {
         self.0.lock().as_deref().map(work).is_some()
     }
 }

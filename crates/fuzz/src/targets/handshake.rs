@@ -12,8 +12,15 @@ fn ours() -> Format {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let (ticket, lane) = (TICKET.into(), Lane::Control);
-    let hello =
-        Hello { format: ours(), ticket, pages: PAGES, session: 1, lane, delta_key: Some([7; _]) };
+    let hello = Hello {
+        format: ours(),
+        ticket,
+        pages: PAGES,
+        session: 1,
+        lane,
+        delta_key: Some([7; _]),
+        regions: Vec::new(),
+    };
     let mut wordy = hello.clone();
     wordy.format.offers.insert("\"".repeat(7000));
     let refusal = ours().agree(&Format::ours(ZeroPages::Literal)).unwrap_err();
@@ -30,7 +37,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
 }
 
 fn answer(hello: &Hello) {
-    let agreed = hello.check(TICKET, PAGES, &ours());
+    let agreed = hello.check(TICKET, PAGES, &[], &ours());
     if let Ok(features) = &agreed {
         assert!(hello.ticket == TICKET && hello.pages == PAGES);
         assert!(hello.format.requires.is_subset(features) && ours().requires.is_subset(features));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use decant_memory::{Mapping, create_userfaultfd};
 use decant_vmm::attach::{Launch, Machine, VCPU_THREAD, serve};
-use decant_vmm::{Error, Kind, Launcher, Plan, Process, Vmm};
+use decant_vmm::{Error, Kind, Launcher, Plan, Process, RamLayout, Vmm};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
@@ -123,15 +123,15 @@ fn state_moves_from_one_vmm_to_another() {
 fn a_frozen_vmm_is_reattached_and_its_late_reply_is_not_mistaken() {
     let home = Home::new();
     let first = home.launch(false);
-    let (pid, address) = (first.attachment().pid, first.attachment().address);
-    let pid = Pid::from_raw(pid).unwrap();
+    let pid = Pid::from_raw(first.attachment().pid).unwrap();
+    let RamLayout::File { address } = first.attachment().ram else { panic!("it has one file") };
     drop(first);
-    assert_eq!(home.reattach().unwrap().attachment().address, address);
+    assert_eq!(home.reattach().unwrap().attachment().ram, RamLayout::File { address });
 
     kill_process(pid, Signal::STOP).unwrap();
     waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED).unwrap();
     let second = home.reattach().unwrap();
-    assert_eq!(second.attachment().address, address);
+    assert_eq!(second.attachment().ram, RamLayout::File { address });
     kill_process(pid, Signal::CONT).unwrap();
     assert_eq!(second.save().unwrap(), [0]);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_memory::{GuestView, PAGE_BYTES, Ram, Tracker};
-use decant_vmm::Vmm;
+use decant_vmm::{RamLayout, Vmm};
 use serde_json::json;
 
 use crate::fuse;
@@ -21,7 +21,8 @@ struct Mirror {
 impl Mirror {
     fn new(vmm: Arc<dyn Vmm>, home: &Home) -> Self {
         let (ram, at) = (Ram::open(&home.ram()).unwrap(), vmm.attachment());
-        let view = GuestView::new(at.process, at.userfaultfd, at.address, &ram).unwrap();
+        let RamLayout::File { address } = at.ram else { panic!("its RAM is one file") };
+        let view = GuestView::new(at.process, at.userfaultfd, address, &ram).unwrap();
         let tracker = Tracker::new(Arc::new(view), at.pid).unwrap();
         tracker.arm(ram.all()).unwrap();
         vmm.await_device_writes().unwrap();

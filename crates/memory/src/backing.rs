@@ -1,0 +1,88 @@
+//! Finds out what backs a region, from the kernel and not from the VMM.
+
+use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use rustix::fs::fstatfs;
+
+use crate::process::Process;
+use crate::procfs::{self, FileId, Origin};
+use crate::{Error, HUGE_PAGE_BYTES, PAGE_BYTES, Ram, Region};
+
+/// What backs a region.
+#[derive(Debug)]
+pub(crate) enum Backing {
+    /// Private memory with no file, which is QEMU's default.
+    Anonymous,
+    /// A private mapping of hugetlbfs. The guest's writes do not reach the file.
+    PrivateHugetlb(FileId),
+    /// A shared mapping of a file on a tmpfs or of a memfd, or else on hugetlbfs.
+    Shared { file: File, id: FileId, is_hugetlb: bool },
+}
+
+/// Checks that a guest with these regions in `process` (a pidfd) could leave. It changes nothing.
+pub fn check_regions(process: BorrowedFd, regions: &[Region]) -> Result<(), Error> {
+    Ram::of_process(process, regions).map(drop)
+}
+
+impl Backing {
+    /// What backs each of `regions`.
+    pub fn find(process: &Process, regions: &[Region]) -> Result<Vec<Self>, Error> {
+        let maps =
+            procfs::maps(process.as_fd()).map_err(Error::trying("list the VMM's mappings"))?;
+        let found = regions.iter().map(|region| Self::of(region, process, &maps)).collect();
+        process.check().map_err(|_| Error::Exited)?;
+        found
+    }
+
+    fn of(region: &Region, process: &Process, maps: &str) -> Result<Self, Error> {
+        let refuse = |why| Error::unsupported(region, why);
+        let end = region.address.checked_add(region.bytes);
+        let area = end
+            .filter(|_| region.address.is_multiple_of(PAGE_BYTES as u64))
+            .and_then(|end| procfs::mapping_of(maps, region.address..end))
+            .ok_or(refuse("is neither anonymous memory nor one file, mapped from its start"))?;
+        let Origin::File { id, is_shared } = area.origin else { return Ok(Self::Anonymous) };
+
+        let (pid, addresses) = (process.pid(), area.addresses);
+        let path = format!("/proc/{pid}/map_files/{:x}-{:x}", addresses.start, addresses.end);
+        let inspect = || {
+            // Opening a device could act on it, so the file system is looked at first.
+            let system = rustix::fs::statfs(&path)?;
+            let is_ram = [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC].contains(&system.f_type);
+            if !(is_ram && std::fs::metadata(&path)?.is_file()) {
+                return Ok(None);
+            }
+            let file = File::options().read(true).write(is_shared).open(&path)?;
+            std::io::Result::Ok(Some((fstatfs(&file)?, file.metadata()?, file)))
+        };
+        let (system, metadata, file) = inspect()
+            .map_err(Error::trying("open a file of guest memory"))?
+            .ok_or(refuse("is not a file on a tmpfs or on hugetlbfs"))?;
+        let is_hugetlb = system.f_type == libc::HUGETLBFS_MAGIC;
+        if FileId::of(&metadata) != id || metadata.len() < region.bytes {
+            Err(Error::WrongMapping)
+        } else if is_hugetlb && system.f_bsize as usize != HUGE_PAGE_BYTES {
+            Err(refuse("has huge pages of another size than 2 MiB"))
+        } else if is_shared {
+            Ok(Self::Shared { file, id, is_hugetlb })
+        } else if is_hugetlb {
+            Ok(Self::PrivateHugetlb(id))
+        } else {
+            Err(refuse("is a private mapping of a tmpfs, which reading would fill"))
+        }
+    }
+
+    /// How `/proc/PID/maps` shows it.
+    pub fn origin(&self) -> Origin {
+        match *self {
+            Self::Anonymous => Origin::Anonymous,
+            Self::PrivateHugetlb(id) => Origin::File { id, is_shared: false },
+            Self::Shared { id, .. } => Origin::File { id, is_shared: true },
+        }
+    }
+
+    pub fn is_hugetlb(&self) -> bool {
+        matches!(self, Self::PrivateHugetlb(_) | Self::Shared { is_hugetlb: true, .. })
+    }
+}

@@ -1,0 +1,71 @@
+//! Another process's memory, read with `process_vm_readv`.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+
+use crate::procfs;
+
+/// The most ranges that one call takes.
+const IOV_MAX: usize = 1024;
+
+/// A process, by pidfd and by pid.
+#[derive(Debug)]
+pub(crate) struct Process {
+    pidfd: OwnedFd,
+    pid: i32,
+}
+
+impl Process {
+    pub fn new(pidfd: BorrowedFd) -> io::Result<Self> {
+        let pid = procfs::fdinfo(pidfd, "Pid")?.parse().ok().filter(|&pid| pid > 0);
+        Ok(Self { pidfd: pidfd.try_clone_to_owned()?, pid: pid.ok_or(Errno::SRCH)? })
+    }
+
+    /// It may name another process by the time it is used, so [`check`](Self::check) afterwards.
+    pub fn pid(&self) -> i32 {
+        self.pid
+    }
+
+    /// Fails once the process has exited. Until then its pid was its own.
+    pub fn check(&self) -> io::Result<()> {
+        let mut exit = [PollFd::new(&self.pidfd, PollFlags::IN)];
+        match retry_on_intr(|| poll(&mut exit, Some(&Timespec::default())))? {
+            0 => Ok(()),
+            _ => Err(Errno::SRCH.into()),
+        }
+    }
+
+    /// Copies `ranges` out, end to end. If it succeeds, every byte came from this process.
+    pub fn read(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
+        let iovec = |range: &Range<u64>| libc::iovec {
+            iov_base: range.start as *mut _,
+            iov_len: (range.end - range.start) as usize,
+        };
+        for ranges in ranges.chunks(IOV_MAX) {
+            let remote: Vec<_> = ranges.iter().map(iovec).collect();
+            let len = remote.iter().map(|it| it.iov_len).sum();
+            let buffer = into.split_off_mut(..len).expect("the buffer has room for the ranges");
+            let local = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: len };
+            // SAFETY: the kernel writes only to `buffer`. The other addresses are not ours.
+            let read = unsafe {
+                libc::process_vm_readv(self.pid, &local, 1, remote.as_ptr(), remote.len() as _, 0)
+            };
+            match usize::try_from(read) {
+                Ok(read) if read == len => {}
+                Ok(_) => return Err(Errno::FAULT.into()),
+                Err(_) => return Err(io::Error::last_os_error()),
+            }
+        }
+        self.check()
+    }
+}
+
+impl AsFd for Process {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.pidfd.as_fd()
+    }
+}
