@@ -8,6 +8,7 @@
 pub mod kernel;
 
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, thread};
@@ -57,7 +58,14 @@ pub fn run(kernel_args: &str, script: &str) -> Result<String> {
     fs::write(job.path().join("script"), format!("{preamble}\n{script}\n"))?;
     File::create(job.path().join("swap"))?.set_len(SWAP_BYTES)?;
 
-    let ended = qemu(&images, job.path(), kernel_args).output().context("cannot start QEMU")?;
+    let boot = || qemu(&images, job.path(), kernel_args).output().context("cannot start QEMU");
+    let mut ended = boot()?;
+    // QEMU 10.0 can fail an assertion of its own (`iotlb_to_section`) while the machine boots. A
+    // script that has begun is never run again.
+    if ended.status.signal().is_some() && !job.path().join("output").exists() {
+        eprintln!("booting again: {}", String::from_utf8_lossy(&ended.stderr));
+        ended = boot()?;
+    }
     let read = |name| fs::read(job.path().join(name)).unwrap_or_default();
     let output = String::from_utf8_lossy(&read("output")).into_owned();
     ensure!(
