@@ -61,8 +61,8 @@ a second set of types: there is no conversion code, and a field that the API gai
 **Checked:** tests hold JSON in the shape that c4d8218 writes. One forced postcopy was drained with each of the source, the destination and the controller
 in turn from c4d8218 and from a9b7608: six runs, no wrong page.
 
-**What went wrong.** The first translation of paths turned `/v2/watermark` into `/v2/stamp`. The six mixed runs passed all the same, since a drain that goes well does not depend on that route;
-a unit test of the paths and a test of the controller caught it.
+**What went wrong.** The first translation of paths turned `/v2/watermark` into `/v2/stamp`. Six mixed runs passed all the same, so such a run does not cover every route.
+A unit test of the paths and a test of the controller caught it, and the six runs above were made after the fix.
 
 Inside, `owed` became `pending`, `Claims` `PageVersions`, a *verdict* a *clean list*, a *survey* a *peek*, and `Outlook` `PrecopyStats`. In the planner `Rooms` became `CapacityTable`,
 a *booking* a *reservation*, `Traveller` `VmToPlace`, and `Motion` `Mobility`.

@@ -3,7 +3,6 @@
 pub mod agent;
 mod bandwidth;
 pub mod controller;
-mod delta;
 pub mod events;
 mod migration;
 pub mod overview;

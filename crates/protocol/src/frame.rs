@@ -13,6 +13,7 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+pub use crate::malformed::Malformed;
 use crate::{BatchId, Round, pages};
 
 /// Bytes in a header.
@@ -25,23 +26,6 @@ pub const TLS_INTEGRITY: &str = "tls-integrity";
 const UNCHECKED: u16 = 1;
 
 const MAGIC: [u8; 4] = *b"DCNT";
-
-/// Why a peer's bytes could not be parsed. The connection must be closed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    /// The magic number is wrong: the peer speaks another protocol.
-    #[error("the peer does not speak decant's protocol; do both hosts agree on TLS or plain TCP?")]
-    Magic,
-    /// A CRC does not match.
-    #[error("a frame failed its checksum")]
-    Checksum,
-    /// The frame belongs to another migration, or another epoch.
-    #[error("a frame belongs to another attempt")]
-    Foreign,
-    /// The frame is intact, but breaks the rule named.
-    #[error("a frame is invalid: {0}")]
-    Invalid(&'static str),
-}
 
 /// The attempt that a frame belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

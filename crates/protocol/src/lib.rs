@@ -14,6 +14,7 @@ pub mod delta;
 pub mod frame;
 pub mod handover;
 pub mod handshake;
+mod malformed;
 pub mod message;
 mod page_set;
 pub mod page_versions;

@@ -12,7 +12,7 @@ use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::delta::{BLOCK_BYTES, Delta};
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 use crate::{Buffer, PAGE_BYTES, Page, Round, Span};
 
 /// The most pages whose contents one frame carries.

@@ -11,8 +11,8 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::leader::Leader;
 use super::revocations::CrlSync;
+use super::term::Term;
 
 /// An agent reports every second. After this long without a report, its host is unreachable.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,6 +24,7 @@ pub(super) struct AgentConnection {
     host: String,
     pub address: SocketAddr,
     client: AgentClient,
+    identity: Option<Identity>,
     /// The agent's boot ID and clock reading, and when they were received.
     clock: Mutex<Option<(String, u64, Instant)>>,
     /// The fleet knows all that the host did before this time on its clock. Zero while the host is
@@ -59,6 +60,7 @@ impl AgentConnection {
             host: host.into(),
             address,
             client: AgentClient::new(host, address, identity),
+            identity: identity.cloned(),
             clock: Mutex::default(),
             known_us: watch::Sender::new(0),
             contact: Mutex::default(),
@@ -69,46 +71,45 @@ impl AgentConnection {
 
     /// A client for commands, once the agent has reported. Any sooner, our fencing token would
     /// overwrite the term that [`Self::check_store`] reads.
-    pub fn command_client(&self, leader: &Leader) -> Option<AgentClient> {
+    pub fn command_client(&self, term: &Term) -> Option<AgentClient> {
         let heard = self.clock.lock().is_some();
-        heard.then(|| self.fenced(leader))
+        heard.then(|| self.fenced(term))
     }
 
     /// A client whose requests the agent accepts only while this controller is sure to lead.
-    fn fenced(&self, leader: &Leader) -> AgentClient {
+    fn fenced(&self, term: &Term) -> AgentClient {
         // The agent's clock has run at least as long as ours since it was read, so this errs on the
         // early side.
         let (boot_id, until_us) = match &*self.clock.lock() {
             Some((boot_id, clock_us, heard)) => {
-                let ahead = heard.elapsed() + leader.leadership.certain_for();
+                let ahead = heard.elapsed() + term.leadership.certain_for();
                 (boot_id.clone(), clock_us.saturating_add(ahead.as_micros() as u64))
             }
             None => (String::new(), 0),
         };
-        let (term, store_revision) = (leader.leadership.term(), leader.leadership.store_revision());
+        let (term, store_revision) = (term.leadership.term(), term.leadership.store_revision());
         self.client.fenced(&FencingToken { term, store_revision, boot_id, until_us })
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
-    pub async fn follow(&self, leader: &Leader, mut store_unchecked: bool) {
+    pub async fn follow(&self, term: &Term, mut store_unchecked: bool) {
         let mut backoff = MIN_BACKOFF;
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
                 // Exchange revocation lists first, so that nothing is taken from a revoked host, or
                 // done for a revoked operator.
-                let mut crl_sync =
-                    CrlSync::new(&self.host, &self.client, leader.setup.identity.as_ref());
+                let mut crl_sync = CrlSync::new(&self.host, &self.client, self.identity.as_ref());
                 timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
                 if store_unchecked {
-                    self.check_store(leader).await?;
+                    self.check_store(term).await?;
                     store_unchecked = false;
                 }
-                let mut deltas = timeout(REPORT_TIMEOUT, self.fenced(leader).deltas()).await??;
+                let mut deltas = timeout(REPORT_TIMEOUT, self.fenced(term).deltas()).await??;
                 let mut whole = true;
                 loop {
                     self.deliver(
-                        leader,
+                        term,
                         &contact,
                         timeout(REPORT_TIMEOUT, deltas.next()).await??,
                         whole,
@@ -122,7 +123,7 @@ impl AgentConnection {
                 }
             };
             if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await {
-                self.mark_unreachable(leader, &contact, cause);
+                self.mark_unreachable(term, &contact, cause);
             }
             tokio::time::sleep(backoff).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
@@ -131,10 +132,10 @@ impl AgentConnection {
 
     /// Ends the term if the agent has seen a later revision than the store has. The request carries
     /// no fencing token, since that would overwrite what the agent has seen.
-    async fn check_store(&self, leader: &Leader) -> Result<(), Unreachable> {
+    async fn check_store(&self, term: &Term) -> Result<(), Unreachable> {
         let watermark = timeout(REPORT_TIMEOUT, self.client.watermark()).await??;
-        if leader.leadership.is_behind(&watermark) {
-            self.report_stale_term(leader, watermark.term)?;
+        if term.leadership.is_behind(&watermark) {
+            self.report_stale_term(term, watermark.term)?;
             // While a host has neither reported nor failed to, a new leader plans nothing and
             // answers nobody.
             std::future::pending().await
@@ -142,19 +143,19 @@ impl AgentConnection {
         Ok(())
     }
 
-    /// Ends the leader's term because the agent has seen `term`, unless that claim is implausible.
-    fn report_stale_term(&self, leader: &Leader, term: u64) -> Result<(), Unreachable> {
-        let limit = counter_limit(leader.steady_ms()).max(leader.leadership.term());
-        if term > limit || leader.stale_term_reporters.contains(&self.host) {
-            return Err(Unreachable::FalseTerm(term));
+    /// Ends the leader's term because the agent has seen the term `seen`, unless that claim is implausible.
+    fn report_stale_term(&self, term: &Term, seen: u64) -> Result<(), Unreachable> {
+        let limit = counter_limit(term.steady_ms()).max(term.leadership.term());
+        if seen > limit || term.stale_term_reporters.contains(&self.host) {
+            return Err(Unreachable::FalseTerm(seen));
         }
-        let _ = leader.stale_term.set((term, self.host.clone()));
+        let _ = term.stale_term.set((seen, self.host.clone()));
         Ok(())
     }
 
     /// Afterwards the fleet knows all that the host had done before this call, or holds it to be
     /// unreachable.
-    pub async fn refresh(&self, leader: &Leader) {
+    pub async fn refresh(&self, term: &Term) {
         let contact = self.contact.lock().clone();
         let catching_up = async {
             let now_us = timeout(REPORT_TIMEOUT, self.client.watermark()).await??.clock_us;
@@ -164,13 +165,13 @@ impl AgentConnection {
             Ok(())
         };
         if let Some(Err(cause)) = contact.run_until_cancelled(catching_up).await {
-            self.mark_unreachable(leader, &contact, cause);
+            self.mark_unreachable(term, &contact, cause);
         }
     }
 
     fn deliver(
         &self,
-        leader: &Leader,
+        term: &Term,
         contact: &CancellationToken,
         delta: Delta,
         whole: bool,
@@ -181,12 +182,12 @@ impl AgentConnection {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
         }
         let watermark = report.watermark;
-        if watermark.term > leader.leadership.term() {
-            self.report_stale_term(leader, watermark.term)?;
+        if watermark.term > term.leadership.term() {
+            self.report_stale_term(term, watermark.term)?;
             return Err(Unreachable::StaleTerm);
         }
         *self.clock.lock() = Some((report.boot_id.clone(), watermark.clock_us, Instant::now()));
-        leader.update(|fleet| {
+        term.update(|fleet| {
             if !contact.is_cancelled() {
                 if whole {
                     fleet.handle_report(delta.report)
@@ -204,8 +205,8 @@ impl AgentConnection {
         Ok(())
     }
 
-    fn mark_unreachable(&self, leader: &Leader, contact: &CancellationToken, cause: Unreachable) {
-        leader.update(|fleet| {
+    fn mark_unreachable(&self, term: &Term, contact: &CancellationToken, cause: Unreachable) {
+        term.update(|fleet| {
             if contact.is_cancelled() {
                 return;
             }

@@ -11,7 +11,8 @@ use futures_util::{Stream, StreamExt, stream};
 use prometheus::{IntCounterVec, opts};
 use tokio::sync::watch;
 
-use super::leader::{Leader, now_ms};
+use super::leader::Leader;
+use super::term::now_ms;
 
 const MAX_EVENTS: usize = 4096;
 /// The time between polls of the fleet, which is how often an agent reports on a migration.
@@ -72,7 +73,7 @@ impl Events {
 impl Leader {
     pub async fn keep_publishing(self: Arc<Self>) {
         let events = &self.setup.events;
-        events.publish(EventKind::Leading { term: self.leadership.term() });
+        events.publish(EventKind::Leading { term: self.term.leadership.term() });
         let poll =
             |fleet: &_| Some(self.event_recorder.lock().poll(fleet)).filter(|it| !it.is_empty());
         while let Ok(batch) = self.until(POLL_INTERVAL, poll).await

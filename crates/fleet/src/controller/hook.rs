@@ -14,7 +14,7 @@ impl Leader {
     pub async fn patch(&self, host: &str) {
         tracing::info!(host, "handed over to be patched");
         let Some((program, arguments)) = self.setup.patch_hook.split_first() else { return };
-        if self.leadership.certain_for().is_zero() {
+        if self.term.leadership.certain_for().is_zero() {
             return;
         }
         let Ok(address) = self.read(|fleet| fleet.host(host)).map(|host| host.address) else {

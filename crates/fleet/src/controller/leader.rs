@@ -3,19 +3,19 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use decant_api::ProblemKind;
 use decant_http::{AgentClient, ErrorResponse};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::sync::{Notify, SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Setup;
 use super::agent_connection::AgentConnection;
 use super::cpu_limit::limit_cpu;
+use super::term::Term;
 use crate::state::{Change, EventRecorder, Fleet, Intent};
 use crate::store::{self, Leadership};
 
@@ -46,22 +46,10 @@ pub(super) enum End {
 
 #[derive(Debug)]
 pub(super) struct Leader {
-    pub leadership: Leadership,
+    pub term: Term,
     pub setup: Setup,
-    /// When the term began, and the time of day then.
-    began: (Instant, u64),
-    fleet: Mutex<Fleet>,
     pub event_recorder: Mutex<EventRecorder>,
     connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
-    wake_planner: Notify,
-    wake_saver: Notify,
-    /// Signals that what operators are shown may have changed.
-    changed: watch::Sender<()>,
-    /// Set when an agent shows that our term or store is stale: the agent's term, and its host.
-    pub stale_term: SetOnce<(u64, String)>,
-    /// The hosts that made the terms just before this one stale. They may not end this term too, or
-    /// one lying host could keep every controller from leading.
-    pub stale_term_reporters: BTreeSet<String>,
     /// Cancels every task of this term.
     pub term_ended: CancellationToken,
 }
@@ -79,17 +67,10 @@ impl Leader {
             fleet.adopt_hooks();
         }
         let leader = Arc::new(Self {
-            leadership,
+            term: Term::new(leadership, fleet, stale_term_reporters),
             setup,
-            began: (Instant::now(), now_ms()),
-            fleet: Mutex::new(fleet),
             event_recorder: Mutex::default(),
             connections: Mutex::default(),
-            wake_planner: Notify::new(),
-            wake_saver: Notify::new(),
-            changed: watch::Sender::new(()),
-            stale_term: SetOnce::new(),
-            stale_term_reporters,
             term_ended: CancellationToken::new(),
         });
         for (name, host) in hosts {
@@ -104,16 +85,16 @@ impl Leader {
         tokio::select! {
             never = self.keep_planning() => never,
             error = self.keep_saving() => End::Store(error),
-            () = self.leadership.lost() => End::Store(store::Error::Deposed),
+            () = self.term.leadership.lost() => End::Store(store::Error::Deposed),
             (term, host) = self.wait_for_stale_term() => End::StaleTerm { term, host },
-            () = self.wait_until_isolated(), if self.leadership.is_contested() => End::Isolated,
+            () = self.wait_until_isolated(), if self.term.leadership.is_contested() => End::Isolated,
         }
     }
 
     /// Returns once an agent has shown the term to be stale. Either this controller was deposed,
     /// and can save nothing, or the store was restored from an old backup.
     async fn wait_for_stale_term(&self) -> (u64, String) {
-        let claim = self.stale_term.wait().await.clone();
+        let claim = self.term.stale_term.wait().await.clone();
         self.update(Fleet::handle_old_store);
         let _ = self.saved().await;
         claim
@@ -133,7 +114,7 @@ impl Leader {
         let mut sleep_until = Instant::now();
         loop {
             let started = Instant::now();
-            for order in self.update(|fleet| fleet.step(self.steady_ms())) {
+            for order in self.update(|fleet| fleet.step(self.term.steady_ms())) {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }
@@ -141,7 +122,7 @@ impl Leader {
             if sleep_until >= Instant::now() + MIN_SLEEP {
                 tokio::time::sleep_until(sleep_until.into()).await;
             }
-            let _ = tokio::time::timeout(TICK, self.wake_planner.notified()).await;
+            let _ = tokio::time::timeout(TICK, self.term.wake_planner.notified()).await;
         }
     }
 
@@ -149,13 +130,13 @@ impl Leader {
     /// durability awaits [`Self::saved`].
     async fn keep_saving(&self) -> store::Error {
         loop {
-            self.wake_saver.notified().await;
-            let (changes, count) = self.fleet.lock().take_changes();
+            self.term.wake_saver.notified().await;
+            let (changes, count) = self.term.fleet.lock().take_changes();
             if !changes.is_empty() {
                 // Losing a registry entry or an outcome could not send a VM into a reboot.
                 let irreplaceable =
                     changes.iter().any(|it| !matches!(it, Change::Vm(..) | Change::Outcome(..)));
-                if let Err(error) = self.leadership.save(changes).await {
+                if let Err(error) = self.term.leadership.save(changes).await {
                     return error;
                 }
                 if irreplaceable {
@@ -173,35 +154,20 @@ impl Leader {
             let chosen = fleet.reachable().sample(&mut rand::rng(), REVISION_REPLICAS);
             chosen.into_iter().map(String::from).collect()
         });
-        let agents = hosts.iter().filter_map(|host| self.connection(host)?.command_client(self));
+        let agents =
+            hosts.iter().filter_map(|host| self.connection(host)?.command_client(&self.term));
         let tell = |agent: AgentClient| tokio::spawn(async move { agent.watermark().await });
         let told: FuturesUnordered<_> = agents.map(tell).collect();
         let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
         let _ = tokio::time::timeout(REPLICATION_TIMEOUT, any).await;
     }
 
-    /// The wall-clock time at the start of the term plus the monotonic time since, so that setting
-    /// the clock affects no timeout.
-    pub fn steady_ms(&self) -> u64 {
-        self.began.1 + self.began.0.elapsed().as_millis() as u64
-    }
-
     pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {
-        read(&self.fleet.lock())
+        self.term.read(read)
     }
 
-    /// Changes the fleet, and wakes whoever should know.
     pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
-        let mut fleet = self.fleet.lock();
-        let result = update(&mut fleet);
-        if fleet.needs_step() {
-            self.wake_planner.notify_one();
-        }
-        if fleet.changes_made() > fleet.changes_saved() {
-            self.wake_saver.notify_one();
-        }
-        self.changed.send_replace(());
-        result
+        self.term.update(update)
     }
 
     /// Waits until `find` returns `Some`. It is called at each change, at least `pace` apart.
@@ -210,7 +176,7 @@ impl Leader {
         pace: Duration,
         mut find: impl FnMut(&Fleet) -> Option<T>,
     ) -> Result<T, ErrorResponse> {
-        let mut changed = self.changed.subscribe();
+        let mut changed = self.term.changed.subscribe();
         while !self.term_ended.is_cancelled() {
             if let Some(found) = self.read(&mut find) {
                 return Ok(found);
@@ -265,7 +231,7 @@ impl Leader {
         }
         let (leader, follower) = (self.clone(), connection.clone());
         self.spawn(async move {
-            let following = limit_cpu(follower.follow(&leader, from_store));
+            let following = limit_cpu(follower.follow(&leader.term, from_store));
             follower.closed.run_until_cancelled(following).await
         });
         connection
@@ -284,8 +250,4 @@ impl Leader {
     pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
         tokio::spawn(self.term_ended.clone().run_until_cancelled_owned(task));
     }
-}
-
-pub(super) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -9,6 +9,7 @@ mod leader;
 mod orders;
 mod revocations;
 mod routes;
+mod term;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

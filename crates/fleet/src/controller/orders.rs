@@ -57,7 +57,7 @@ impl Leader {
         let attempt = &outgoing.attempt;
         // A drain that etcd never hears of must move nothing. A lone controller need not wait for
         // its disk, unless the VM has only just come to its host.
-        let needed = |fleet: &Fleet| match self.leadership.is_contested() {
+        let needed = |fleet: &Fleet| match self.term.leadership.is_contested() {
             true => fleet.changes_made(),
             false => fleet.last_registry_change(&attempt.vm.name),
         };
@@ -134,12 +134,14 @@ impl Leader {
         let refuse = |error: state::Error| Error::Refused(error.into());
         let connection =
             self.connection(host).ok_or_else(|| refuse(state::Error::NoSuchHost(host.into())))?;
-        connection.command_client(self).ok_or_else(|| refuse(state::Error::Unheard(host.into())))
+        connection
+            .command_client(&self.term)
+            .ok_or_else(|| refuse(state::Error::Unheard(host.into())))
     }
 
     async fn refresh(&self, host: &str) {
         if let Some(connection) = self.connection(host) {
-            connection.refresh(self).await;
+            connection.refresh(&self.term).await;
         }
     }
 }

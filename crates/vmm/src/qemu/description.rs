@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::files::Files;
 use super::hazards;
 use crate::sandbox::PID_LIMIT;
 
@@ -154,11 +153,6 @@ impl Installation {
             return Err(format!("`{}` in `readable` must be an absolute path", path.display()));
         }
         self.args.iter().try_for_each(|argument| hazards::check(argument))
-    }
-
-    /// Whether this host can run a VM with these settings, and has its files.
-    pub(crate) fn check(&self, settings: &serde_json::Value) -> Result<(), String> {
-        Files::open(&self.accept(settings)?, &self.directories).map(drop)
     }
 
     /// Reads a VM's settings, if this host can run that VM and move it safely.

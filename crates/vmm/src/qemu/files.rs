@@ -11,7 +11,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 
-use super::description::{Description, Disk, Format};
+use super::description::{Description, Disk, Format, Installation};
 
 /// A VM's files, checked.
 pub struct Files {
@@ -27,6 +27,13 @@ pub struct Checked {
     handle: File,
     pub path: PathBuf,
     pub is_device: bool,
+}
+
+impl Installation {
+    /// Whether this host can run a VM with these settings, and has its files.
+    pub(crate) fn check(&self, settings: &serde_json::Value) -> Result<(), String> {
+        Files::open(&self.accept(settings)?, &self.directories).map(drop)
+    }
 }
 
 impl Files {

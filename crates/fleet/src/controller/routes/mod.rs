@@ -101,7 +101,7 @@ impl FromRequestParts<CurrentLeader> for Leading {
         let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
         if let Some(leader) = leader
             && leader.until(Duration::ZERO, caught_up).await.is_ok()
-            && !leader.leadership.certain_for().is_zero()
+            && !leader.term.leadership.certain_for().is_zero()
         {
             // A new leader may have learnt from the agents meanwhile that the caller is revoked.
             return Operator::from_request_parts(parts, current_leader).await.map(|_| Self(leader));
@@ -135,7 +135,7 @@ async fn host_migrations(
 }
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
-    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, leader.steady_ms()))?))
+    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, leader.term.steady_ms()))?))
 }
 
 async fn add_host(

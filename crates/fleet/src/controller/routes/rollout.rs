@@ -10,7 +10,7 @@ use decant_http::routes::controller as route;
 use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
 
 use super::{CurrentLeader, Leading, watch};
-use crate::controller::leader::now_ms;
+use crate::controller::term::now_ms;
 use crate::simulator::forecast;
 use crate::state::{Error, Fleet};
 

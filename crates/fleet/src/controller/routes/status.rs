@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 
 use super::{CurrentLeader, Leading, Operator, metrics};
 use crate::controller::Setup;
-use crate::controller::leader::now_ms;
+use crate::controller::term::now_ms;
 
 macro_rules! asset {
     ($name:literal, $kind:literal) => {
@@ -61,7 +61,7 @@ async fn scrape(
     let scrape = Scrape::begin(&caller, setup.identity.as_ref())?;
     scrape.add(&setup.events.migrations_ended);
     let leader =
-        current_leader.borrow().clone().filter(|it| !it.leadership.certain_for().is_zero());
+        current_leader.borrow().clone().filter(|it| !it.term.leadership.certain_for().is_zero());
     let view = leader.and_then(|leader| {
         leader.read(|fleet| {
             fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_states()))

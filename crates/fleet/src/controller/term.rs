@@ -1,0 +1,74 @@
+//! The state of one term of leadership, which the leader's loops and its agent connections share.
+
+use std::collections::BTreeSet;
+use std::time::{Instant, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce, watch};
+
+use crate::state::Fleet;
+use crate::store::Leadership;
+
+#[derive(Debug)]
+pub(super) struct Term {
+    pub leadership: Leadership,
+    /// When the term began, and the time of day then.
+    began: (Instant, u64),
+    pub fleet: Mutex<Fleet>,
+    pub wake_planner: Notify,
+    pub wake_saver: Notify,
+    /// Signals that what operators are shown may have changed.
+    pub changed: watch::Sender<()>,
+    /// Set when an agent shows that our term or store is stale: the agent's term, and its host.
+    pub stale_term: SetOnce<(u64, String)>,
+    /// The hosts that made the terms just before this one stale. They may not end this term too, or
+    /// one lying host could keep every controller from leading.
+    pub stale_term_reporters: BTreeSet<String>,
+}
+
+impl Term {
+    pub fn new(
+        leadership: Leadership,
+        fleet: Fleet,
+        stale_term_reporters: BTreeSet<String>,
+    ) -> Self {
+        Self {
+            leadership,
+            began: (Instant::now(), now_ms()),
+            fleet: Mutex::new(fleet),
+            wake_planner: Notify::new(),
+            wake_saver: Notify::new(),
+            changed: watch::Sender::new(()),
+            stale_term: SetOnce::new(),
+            stale_term_reporters,
+        }
+    }
+
+    /// The wall-clock time at the start of the term plus the monotonic time since, so that setting
+    /// the clock affects no timeout.
+    pub fn steady_ms(&self) -> u64 {
+        self.began.1 + self.began.0.elapsed().as_millis() as u64
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {
+        read(&self.fleet.lock())
+    }
+
+    /// Changes the fleet, and wakes whoever should know.
+    pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
+        let mut fleet = self.fleet.lock();
+        let result = update(&mut fleet);
+        if fleet.needs_step() {
+            self.wake_planner.notify_one();
+        }
+        if fleet.changes_made() > fleet.changes_saved() {
+            self.wake_saver.notify_one();
+        }
+        self.changed.send_replace(());
+        result
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
