@@ -26,7 +26,8 @@ impl Tracker {
     /// Prepares to track the process `pid`, whose view this is.
     pub fn new(view: Arc<GuestView>, pid: i32) -> Result<Self, Error> {
         let pagemap = Pagemap::open(pid)?;
-        // This works only while the process lives, so the number was still its own.
+        // Registering works only while the process lives, which proves that `pid` had not been
+        // reused.
         view.register(Mode::TrackWrites)?;
         Ok(Self { view, pagemap })
     }
