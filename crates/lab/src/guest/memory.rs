@@ -139,7 +139,10 @@ impl Memory {
         let _shared = (operation == Operation::Read).then(|| lock.read());
         let _exclusive = (operation != Operation::Read).then(|| lock.write());
         let found = self.ledger.get(number);
-        self.verify(number, page, &self.seen);
+        // A write would stamp a wrong page afresh, and so hide it from the final check.
+        if !self.verify(number, page, &self.seen) {
+            return found.checksum;
+        }
         let next = found.version.wrapping_add(1);
         let (version, checksum) = match operation {
             Operation::Read => return found.checksum,
