@@ -25,6 +25,6 @@ Old commands and flags still work. The records of a multi-host run from before t
 | `inquest`, `make inquest` | `soak local`, `make soak` |
 | `apart run`, `apart host`, `apart judge` | `soak multi-host`, `soak host`, `soak check` |
 | `rollout`, `stalls`, `predict` | `soak rollout`, `bench stalls`, `run --predict` |
-| `--restless`, `--doomed` | `--churn`, `--never-return` |
+| `--restless`, `--doomed`, `--grace-s` | `--churn`, `--never-return`, `--postcopy-timeout-s` |
 | keys `breaches`, `struck`, `doubt_ms`, `strikes` | `violations`, `moves_hit`, `clock_error_ms`, `killed` |
 | diary, book, witness, judge, nemesis, doubt | trace, trace file, trace server, checker, `faults/bursts.rs`, clock error |

@@ -12,7 +12,7 @@ use decant_vmm::Monitor;
 use rustix::process::Pid;
 use serde_json::json;
 
-use super::trial::{Contender, connect, events_socket, fill, listen_at, time_of, unpin_vcpus};
+use super::contender::{Contender, connect, events_socket, fill, listen_at, time_of, unpin_vcpus};
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
 use crate::qemu::Rig;

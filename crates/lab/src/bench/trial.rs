@@ -9,38 +9,24 @@ use anyhow::{Context, Result};
 use decant_api::{Milestone, Parameters, Phase, Postcopy};
 use decant_vmm::Monitor;
 use rustix::process::Pid;
-use serde_json::{Value, json};
 
+use super::contender::{
+    Contender, PRECOPY_TIME, events_socket, fill, listen_at, time_of, unpin_vcpus,
+};
 use super::native::Native;
 use super::{Mover, Sample, Trial};
 use crate::clock::{self, Seconds};
 use crate::corpus;
 use crate::qemu::metal::{self, Mailbox};
-use crate::qemu::{Rig, poll, poll_every, reached};
+use crate::qemu::{Rig, poll, reached};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
 use crate::testbed::{Host, Options, cpu};
 
-/// A precopy that has not paused the guest by then is taken not to converge.
-pub(super) const PRECOPY_TIME: Duration = Duration::from_secs(30);
-
-/// One that slows the guest is given longer, since that takes many rounds.
+/// A precopy that throttles the guest is given longer, since that takes many rounds.
 const THROTTLED_PRECOPY_TIME: Duration = Duration::from_secs(120);
 
 const PAGES_PER_GIB: f64 = (1 << 18) as f64;
-
-/// A way to move the guest from host `a` to `b`, ready to go.
-pub(super) trait Contender {
-    /// Starts the destination's QEMU and the move. Returns that QEMU's events, from before it resumes.
-    fn start(&mut self) -> Result<Monitor>;
-
-    /// Waits until the source may be switched off. Returns the time from the start of the copying
-    /// until then, and the guest's mailbox.
-    fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)>;
-
-    /// The processor time that it has used so far, vCPUs left out.
-    fn cpu(&self) -> Seconds;
-}
 
 /// Call it once, in a sandbox. `None` means that the move did not converge.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
@@ -65,25 +51,6 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
             measure(&rig, trial, mailbox, &mut native)
         }
     }
-}
-
-/// Gives a booting guest its contents and its orders.
-pub(super) fn fill(mailbox: &Mailbox, trial: &Trial) -> Result<()> {
-    if let Some(dump) = corpus::open(DIRECTORY.as_ref(), &trial.contents)? {
-        mailbox.preload(trial.work, &dump)?;
-    }
-    mailbox.set_to(trial.work)
-}
-
-/// Leaves a host's own cores to whatever moves the guest. Returns the vCPUs' threads.
-pub(super) fn unpin_vcpus(host: &Host, qemu: &mut Monitor) -> Result<Vec<Pid>> {
-    let vcpus = qemu.call("query-cpus-fast", json!({}))?;
-    let unpin = |vcpu: &Value| {
-        let thread = vcpu["thread-id"].as_i64().and_then(|id| Pid::from_raw(id as i32));
-        let thread = thread.context("a vCPU has no thread")?;
-        host.unpin(thread).map(|()| thread)
-    };
-    vcpus.as_array().into_iter().flatten().map(unpin).collect()
 }
 
 fn measure(
@@ -166,11 +133,6 @@ impl Contender for Decant<'_> {
     }
 }
 
-/// A monitor of a host's QEMU on which the lab only listens.
-pub(super) fn events_socket(host: &str) -> PathBuf {
-    Path::new(DIRECTORY).join(format!("{host}.events"))
-}
-
 /// Where a QEMU that an agent launched has that monitor, under its own root directory.
 const SANDBOXED_EVENTS: &str = "/tmp/events";
 
@@ -185,18 +147,4 @@ fn connect_to_events(host: &Host) -> Result<Monitor> {
         let mut sockets = sockets.chain([events_socket(&host.name)]);
         Ok(sockets.find_map(|socket| Monitor::connect(&socket, 20 * PRECOPY_TIME).ok()))
     })
-}
-
-pub(super) fn listen_at(socket: &Path) -> String {
-    format!("unix:{},server=on,wait=off", socket.display())
-}
-
-/// It looks every millisecond, since the wait counts against QEMU's time.
-pub(super) fn connect(socket: &Path) -> Result<Monitor> {
-    poll_every(1e-3, "QEMU to start", || Ok(Monitor::connect(socket, 20 * PRECOPY_TIME).ok()))
-}
-
-pub(super) fn time_of(event: &Value) -> Result<Seconds> {
-    let part = |name: &str| event["timestamp"][name].as_u64().context("an event has no time");
-    Ok(clock::from_unix_us(part("seconds")? * 1_000_000 + part("microseconds")?))
 }

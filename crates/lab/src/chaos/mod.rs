@@ -15,7 +15,8 @@ use rustix::process::{Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{self, Seconds};
-use crate::run::{self, Manner, progress};
+use crate::progress::progress;
+use crate::run::{self, Manner};
 use crate::sandbox::{DIRECTORY, Sandbox};
 use crate::testbed::Options;
 use crate::verdict::{Report, Violation};

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,7 +26,7 @@ pub fn load<'a>(lab: &Path, wanted: impl IntoIterator<Item = &'a Contents>) -> R
         Contents::Corpus(name) => Some(name.as_str()),
         Contents::Random | Contents::File(_) => None,
     }))?;
-    side_by_side(wanted, |contents| {
+    cache::side_by_side(wanted, |contents| {
         let to = loaded(lab, contents);
         match contents {
             Contents::Random => Ok(()),
@@ -55,14 +54,4 @@ fn decompress(from: &Path, to: &Path) -> Result<()> {
     let whole =
         if status.success() { created } else { created.and(Err(anyhow!("zstd: {status}"))) };
     whole.with_context(|| format!("cannot unpack {}; if it is damaged, delete it", from.display()))
-}
-
-fn side_by_side<T: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<()> + Sync,
-) -> Result<()> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })
 }

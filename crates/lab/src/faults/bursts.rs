@@ -19,7 +19,7 @@ use crate::operator::record::Fact;
 use crate::testbed::{Control, Host, Testbed};
 use crate::workload::Kind::{self, *};
 
-/// The gap between bursts, so that short silences do not add up to the grace.
+/// The gap between bursts, so that short silences do not add up to the postcopy timeout.
 const GAP: Seconds = 1.2;
 
 /// Each fault, and how often it comes in a row. Four crashes kill an agent while it recovers.
@@ -40,8 +40,8 @@ const RARE: [(Kind, u8); 5] =
 pub struct Bursts<'a> {
     pub testbed: &'a Testbed,
     pub operator: &'a Operator<'a>,
-    /// The VMs' grace, which a long fault outlasts.
-    pub grace: Seconds,
+    /// The VMs' postcopy timeout, which a long fault outlasts.
+    pub postcopy_timeout: Seconds,
     /// Keeps faults of the controller from overlapping.
     pub controller: Mutex<()>,
 }
@@ -92,7 +92,8 @@ impl Bursts<'_> {
         let can_be_long =
             repeats == 1 && matches!(kind, AgentCrash | Freeze | Cut | CutToController);
         let is_long = can_be_long && random.random_bool(0.12);
-        let length = if is_long { self.grace + 1.5 } else { random.random_range(0.0..0.6) };
+        let length =
+            if is_long { self.postcopy_timeout + 1.5 } else { random.random_range(0.0..0.6) };
 
         let (record, began) = (&self.operator.record, clock::now());
         let _controller = kind.is_of_control_plane().then(|| self.controller.lock());

@@ -1,4 +1,4 @@
-//! The guest as its agent sees it.
+//! The guest's side of the attach protocol: pause, save, load and resume.
 
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::SeqCst;

@@ -48,7 +48,7 @@ pub struct Memory {
     guest: Guest,
     file: File,
     ram: Mapping,
-    /// Where its data comes from, unless that is random.
+    /// The memory dump that fills pages, unless their data is random.
     dump: Option<Dump>,
     locks: Vec<RwLock<()>>,
     pub ledger: Ledger,
@@ -57,7 +57,8 @@ pub struct Memory {
     seen: Flaws,
 }
 
-/// Flaws of one kind. Each kind has its first few told, so that one cannot hide the other.
+/// Counts one kind of wrong page. The first few of each kind are reported, so that one kind cannot
+/// hide the other.
 struct Flaws {
     event: fn(String) -> Event,
     count: AtomicU64,

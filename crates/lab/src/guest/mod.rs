@@ -1,7 +1,7 @@
 //! The lab's guest: a process that stamps its pages and checks each one that it touches.
 //!
-//! An agent launches it like any VMM. It tells the lab what happens to it, and that, not what the
-//! agents say, is what a run is judged by.
+//! An agent launches the guest like any VMM. The guest reports its own events to the lab, and a run
+//! is judged by those, not by what the agents say.
 
 mod ledger;
 mod machine;
@@ -44,11 +44,11 @@ use worker::{Shared, Worker};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// What it does. Without this it only fills its memory.
+    /// The guest's workload. Without one, the guest only fills its memory.
     pub guest: Option<Guest>,
-    /// How often its heartbeat reads a page. Without one it has a thread fewer, and pauses are not timed.
+    /// How often the heartbeat thread reads a page. Without that thread, downtime is not measured.
     pub heartbeat_us: Option<NonZeroU64>,
-    /// The steps at which it waits for the lab.
+    /// The steps of a handover at which the guest waits for the lab.
     pub holds: Vec<Step>,
 }
 

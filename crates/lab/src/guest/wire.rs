@@ -14,24 +14,24 @@ use crate::clock::{self, Seconds};
 pub enum Step {
     /// The source's copy has stopped, and has yet to say so.
     Pause,
-    /// It has saved its state, and has yet to hand it out.
+    /// The source's copy has saved its state, and has yet to hand it out.
     Save,
     /// The destination's copy has loaded the state, and has yet to say so.
     Load,
-    /// It has been told to run for the first time, and has yet to.
+    /// The destination's copy has been told to run for the first time, and has yet to.
     Resume,
 }
 
 /// What a copy of a guest says first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
-    /// Its VM.
+    /// The VM that this is a copy of.
     pub vm: String,
-    /// Its host.
+    /// The host that runs the copy.
     pub host: String,
-    /// Its process.
+    /// The copy's process id.
     pub pid: i32,
-    /// When it was launched.
+    /// When the copy was launched.
     pub at: Seconds,
 }
 
@@ -45,13 +45,13 @@ impl Hello {
 /// What the copy says from then on, each with the time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
-    /// It is about to run. Each run of a VM takes the next turn, wherever it is, so two copies
-    /// that both go on from one pause take the same.
+    /// The copy is about to run. Each resume of a VM, on any host, takes the next turn. So two
+    /// copies that resume from one pause have the same turn.
     Running {
         /// From 1.
         turn: u64,
     },
-    /// Its memory is filled.
+    /// The guest has filled its memory.
     Booted,
     /// A load has completed, for the first time in this turn.
     Accessed,
@@ -60,17 +60,17 @@ pub enum Event {
         /// When the last operation finished.
         last_access: Seconds,
     },
-    /// It has loaded its state and is about to say so. No commit can come before this.
+    /// The copy has loaded its state and is about to say so. No commit can come before this.
     Loaded,
-    /// It has reached one of the steps in its settings, and waits for [`Command::Proceed`].
+    /// The copy is at one of the steps in its `holds`, and waits for [`Command::Proceed`].
     Reached(Step),
     /// An operation found a page wrong. Only a VM's first few are told.
     SawWrongPage(String),
-    /// The same, from [`Command::Check`].
+    /// [`Command::Check`] found a page wrong.
     HoldsWrongPage(String),
-    /// It has carried out [`Command::Check`].
+    /// [`Command::Check`] has finished.
     Checked {
-        /// How many pages it read.
+        /// How many pages the check read.
         pages: u64,
     },
 }

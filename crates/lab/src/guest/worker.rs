@@ -44,9 +44,9 @@ pub struct Shared {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Progress {
     cursor: Cursor,
-    /// What its times count from, once that has happened.
+    /// The moment that the thread's schedule counts from, once that has come.
     pub origin: Option<Seconds>,
-    /// How many of its operations are done or dropped.
+    /// How many of the thread's operations are done or dropped.
     operations: u64,
     pub last_access: Seconds,
 }
@@ -71,7 +71,7 @@ enum Job {
 struct Member {
     group: Group,
     picker: Picker,
-    /// Its place in the group, and among all groups' threads.
+    /// The thread's index in its group, and among all groups' threads.
     index: usize,
     meter: usize,
 }
@@ -132,7 +132,7 @@ struct Core<'a> {
     /// The thread's number among the meters.
     meter: usize,
     page: Page,
-    /// How often the kernel had put this thread to sleep, when it last asked.
+    /// The thread's count of voluntary context switches, when it was last read.
     sleeps: i64,
 }
 

@@ -27,7 +27,7 @@ pub struct History {
     pub reports: BTreeMap<String, Report>,
     /// What the controller last said of each host that it drains.
     pub drains: BTreeMap<String, Drain>,
-    /// What it last said of its rollout.
+    /// What the controller last said of its rollout.
     pub rollout: Option<Rollout>,
     /// When the first drain was asked for.
     pub drain_started: Option<Seconds>,
@@ -52,9 +52,9 @@ pub struct History {
 /// The record of one VM.
 #[derive(Clone, Debug, Default)]
 pub struct VmHistory {
-    /// Every process that was launched for it, oldest first.
+    /// Every process that was launched for the VM, oldest first.
     pub copies: Vec<Copy>,
-    /// Every attempt to move it, oldest first.
+    /// Every attempt to move the VM, oldest first.
     pub attempts: Vec<Attempt>,
     /// The times, of a second or more, for which one of its threads waited for a page.
     pub waits: Vec<Range<Seconds>>,
@@ -63,11 +63,11 @@ pub struct VmHistory {
 /// One guest process.
 #[derive(Clone, Debug)]
 pub struct Copy {
-    /// Who and where it is.
+    /// The copy's VM, host and process id.
     pub hello: Hello,
-    /// What it told, and when.
+    /// The events that the copy reported, with their times.
     pub events: Vec<(Seconds, Event)>,
-    /// When it was found to be gone.
+    /// When the process was found to have exited.
     pub exited: Option<Seconds>,
 }
 
@@ -93,49 +93,50 @@ pub struct Outage {
     pub host: String,
     /// The harm.
     pub harm: Harm,
-    /// Just before it began.
+    /// Just before the outage began.
     pub from: Seconds,
-    /// Just after it ended; infinite while it lasts.
+    /// Just after the outage ended; infinite while it lasts.
     pub until: Seconds,
 }
 
 /// What can be done to a host.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Harm {
-    /// Its processes and memory are gone, by a fault.
+    /// A fault has cut the host's power.
     Crashed,
-    /// The same, because the controller called it drained. That excuses nothing.
+    /// The lab has switched the host off, since the controller called it drained. That excuses no
+    /// lost VM.
     SwitchedOff,
-    /// Its agent is gone.
+    /// The agent is dead.
     AgentDown,
-    /// Its processes are stopped.
+    /// All the host's processes are stopped.
     Frozen,
-    /// Its link passes nothing.
+    /// The link passes nothing.
     Cut,
-    /// All its connections were reset. This is over at once.
+    /// All the host's connections were reset. This is over at once.
     Reset,
-    /// No new connection to or from it can be made.
+    /// No new connection to or from the host can be made.
     NoConnect,
-    /// Large packets do not reach it.
+    /// Large packets do not reach the host.
     DropLarge,
-    /// Its link is slower than it should be.
+    /// The link is slower than it should be.
     Slowed,
-    /// Its tmpfs is full.
+    /// The tmpfs is full.
     Full,
-    /// Its copy of that VM was killed.
+    /// The host's copy of that VM was killed.
     GuestKilled(String),
 }
 
 /// How far a fault has come.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultState {
-    /// Whether its event has happened, and it has something more to do at a set time.
+    /// Whether the fault's event has happened, and it has yet to fire or to heal.
     pub pending: bool,
-    /// When it fired.
+    /// When the fault fired.
     pub fired: Option<Seconds>,
-    /// Whether it found something to act on.
+    /// Whether the fault found something to act on.
     pub acted: bool,
-    /// When it did the last thing that it will do.
+    /// When the fault's thread ended.
     pub finished: Option<Seconds>,
 }
 
@@ -204,9 +205,10 @@ impl History {
 
 impl Outage {
     /// Whether the controller may need a new connection to the host afterwards. This says nothing
-    /// of a migration's connections, which must outlast any silence within the grace.
+    /// of a migration's connections, which must outlast any silence within the postcopy timeout.
     fn disconnects_controller(&self) -> bool {
-        /// It gives up a connection that is silent for 3 s, and TCP's backoff adds to a gap.
+        /// The controller drops a connection that is silent for 3 s, and TCP's backoff lengthens a
+        /// silence.
         const SURVIVABLE: Seconds = 2.0;
         match self.harm {
             Harm::Crashed | Harm::SwitchedOff | Harm::AgentDown | Harm::Reset => true,
@@ -250,7 +252,7 @@ impl VmHistory {
 }
 
 impl Copy {
-    /// When it first told of `event`.
+    /// When the copy first reported `event`.
     pub fn told(&self, event: &Event) -> Option<Seconds> {
         self.events.iter().find(|(_, told)| told == event).map(|&(at, _)| at)
     }
@@ -302,7 +304,7 @@ impl Attempt {
         self.views().next().expect("an attempt is known from a view of it")
     }
 
-    /// Its name.
+    /// The migration's id.
     pub fn id(&self) -> MigrationId {
         self.view().id
     }

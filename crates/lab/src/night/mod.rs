@@ -27,7 +27,7 @@ const PATCH_MS: u64 = 15 * 60_000;
 const NEVER_RETURNS: f64 = 0.02;
 /// Each host's link drops out about this often,
 const BLIP_EVERY_MS: f64 = 2.0 * HOUR_MS;
-/// for up to this long, which is within the default grace.
+/// for up to this long, which is within the default postcopy timeout.
 const LONGEST_BLIP_MS: u64 = 20_000;
 /// After this much silence, the engine gives a precopy up.
 const PRECOPY_PATIENCE_MS: u64 = 10_000;

@@ -38,7 +38,7 @@ pub enum Fact {
     Drained(String),
     /// Any fault. It excuses no lost VM; only `Absent` and `Crashed` do.
     Fault(String),
-    /// A host was silent past the grace, or its records were put back to older ones.
+    /// A host was silent past the postcopy timeout, or its records were put back to older ones.
     Absent(String),
     /// A host lost its power.
     Crashed(String),

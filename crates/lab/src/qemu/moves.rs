@@ -10,7 +10,7 @@ use super::Rig;
 use super::linux::Linux;
 use super::metal::{self, Mailbox, Work};
 use crate::clock::{self, Seconds};
-use crate::run::progress;
+use crate::progress::progress;
 
 /// What runs in the VM.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

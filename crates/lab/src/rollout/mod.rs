@@ -134,7 +134,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
         deadline_s: DEADLINE,
         postcopy_timeout_ms: Parameters::default()
             .postcopy_timeout_ms
-            .expect("the default grace has an end"),
+            .expect("the default postcopy timeout has an end"),
         vms,
         faults: Vec::new(),
     }

@@ -25,7 +25,7 @@ use sampler::Sampler;
 
 /// How long the API may lag behind the truth once nothing moves.
 const AGREEMENT: Seconds = 15.0;
-/// How long migrations may go on after the drain, on top of the grace.
+/// How long migrations may go on after the drain, on top of the postcopy timeout.
 const WINDING_UP: Seconds = 60.0;
 
 /// How to carry out a run.
@@ -106,7 +106,7 @@ fn wind_up(
     ending: &Ending,
     violations: &mut Vec<Violation>,
 ) -> Result<()> {
-    let deadline = clock::now() + testbed.fleet.grace() + WINDING_UP;
+    let deadline = clock::now() + testbed.fleet.postcopy_timeout() + WINDING_UP;
     if *ending == Ending::Unfinished {
         // Calling the drain off would end its migrations for it.
         violations.extend(verdict::overdue(&testbed.fleet, &testbed.log.read(), clock::now()));

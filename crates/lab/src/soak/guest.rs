@@ -51,8 +51,11 @@ pub fn spec(name: String, memory_mib: u64, settings: Settings, parameters: Param
     }
 }
 
-pub fn parameters(grace: Seconds) -> Parameters {
-    Parameters { postcopy_timeout_ms: Some((grace * 1e3) as u64), ..Parameters::default() }
+pub fn parameters(postcopy_timeout: Seconds) -> Parameters {
+    Parameters {
+        postcopy_timeout_ms: Some((postcopy_timeout * 1e3) as u64),
+        ..Parameters::default()
+    }
 }
 
 /// The socket to which guests send their host's name at each step of a handover.

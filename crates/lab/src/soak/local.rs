@@ -28,7 +28,7 @@ const MEMORY_MIB: u64 = 12;
 /// Every read is traced as it is made.
 pub(super) const SETTINGS: Settings =
     Settings { fills: false, steps: 4, interval: 0.002, trace_every: 0.0, handover_delay: 0.02 };
-const GRACE: Seconds = 5.0;
+const POSTCOPY_TIMEOUT: Seconds = 5.0;
 /// Enough time for every guest to read all its pages.
 const SWEEP: Seconds = 5.0;
 
@@ -49,10 +49,15 @@ pub fn trace_file() -> PathBuf {
 pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
     let testbed = &*Testbed::start(Fleet::parse(FLEET, Path::new("."))?, options)?;
     let operator = &Operator::new(&testbed.api, &testbed.runtime);
-    let bursts = Bursts { testbed, operator, grace: GRACE, controller: Default::default() };
+    let bursts = Bursts {
+        testbed,
+        operator,
+        postcopy_timeout: POSTCOPY_TIMEOUT,
+        controller: Default::default(),
+    };
     thread::scope(|scope| {
         for index in 0..VMS {
-            let parameters = Parameters { streams: 3, ..parameters(GRACE) };
+            let parameters = Parameters { streams: 3, ..parameters(POSTCOPY_TIMEOUT) };
             let spec = spec(format!("vm{index}"), MEMORY_MIB, SETTINGS, parameters);
             scope.spawn(move || operator.churn(&spec, 0.15, 1.0, generator([seed, index])));
         }
@@ -72,7 +77,7 @@ pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
 
     let (traces, facts) = (&Trace::read(&trace_file())?, &operator.record.facts());
     let listed = idle.as_deref().unwrap_or_default();
-    let evidence = Evidence { traces, facts, listed, idle_at, grace: GRACE };
+    let evidence = Evidence { traces, facts, listed, idle_at, postcopy_timeout: POSTCOPY_TIMEOUT };
     let mut report = Report::new(seed, &evidence);
     report.violations.extend(idle.as_ref().err().map(ToString::to_string));
     report.violations.extend(testbed.log.read().mishaps.iter().cloned());

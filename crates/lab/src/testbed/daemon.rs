@@ -14,7 +14,7 @@ use crate::clock::Seconds;
 /// One daemon, through all its restarts.
 pub struct Daemon {
     command: Mutex<Command>,
-    /// What to do if it cannot be started.
+    /// The advice for the error message, if the daemon cannot be started.
     advice: &'static str,
     log: PathBuf,
     state: Mutex<State>,
@@ -23,7 +23,7 @@ pub struct Daemon {
 #[derive(Default)]
 struct State {
     child: Option<Child>,
-    /// What its earlier processes used.
+    /// What the daemon's earlier processes used.
     earlier_cpu: Seconds,
     peak_kib: u64,
 }
@@ -96,12 +96,12 @@ impl Daemon {
         state.earlier_cpu + state.child.as_ref().and_then(|child| cpu(child.id())).unwrap_or(0.0)
     }
 
-    /// The most memory of its own that it was seen to have.
+    /// The daemon's peak memory, without guest RAM.
     pub fn peak_mib(&self) -> f64 {
         self.state.lock().peak_kib as f64 / 1024.0
     }
 
-    /// Samples its memory. If it has died by itself, returns how, once.
+    /// Samples the daemon's memory. If it has died by itself, returns the cause, once.
     pub(super) fn supervise(&self) -> Option<String> {
         let mut state = self.state.lock();
         let child = state.child.as_mut()?;

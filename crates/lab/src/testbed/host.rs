@@ -28,19 +28,19 @@ const API_PORT: u16 = 7400;
 
 /// One host.
 pub struct Host {
-    /// Its name.
+    /// The host's name.
     pub name: String,
-    /// Its agent.
+    /// The agent's process.
     pub agent: Daemon,
-    /// Its agent's `memory_dir`.
+    /// The agent's `memory_dir`, a tmpfs for guest RAM.
     pub memory_dir: PathBuf,
-    /// Its agent's `state_dir`.
+    /// The agent's `state_dir`.
     pub state_dir: PathBuf,
-    /// Its agent's API.
+    /// The address of the agent's API.
     pub address: SocketAddr,
-    /// Its own system, unless it uses this machine's programs.
+    /// The host's own Debian tree, unless it uses this machine's programs.
     pub debian: Option<Debian>,
-    /// Its libvirt, if it has one.
+    /// The host's libvirt daemon, if it has one.
     pub libvirtd: Option<Libvirtd>,
     pub(super) link: Link,
     pinning: Pinning,
@@ -52,9 +52,9 @@ pub struct Host {
 
 /// A fault that has been injected.
 pub struct Injected<'a> {
-    /// Whether it found something to act on.
+    /// Whether the fault found something to act on.
     pub acted: bool,
-    /// Ends it.
+    /// Ends the fault.
     pub heal: Heal<'a>,
 }
 
@@ -156,7 +156,7 @@ impl Host {
         Ok(host)
     }
 
-    /// Acts on its link.
+    /// Acts on the host's link, while no freeze or crash can catch the tools that do so.
     pub fn with_link<'a, T>(&'a self, act: impl FnOnce(&'a Link) -> T) -> T {
         let _busy = self.busy.lock();
         act(&self.link)
@@ -185,7 +185,7 @@ impl Host {
         self.pinning.release(thread)
     }
 
-    /// Notes that it suffers `harm` from now until it is healed.
+    /// Records an outage in the history, from now until the returned function is called.
     pub fn suffer(&self, harm: Harm) -> Heal<'_> {
         let outage =
             Outage { host: self.name.clone(), harm, from: clock::now(), until: f64::INFINITY };
@@ -200,7 +200,8 @@ impl Host {
         })
     }
 
-    /// Kills all its processes at one instant and empties it. It comes back with `records`.
+    /// Cuts the power: kills all the host's processes at one instant, and empties its RAM and its
+    /// `state_dir`. The host comes back with `records`.
     pub fn power_off(&self, harm: Harm, records: Option<Records>) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
         let acted = self.is_on();
@@ -229,21 +230,21 @@ impl Host {
         Ok(Injected { acted, heal })
     }
 
-    /// Kills its agent alone.
+    /// Kills the agent, and leaves the guests running.
     pub fn kill_agent(&self) -> Result<Injected<'_>> {
         let _busy = self.busy.lock();
         let heal = self.suffer(Harm::AgentDown);
         Ok(Injected { acted: self.agent.kill()?, heal })
     }
 
-    /// Stops all its processes.
+    /// Stops all the host's processes with SIGSTOP.
     pub fn freeze(&self) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
         let heal = self.suffer(Harm::Frozen);
         Ok(Injected { acted: self.stop_all(&busy)? > 0, heal })
     }
 
-    /// Shrinks its tmpfs to what is in use.
+    /// Shrinks the tmpfs to what is in use, so that it has no free space.
     pub fn fill_tmpfs(&self) -> Result<Heal<'_>> {
         let resize = |bytes: u64| {
             mount_remount(&self.memory_dir, MountFlags::empty(), format!("size={}", bytes.max(1)))
@@ -266,7 +267,7 @@ impl Host {
         Ok((tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize)
     }
 
-    /// A copy of its records as they are now.
+    /// A copy of the `state_dir` as it is now.
     pub fn records(&self) -> Records {
         let (mut records, mut paths) = (Records::default(), vec![self.state_dir.clone()]);
         while let Some(path) = paths.pop() {
@@ -280,8 +281,8 @@ impl Host {
         records
     }
 
-    /// Puts its entries and its records of attempts back to `old` ones, while its guests live on.
-    /// VMs that came since keep their entries, without which its agent would refuse to start.
+    /// Rolls the agent's VM entries and migration records back to `old`, while its guests live on.
+    /// Newer VMs keep their entries, without which the agent would refuse to start.
     pub fn rewind(&self, old: &Records) -> Result<()> {
         let _busy = self.busy.lock();
         let engine = self.state_dir.join("engine");

@@ -55,9 +55,9 @@ const PATIENCE_PER_GIB: Seconds = 5.0;
 
 /// A running fleet.
 pub struct Testbed {
-    /// What it was built from.
+    /// The fleet that the testbed was built from.
     pub fleet: Fleet,
-    /// How it was built.
+    /// The options that it was built with.
     pub options: Options,
     /// Its hosts, in the fleet's order.
     pub hosts: Vec<Host>,
@@ -67,7 +67,7 @@ pub struct Testbed {
     pub api: ControllerClient,
     /// Its certificates.
     pub trust: Trust,
-    /// What has been seen of it.
+    /// The history of all that has been observed.
     pub log: Arc<Log>,
     /// Runs calls to the API.
     pub runtime: Runtime,

@@ -15,7 +15,7 @@ use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
 use crate::workload::Fleet;
 
-/// How long after the grace a guest may take to be killed and found gone.
+/// How long after the postcopy timeout a guest may take to be killed and found gone.
 pub(super) const KILLING: Seconds = 5.0;
 
 /// How long a guest that has had a fatal signal may take to be found gone.
@@ -28,7 +28,7 @@ struct Handover<'a> {
     span: Range<Seconds>,
 }
 
-/// What is wrong with a VM's not running, if it does not and nothing excuses that.
+/// The violation, if a VM no longer runs and no fault excuses that.
 pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let vm = history.vms.get(name).filter(|vm| vm.running().is_none())?;
     let last = vm.lineage().next_back()?;
@@ -57,7 +57,7 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
         return Some(Violation::new(3, name, detail));
     }
     let [arrival, departure] = &handovers;
-    let outlasts_grace = |silence: Seconds| silence > fleet.grace() - SILENCE_SLACK;
+    let outlasts_grace = |silence: Seconds| silence > fleet.postcopy_timeout() - SILENCE_SLACK;
     if struck
         || starved(fleet, history, vm, last)
         || arrival.iter().any(|it| outlasts_grace(silence_at_destination(fleet, history, it)))
@@ -83,7 +83,8 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     })
 }
 
-/// Whether it died of touching a hole while its tmpfs was full, as it would with no migration.
+/// Whether the guest died of touching a hole while its tmpfs was full, as it would with no
+/// migration.
 /// An engine that gives the guest up for lack of room has no such excuse.
 fn starved(fleet: &Fleet, history: &History, vm: &VmHistory, last: &Copy) -> bool {
     let may_have_holes = fleet.vm(&last.hello.vm).is_some_and(|vm| {
@@ -100,7 +101,7 @@ fn starved(fleet: &Fleet, history: &History, vm: &VmHistory, last: &Copy) -> boo
     may_have_holes && was_full && failure.is_none_or(|it| it.kind == FailureKind::GuestExited)
 }
 
-/// Doubt excuses a paused copy that is kept, but not one that is let go while it is all there is.
+/// An in-doubt outcome excuses keeping a copy paused, but not discarding the only copy.
 fn is_thrown_away(history: &History, vm: &VmHistory, last: &Copy, name: &str) -> bool {
     let Some(exited) = last.exited.filter(|_| departure(vm, last).is_some()) else { return false };
     let killed = history.outages.iter().any(|outage| {
@@ -116,7 +117,7 @@ fn is_thrown_away(history: &History, vm: &VmHistory, last: &Copy, name: &str) ->
     !killed && !given_up && !history.stopped.contains(name)
 }
 
-/// What is wrong with how long a guest lived on without its source, if it did.
+/// The violation, if a guest outlived its source by much more than the postcopy timeout.
 pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let vm = history.vms.get(name)?;
     let copy = vm.lineage().next_back()?;
@@ -131,12 +132,12 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     let since = asleep
         .filter(|it| it.from < handover.span.end)
         .fold(crash.from, |since, it| since.max(it.until));
-    let limit = since + fleet.grace() + KILLING;
+    let limit = since + fleet.postcopy_timeout() + KILLING;
     (since.is_finite() && handover.span.end > limit).then(|| {
         Violation::new(
             4,
             name,
-            format!("it was not stopped within the grace after {source} was lost"),
+            format!("it was not stopped within the postcopy timeout after {source} was lost"),
         )
     })
 }
@@ -163,7 +164,7 @@ fn departure<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
 
 /// The longest silence, reaching into the handover, that could leave its source in doubt.
 fn silence_at_source(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
-    let silences = silences(history, handover.hosts, fleet.grace());
+    let silences = silences(history, handover.hosts, fleet.postcopy_timeout());
     let reaching = silences.iter().filter(|it| it.end > handover.span.start);
     reaching.map(|silence| silence.end - silence.start).fold(0.0, f64::max)
 }
@@ -173,7 +174,7 @@ fn silence_at_source(fleet: &Fleet, history: &History, handover: &Handover) -> S
 fn silence_at_destination(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
     let Handover { hosts, span } = handover;
     let asleep = outages(history, &[hosts[1]], &[Harm::AgentDown, Harm::Frozen]);
-    let counted = silences(history, *hosts, fleet.grace()).into_iter().map(|silence| {
+    let counted = silences(history, *hosts, fleet.postcopy_timeout()).into_iter().map(|silence| {
         let within = silence.start.max(span.start)..silence.end.min(span.end);
         gaps(within, asleep.clone()).iter().sum()
     });

@@ -25,9 +25,11 @@ const SUSTAINED_GBIT: f64 = 1.0;
 
 /// The migrations that an agent still has under way at `now`, and should have ended.
 ///
-/// Silence is no excuse, since it ends a move after the grace.
+/// Silence is no excuse, since it ends a move after the postcopy timeout.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
-    let limit = fleet.grace() + KILLING + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
+    let limit = fleet.postcopy_timeout()
+        + KILLING
+        + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
     let violations = attempts.filter_map(|attempt| {
         let Migration { id, vm, source, destination, .. } = attempt.view();
@@ -45,7 +47,7 @@ pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation>
     violations.collect()
 }
 
-/// What is wrong with how long a guest waited for a page, while its hosts lived and pages could pass.
+/// The violation, if a guest waited too long for a page while its hosts lived and pages could pass.
 pub fn left_waiting(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let vm = history.vms.get(name)?;
     vm.waits.iter().find_map(|wait| {
@@ -62,7 +64,7 @@ pub fn left_waiting(fleet: &Fleet, history: &History, name: &str) -> Option<Viol
     })
 }
 
-/// What is wrong with how long a postcopy took, while its hosts lived and pages could pass.
+/// The violation, if a postcopy took too long while its hosts lived and pages could pass.
 pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let limit =
         RECOVERY + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet).min(SUSTAINED_GBIT));
@@ -83,7 +85,7 @@ pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation
 fn resume_errors(fleet: &Fleet, history: &History, attempt: &Attempt) -> Vec<Range<Seconds>> {
     let hosts = [&*attempt.view().source, &*attempt.view().destination];
     let mut spans = outages(history, &hosts, &[Harm::Crashed, Harm::Slowed, Harm::Full]);
-    spans.extend(silences(history, hosts, fleet.grace()));
+    spans.extend(silences(history, hosts, fleet.postcopy_timeout()));
     spans
 }
 

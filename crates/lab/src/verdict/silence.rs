@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::clock::Seconds;
 use crate::history::{Harm, History, Outage};
 
-/// How much shorter than the grace a silence may be and still seem as long to a host: it had last
+/// How much shorter than the postcopy timeout a silence may be and still seem as long to a host: it had last
 /// heard from its peer a little before, and takes a little while to reach it again.
 pub const SILENCE_SLACK: Seconds = 1.0;
 
@@ -15,12 +15,12 @@ pub const SILENCE_SLACK: Seconds = 1.0;
 ///
 /// A fault that spares a connection is no silence, and nor is the loss of large packets to the
 /// source. A block on new connections is one only while there are no old ones: after a reset of a
-/// host, the death of an agent, or a silence that outlasted the grace. Before Linux 6.15 it also
+/// host, the death of an agent, or a silence that outlasted the postcopy timeout. Before Linux 6.15 it also
 /// makes a silence count twice over, for TCP's backoff, as promise 4 says.
 pub fn silences(
     history: &History,
     [source, destination]: [&str; 2],
-    grace: Seconds,
+    postcopy_timeout: Seconds,
 ) -> Vec<Range<Seconds>> {
     let outages = history.outages.iter().filter(|it| it.host == source || it.host == destination);
     let spans = |wanted: &dyn Fn(&Outage) -> bool| -> Vec<_> {
@@ -40,7 +40,8 @@ pub fn silences(
         }
     }
 
-    let past_the_grace = silent.iter().filter(|it| it.end - it.start > grace - SILENCE_SLACK);
+    let past_the_grace =
+        silent.iter().filter(|it| it.end - it.start > postcopy_timeout - SILENCE_SLACK);
     let mut closings = spans(&|it| matches!(it.harm, Harm::AgentDown | Harm::Reset));
     closings.extend(past_the_grace.cloned());
     let disconnected = closings.iter().filter_map(|closed| {

@@ -20,7 +20,7 @@ const SOURCE: usize = 0;
 const DESTINATION: usize = 1;
 
 /// VM `vm` runs on `a` from 0. A migration to `b` starts at 10, pauses it at 20, loads it at 21,
-/// resumes it at 22 and completes at 30. The grace is 30.
+/// resumes it at 22 and completes at 30. The postcopy timeout is 30.
 struct Story {
     fleet: Fleet,
     history: History,
@@ -206,7 +206,7 @@ fn a_block_that_follows_a_cut_is_silence_if_the_connections_were_reset_in_the_cu
     assert!(lost().harmed("a", Harm::Reset, 26.0, 26.1).broken().is_empty());
 }
 
-/// The faults of `fault-mtu-and-cut`, `fault-mtu-and-restart` and `fault-cut-within-grace`.
+/// The faults of `fault-mtu-and-cut`, `fault-mtu-and-restart` and `fault-cut-within-postcopy timeout`.
 #[test]
 fn faults_that_leave_a_working_path_within_the_grace_are_no_excuse_together() {
     let lost = || Story::until(25.0).dies(DESTINATION, 56.0);

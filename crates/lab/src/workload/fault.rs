@@ -1,4 +1,4 @@
-//! What goes wrong, where and when. A file can ask for some of it, and chaos runs for all.
+//! Faults: what goes wrong, where and when. A fleet file can ask for only some kinds.
 
 use std::fmt;
 
@@ -13,9 +13,9 @@ use crate::guest::Step;
 pub struct Fault {
     /// What happens.
     pub kind: Kind,
-    /// What it happens to.
+    /// What the fault acts on.
     pub target: Target,
-    /// The one direction of those connections that it strikes, if not both.
+    /// The one direction of the target's connections that is affected, if not both.
     pub direction: Option<Direction>,
     /// The event that sets it off, the first time that it happens.
     pub when: Trigger,
@@ -32,7 +32,7 @@ pub struct Fault {
 pub enum Kind {
     /// Kills every process of a host, which comes back empty.
     Crash,
-    /// The same, but it comes back with the records that it had when the VM's first page was sent.
+    /// A crash, after which the host comes back with the records that it had earlier.
     Rollback,
     /// Kills a host's agent.
     AgentCrash,
@@ -72,9 +72,9 @@ pub enum Kind {
     Corrupt,
     /// Leaves no free space on a host's tmpfs.
     FullTmpfs,
-    /// Cancels the migration, as an operator would. Its end is the operator's repeating the drain.
+    /// Cancels the migration, as an operator would. Healing it repeats the drain.
     Cancel,
-    /// Ends its precopy at once, as an operator would.
+    /// Starts postcopy at once, as an operator would.
     Hurry,
 }
 
@@ -85,9 +85,9 @@ pub enum Target {
     Host(String),
     /// The source of the migration that raised the event.
     Source,
-    /// Its destination.
+    /// The destination of that migration.
     Destination,
-    /// One of its connections.
+    /// One of that migration's connections.
     Connection(Connection),
     /// Every migration connection from its source to its destination but these, including those
     /// that are dialled later.
@@ -129,15 +129,15 @@ pub enum Channel {
 pub enum Trigger {
     /// The drain starts.
     Drain,
-    /// The VM's destination accepts it.
+    /// The destination accepts the VM.
     Setup,
-    /// Its first page is sent.
+    /// The VM's first page is sent.
     Copy,
-    /// Its source says that it is throttled.
+    /// The source says that the VM is throttled.
     Throttle,
-    /// Its guest reaches a step of the handover. With no delay, it waits there for the fault.
+    /// The guest reaches a step of the handover. With no delay, it waits there for the fault.
     Step(Step),
-    /// It resumes with pages missing.
+    /// The guest resumes with pages missing.
     Postcopy,
     /// An agent says that its migration has completed.
     Completed,

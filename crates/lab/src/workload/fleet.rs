@@ -122,7 +122,7 @@ struct VmEntry {
 
 impl Fleet {
     /// How long a host waits for a silent peer after the commit.
-    pub fn grace(&self) -> f64 {
+    pub fn postcopy_timeout(&self) -> f64 {
         self.postcopy_timeout_ms as f64 / 1e3
     }
 
@@ -147,7 +147,7 @@ impl Fleet {
             deadline_s: file.deadline_s,
             postcopy_timeout_ms: Parameters::default()
                 .postcopy_timeout_ms
-                .expect("the default grace has an end"),
+                .expect("the default postcopy timeout has an end"),
             hosts: file.host,
             vms: Vec::new(),
             faults: Vec::new(),

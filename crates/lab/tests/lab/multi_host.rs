@@ -66,7 +66,16 @@ fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged()
         let addresses = [0, 1, 2, 3].map(|host| format!("h{host}=127.0.0.1{host}:7401")).join(",");
         let mut run =
             lab(&["soak", "multi-host", "--hosts", &addresses, "--record", "record", "--json"]);
-        run.args(["--vms-mib", "4,2,2", "--seed", "1", "--seconds", "15", "--grace-s", "5"]);
+        run.args([
+            "--vms-mib",
+            "4,2,2",
+            "--seed",
+            "1",
+            "--seconds",
+            "15",
+            "--postcopy-timeout-s",
+            "5",
+        ]);
         run.arg("--churn=100").args(ACCESS).stdout(Stdio::piped()).stderr(Stdio::piped());
         let run = run.spawn().unwrap();
         eventually("the first rollout", is_rolling_out);

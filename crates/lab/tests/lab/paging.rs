@@ -8,7 +8,7 @@ use std::{fs, thread};
 use decant_api::controller::MigrateVm;
 use decant_api::{Parameters, Postcopy};
 use decant_lab::guest::wire::Event;
-use decant_lab::run::progress;
+use decant_lab::progress::progress;
 use decant_lab::testbed::{Testbed, kib};
 use decant_lab::verdict::violations;
 use decant_memory::HUGE_PAGE_BYTES;

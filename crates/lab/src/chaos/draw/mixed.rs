@@ -15,8 +15,8 @@ use crate::workload::{
 
 /// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
 /// dead one.
-const GRACE: Seconds = 4.0;
-const PAST_THE_GRACE: Seconds = GRACE + 2.0;
+const POSTCOPY_TIMEOUT: Seconds = 4.0;
+const PAST_THE_TIMEOUT: Seconds = POSTCOPY_TIMEOUT + 2.0;
 
 /// Several VMs, and faults of every kind.
 pub fn mixed_fleet(seed: u64, run: u64) -> Fleet {
@@ -58,7 +58,7 @@ pub fn fleet_of(
         warmup_s: 0.05,
         settle_s: 0.1,
         deadline_s: 90.0,
-        postcopy_timeout_ms: (GRACE * 1e3) as u64,
+        postcopy_timeout_ms: (POSTCOPY_TIMEOUT * 1e3) as u64,
         hosts,
         vms,
         faults,
@@ -219,7 +219,7 @@ impl Dice {
             when,
             vm: Some(vm.into()),
             after_s,
-            for_s: Some(self.pick([1.0, PAST_THE_GRACE])),
+            for_s: Some(self.pick([1.0, PAST_THE_TIMEOUT])),
         };
         let kind = self.pick([Reset, Reset, Cut, Cut, Corrupt, DropLarge]);
         let target = if self.chance(0.8) { self.connection(streams) } else { self.end() };
@@ -297,7 +297,7 @@ impl Dice {
         if self.chance(0.5) { common } else { self.pick(rare) }
     }
 
-    /// A silence has any length up to the grace, or is well past it. One connection may stay cut
+    /// A silence has any length up to the postcopy timeout, or is well past it. One connection may stay cut
     /// for good, since no move may depend on it.
     fn duration(&mut self, kind: Kind, target: &Target) -> Option<Seconds> {
         let is_connection = !target.is_host();
@@ -305,9 +305,11 @@ impl Dice {
             Reset | Corrupt | GuestExit | Hurry => None,
             Cancel if self.chance(0.5) => None,
             Cut | DropLarge if is_connection && self.chance(0.6) => None,
-            AgentCrash | Freeze | Cut if self.chance(0.12) => Some(PAST_THE_GRACE),
-            NoConnect | DropLarge if self.chance(0.4) => Some(PAST_THE_GRACE),
-            AgentCrash | Freeze | Cut | DropLarge if self.chance(0.35) => Some(self.up_to(GRACE)),
+            AgentCrash | Freeze | Cut if self.chance(0.12) => Some(PAST_THE_TIMEOUT),
+            NoConnect | DropLarge if self.chance(0.4) => Some(PAST_THE_TIMEOUT),
+            AgentCrash | Freeze | Cut | DropLarge if self.chance(0.35) => {
+                Some(self.up_to(POSTCOPY_TIMEOUT))
+            }
             _ => Some(self.pick([0.001, 0.05, 0.3, 1.0])),
         }
     }

@@ -34,12 +34,16 @@ mod tests {
         let is_blocked = |fleet: &Fleet| fleet.faults.iter().any(|it| it.kind == NoConnect);
         for (eighth, blocked) in (0..8).flat_map(|eighth| [(eighth, false), (eighth, true)]) {
             let is_silence = |fleet: &Fleet, fault: &Fault| {
-                let length = fault.for_s.map(|for_s| (8.0 * for_s / fleet.grace()) as u8);
+                let length =
+                    fault.for_s.map(|for_s| (8.0 * for_s / fleet.postcopy_timeout()) as u8);
                 matches!(fault.kind, Cut | Freeze)
                     && fault.target.is_host()
                     && (length, is_blocked(fleet)) == (Some(eighth), blocked)
             };
-            assert!(draws(&is_silence), "{eighth} eighths of the grace, blocked: {blocked}");
+            assert!(
+                draws(&is_silence),
+                "{eighth} eighths of the postcopy timeout, blocked: {blocked}"
+            );
         }
         for direction in [None, Some(Direction::ToDestination), Some(Direction::ToSource)] {
             for kind in [Cut, DropLarge] {

@@ -15,7 +15,7 @@ use crate::workload::Kind::{self, AgentCrash, Cut, DropLarge, Freeze, NoConnect,
 use crate::workload::{Channel, Connection, Fault, Fleet, Group, Guest, Host, Target, Trigger, Vm};
 
 /// Leaves room for silences that outlast an agent's own timeouts, of up to 3 s.
-const GRACE: Seconds = 8.0;
+const POSTCOPY_TIMEOUT: Seconds = 8.0;
 /// Long enough for the checker to see a crawl. The run does not wait for it if the VM moves.
 const THROUGHOUT: Seconds = 30.0;
 const VM: &str = "vm0";
@@ -59,20 +59,20 @@ impl Dice {
         let mut faults =
             vec![Fault { direction, when, ..fault(kind, target, after_s, THROUGHOUT) }];
         if self.chance(0.25) {
-            faults.push(fault(NoConnect, self.end(), 0.0, GRACE + 2.0));
+            faults.push(fault(NoConnect, self.end(), 0.0, POSTCOPY_TIMEOUT + 2.0));
         }
         if self.chance(0.25) {
             let (kind, after_s) = (self.pick([Cut, Freeze]), after_s + self.milliseconds(500));
-            faults.push(fault(kind, self.end(), after_s, self.up_to(GRACE)));
+            faults.push(fault(kind, self.end(), after_s, self.up_to(POSTCOPY_TIMEOUT)));
         }
         faults
     }
 
-    /// A silence of any length up to the grace, while a new session is impossible or hard to start.
+    /// A silence of any length up to the postcopy timeout, while a new session is impossible or hard to start.
     fn silence_with_a_bad_path(&mut self) -> Vec<Fault> {
         let (path, kind) = if self.chance(0.6) {
             (
-                fault(NoConnect, self.end(), 0.0, GRACE + 2.0),
+                fault(NoConnect, self.end(), 0.0, POSTCOPY_TIMEOUT + 2.0),
                 self.pick([Cut, Cut, Freeze, DropLarge]),
             )
         } else {
@@ -80,12 +80,12 @@ impl Dice {
             (wrong_mtu, self.pick([Cut, Cut, Freeze, AgentCrash]))
         };
         let target = if kind == DropLarge { Target::Destination } else { self.end() };
-        vec![path, fault(kind, target, 0.1 + self.milliseconds(700), self.up_to(GRACE))]
+        vec![path, fault(kind, target, 0.1 + self.milliseconds(700), self.up_to(POSTCOPY_TIMEOUT))]
     }
 
     /// With no redial, some connections go silent for a moment. Later the others are reset.
     fn blips_then_resets(&mut self, streams: u8) -> Vec<Fault> {
-        let mut faults = vec![fault(NoConnect, self.end(), 0.0, GRACE + 4.0)];
+        let mut faults = vec![fault(NoConnect, self.end(), 0.0, POSTCOPY_TIMEOUT + 4.0)];
         let mut blipped = self.shuffled_connections(streams);
         let reset = blipped.split_off(self.0.random_range(1..blipped.len()));
         for target in blipped.into_iter().map(Target::Connection) {

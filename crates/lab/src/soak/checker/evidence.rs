@@ -16,7 +16,7 @@ pub struct Evidence<'a> {
     pub listed: &'a [Vm],
     /// When the fleet became idle.
     pub idle_at: Seconds,
-    pub grace: Seconds,
+    pub postcopy_timeout: Seconds,
 }
 
 impl Evidence<'_> {
@@ -33,7 +33,7 @@ impl Evidence<'_> {
 
     /// How long a guest may have been frozen, or waiting for a page, before its end.
     pub fn slack(&self) -> Seconds {
-        self.grace + 3.0
+        self.postcopy_timeout + 3.0
     }
 }
 

@@ -92,7 +92,7 @@ impl Case {
 
     fn violations(&self) -> Vec<String> {
         let Self { traces, facts, listed } = self;
-        Evidence { traces, facts, listed, idle_at: 50.0, grace: 5.0 }.violations()
+        Evidence { traces, facts, listed, idle_at: 50.0, postcopy_timeout: 5.0 }.violations()
     }
 
     #[track_caller]

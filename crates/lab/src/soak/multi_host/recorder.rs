@@ -24,7 +24,7 @@ const MIN_SILENCE: Seconds = 1.0;
 pub struct Recorder<'a> {
     directory: &'a Path,
     record: &'a Record,
-    grace: Seconds,
+    postcopy_timeout: Seconds,
     pub clocks: Mutex<Clocks>,
     /// When each host last answered.
     heard: Mutex<BTreeMap<String, Seconds>>,
@@ -44,14 +44,17 @@ struct HostState<'a> {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(directory: &'a Path, record: &'a Record, grace: Seconds) -> Self {
+    pub fn new(directory: &'a Path, record: &'a Record, postcopy_timeout: Seconds) -> Self {
         let (clocks, heard, stopped) = Default::default();
-        Self { directory, record, grace, clocks, heard, stopped }
+        Self { directory, record, postcopy_timeout, clocks, heard, stopped }
     }
 
-    /// Whether a host has been silent for twice the grace, and so counts as dead.
+    /// Whether a host has been silent for twice the postcopy timeout, and so counts as dead.
     pub fn is_gone(&self, host: &str) -> bool {
-        self.heard.lock().get(host).is_some_and(|heard| clock::now() > heard + 2.0 * self.grace)
+        self.heard
+            .lock()
+            .get(host)
+            .is_some_and(|heard| clock::now() > heard + 2.0 * self.postcopy_timeout)
     }
 
     pub fn stop(&self) {
@@ -101,8 +104,8 @@ impl<'a> Recorder<'a> {
             self.record.note(since, Fact::Crashed(host.into()));
         } else if silence > MIN_SILENCE {
             self.record.note(since, Fact::Fault(format!("Silent {host}")));
-            // As in the other checker, a silence within 1 s of the grace counts as past it.
-            if silence > self.grace - 1.0 {
+            // As in the other checker, a silence within 1 s of the postcopy timeout counts as past it.
+            if silence > self.postcopy_timeout - 1.0 {
                 self.record.note(since, Fact::Absent(host.into()));
             }
         }

@@ -57,8 +57,8 @@ pub struct Plan {
     #[arg(long, requires = "churn", value_name = "DIRECTORY")]
     images: Option<PathBuf>,
     /// How long a host waits for a silent peer after the commit
-    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(3..))]
-    grace_s: u32,
+    #[arg(long, alias = "grace-s", default_value_t = 30, value_parser = clap::value_parser!(u32).range(3..))]
+    postcopy_timeout_s: u32,
     /// The seed of the VMs' rates and the operator's requests
     #[arg(long)]
     seed: u64,
@@ -81,7 +81,8 @@ impl Plan {
             .with_context(|| format!("making {}", self.record.display()))?;
         let (api, runtime) = (self.access.connect()?, tokio::runtime::Runtime::new()?);
         let operator = &Operator::new(&api, &runtime);
-        let recorder = &Recorder::new(&self.record, &operator.record, self.grace_s.into());
+        let recorder =
+            &Recorder::new(&self.record, &operator.record, self.postcopy_timeout_s.into());
         let mut run = thread::scope(|scope| {
             let follow = |(name, at): &'_ (String, _)| {
                 let (name, at) = (name.clone(), *at);
@@ -143,7 +144,7 @@ impl Plan {
                 handover_delay,
             };
             let name = format!("{}-{index}", self.hosts[host].0);
-            spec(name, memory_mib, settings, parameters(self.grace_s.into()))
+            spec(name, memory_mib, settings, parameters(self.postcopy_timeout_s.into()))
         };
         let is_wanted = |index| self.vms.is_none_or(|most| index * self.hosts.len() + host < most);
         self.vms_mib.iter().enumerate().filter(|(index, _)| is_wanted(*index)).map(vm).collect()
@@ -151,7 +152,10 @@ impl Plan {
 
     fn exercise(&self, vms: &[VmSpec], operator: &Operator, recorder: &Recorder) -> RunRecord {
         let (mut rollouts, mut consoles, mut problems) = (Vec::new(), Vec::new(), Vec::new());
-        let linux = self.images.as_ref().map(|it| linux::spec(it, parameters(self.grace_s.into())));
+        let linux = self
+            .images
+            .as_ref()
+            .map(|it| linux::spec(it, parameters(self.postcopy_timeout_s.into())));
         // A guest that has yet to fill its memory would be too easy to move.
         sleep(self.time_for(|script| script.pages / THREADS as u64));
         thread::scope(|scope| {
@@ -187,9 +191,20 @@ impl Plan {
             linux::await_pass(operator, &mut consoles);
         }
         let (facts, clocks) = Default::default();
-        let (seed, grace, listed) = (self.seed, self.grace_s.into(), listed.unwrap_or_default());
+        let (seed, postcopy_timeout, listed) =
+            (self.seed, self.postcopy_timeout_s.into(), listed.unwrap_or_default());
         let problems = problems.iter().map(ToString::to_string).collect();
-        RunRecord { seed, grace, facts, clocks, rollouts, consoles, listed, idle_at, problems }
+        RunRecord {
+            seed,
+            postcopy_timeout,
+            facts,
+            clocks,
+            rollouts,
+            consoles,
+            listed,
+            idle_at,
+            problems,
+        }
     }
 
     fn patch(&self, rollouts: &Rollouts, outcomes: &mut Vec<Outcome>) -> Result<()> {

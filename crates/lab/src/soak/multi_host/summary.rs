@@ -24,7 +24,7 @@ use crate::soak::trace::Trace;
 #[derive(Serialize, Deserialize)]
 pub(super) struct RunRecord {
     pub seed: u64,
-    pub grace: Seconds,
+    pub postcopy_timeout: Seconds,
     pub facts: Vec<(Range<Seconds>, Fact)>,
     pub clocks: Clocks,
     pub rollouts: Vec<Outcome>,
@@ -79,13 +79,14 @@ pub struct Spread([f64; 5]);
 
 impl Summary {
     fn new(run: &RunRecord, traces: &[Trace], timeline_file: &Path) -> Result<Self> {
-        let RunRecord { seed, grace, rollouts, consoles, idle_at, .. } = run;
+        let RunRecord { seed, postcopy_timeout, rollouts, consoles, idle_at, .. } = run;
         let (about_linux, facts): (Vec<_>, Vec<_>) =
             run.facts.iter().cloned().partition(|(_, fact)| linux::is_subject(fact));
         let mut listed = run.listed.clone();
         listed.retain(|vm| vm.spec.name != linux::VM);
-        let (facts, listed, idle_at, grace) = (&facts[..], &listed[..], *idle_at, *grace);
-        let evidence = Evidence { traces, facts, listed, idle_at, grace };
+        let (facts, listed, idle_at, postcopy_timeout) =
+            (&facts[..], &listed[..], *idle_at, *postcopy_timeout);
+        let evidence = Evidence { traces, facts, listed, idle_at, postcopy_timeout };
         fs::write(timeline_file, timeline(&Evidence { facts: &run.facts, ..evidence }))?;
 
         let mut report = Report::new(*seed, &evidence);
