@@ -66,3 +66,24 @@ those pages, and later rounds send them again. The cut heals only when the guest
 So the old copies arrive last, and no write can cover them up. The fault counts as missed, which fails the sound run too, unless data was held back at the pause. The armed build no longer turns resting off.
 
 It was **caught 30 times in 30**, with 170 to 216 wrong pages, at a load of 32 to 64. The old workload stays as a test of the sound build. One thing is still a matter of time: the cut must be in place within the first round, which takes four seconds.
+
+## The other tests, examined for luck
+
+Each was repeated at a load of 18 to 36, and none missed.
+
+| bug | runs | failed checks |
+| --- | --- | --- |
+| `BulkOverFinal` | 12 | 31 to 1,200 |
+| `TagFromLivePage` | 12 | 30 to 93 |
+| `UnarmedChunkTrusted` | 6 | 17 to 23 |
+| `DeltaOnWrongBase` | 6 | 144 to 882 |
+| `ZeroMarkerDropped`, `LastScanSkipped` | 6 each | 532 to 1,319 |
+| `PublishedEarly`, `UserfaultfdClosed` | 6 each | 4,078 to 7,214 |
+| `SourceResumed` | 6 | None; the second copy shows in every handover. |
+| `LastScanSkipped` and `SourceResumed` in a soak test | 5 each | At least 7 and 26 violations of the wanted promise. |
+
+One was a race all the same. `TagFromLivePage` must be caught by the final check, but its guest rewrites each page every 0.4 s, and a write stamped a wrong page afresh, which made it right.
+With the final check put off by 2 s, as a busy machine might, the test missed 2 times in 5. Now a guest leaves a wrong page as it found it, and with the same delay the bug is caught 10 times in 10.
+No workload changed, and the final check of every run is stricter for it.
+
+The first four still depend on a guest's random writes meeting the bug, which happens tens of times in a run. They do not depend on winning one race.
