@@ -50,11 +50,11 @@ microbench: rust
 	cargo bench --locked -p decant-engine --bench page_path \
 		--config 'target."cfg(all())".runner = "$(SUDO) $(CURDIR)/scripts/with-huge-tmpfs"' -- $(BENCH)
 
-# The lints and the quick tests. It installs nothing and needs no root, so it leaves out the unit test that sets a `trusted.` xattr.
+# The lints and the quick tests. It installs nothing and needs no root.
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,fake_agents fencing golden handshake hashers openapi revocation serve v1) -- --skip witness::
+		$(addprefix --test ,fake_agents fencing golden handshake hashers openapi revocation serve v1)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint deny sabotage

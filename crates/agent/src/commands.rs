@@ -367,10 +367,10 @@ impl Agent {
 }
 
 fn from_engine(error: decant_engine::Error) -> Problem {
-    use decant_engine::Error::{Duplicate, NotSource, Streams, TooLate};
+    use decant_engine::Error::{Duplicate, Ended, NotSource, Streams, TooLate};
     match error {
         Streams(_) | NotSource => Problem::new(ProblemKind::Invalid, error),
-        Duplicate(_) | TooLate(_) => Problem::new(ProblemKind::Conflict, error),
+        Duplicate(_) | TooLate(_) | Ended => Problem::new(ProblemKind::Conflict, error),
         _ => internal(error),
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
-use decant_engine::{Custody, Engine, Guest, Move};
+use decant_engine::{Engine, Guest, LocalState, Move};
 use decant_vmm::{Process, Vmm, cgroup};
 use tokio::sync::watch;
 
@@ -305,13 +305,13 @@ pub fn exited(vm_dir: &VmDir) -> CopyState {
 fn state_of(moving: &Move) -> Option<CopyState> {
     let reason =
         || moving.migration().failure.map_or_else(|| "its move failed".into(), |f| f.message);
-    match moving.custody() {
-        Custody::Leaving => Some(CopyState::Leaving),
-        Custody::Incoming => Some(CopyState::Incoming),
-        Custody::Arriving => Some(CopyState::Postcopy),
-        Custody::Running => Some(CopyState::Running),
-        Custody::Held => Some(CopyState::Held(reason())),
-        Custody::Dead => Some(CopyState::Failed(reason())),
-        Custody::Gone => None,
+    match moving.local_state() {
+        LocalState::Leaving => Some(CopyState::Leaving),
+        LocalState::Incoming => Some(CopyState::Incoming),
+        LocalState::Postcopy => Some(CopyState::Postcopy),
+        LocalState::Running => Some(CopyState::Running),
+        LocalState::Held => Some(CopyState::Held(reason())),
+        LocalState::Dead => Some(CopyState::Failed(reason())),
+        LocalState::Gone => None,
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use decant_engine::{Custody, Engine, Guest, Move};
+use decant_engine::{Engine, Guest, LocalState, Move};
 use decant_vmm::Process;
 use tokio::sync::watch;
 
@@ -107,9 +107,9 @@ fn finish_step(host: &mut HostState, entry: &Entry, vm_dir: &VmDir, moving: Opti
 /// Settles a copy whose attempt began, and has no record.
 fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
     match guest.salvage() {
-        Custody::Running => host.observe(name, CopyState::Resuming),
-        Custody::Held => host.observe(name, CopyState::Held(RECORD_LOST.into())),
-        Custody::Gone => host.discard(name),
+        LocalState::Running => host.observe(name, CopyState::Resuming),
+        LocalState::Held => host.observe(name, CopyState::Held(RECORD_LOST.into())),
+        LocalState::Gone => host.discard(name),
         _ => host.observe(name, CopyState::Failed(RECORD_LOST.into())),
     }
 }

@@ -100,6 +100,9 @@ impl Parameters {
     /// [`crate::agent::Report::parameters_version`].
     pub const VERSION: u8 = 1;
 
+    /// The most bulk streams that a migration may have.
+    pub const MAX_STREAMS: u8 = 64;
+
     /// A guest always gets some time to run.
     pub const MAX_THROTTLE_PERCENT: u8 = 99;
 
@@ -288,7 +291,7 @@ pub struct Mark {
 }
 
 /// The moments of a migration that others may wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Milestone {
     /// Both: the agent accepted the attempt.

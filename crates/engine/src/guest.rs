@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use decant_core::{Cause, LocalState, recovery};
 use decant_memory::{GuestView, Ram};
 use decant_protocol::handshake::RegionSize;
 use decant_vmm::{RamLayout, Vmm};
 
-use crate::{Error, Move, silence};
+use crate::{Error, marker};
 
 /// One copy of a VM.
 #[derive(Clone)]
@@ -47,20 +48,25 @@ impl Guest {
         regions.iter().map(|it| RegionSize { name: it.name.clone(), bytes: it.bytes }).collect()
     }
 
-    /// Lets it run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
-    pub(crate) fn resume(&self, this: &Move) -> Result<(), Error> {
-        loop {
-            match self.vmm.resume() {
-                Err(error @ decant_vmm::Error::Failed { .. }) => {
-                    this.set_resume_error(Some(error.to_string()))
-                }
-                outcome => {
-                    this.set_resume_error(None);
-                    return Ok(outcome?);
-                }
-            }
-            std::thread::sleep(10 * silence::TICK);
+    /// The epoch of the latest attempt that began on this copy, whatever any record says.
+    pub fn latest_epoch(&self) -> Option<u64> {
+        marker::read(&self.ram).map(|marker| marker.epoch)
+    }
+
+    /// Ends that attempt when its record is lost, and the peer's address with it. A guest that this
+    /// leaves [`LocalState::Running`] may be paused, and is for the caller to resume.
+    pub fn salvage(&self) -> LocalState {
+        let state = recovery::without_record(marker::read(&self.ram).map(|marker| marker.step));
+        match state {
+            LocalState::Running | LocalState::Held => self.restore(),
+            _ => self.vmm.kill(),
         }
+        state
+    }
+
+    /// The cause to report for an error. If the guest is dead, that is the cause.
+    pub(crate) fn cause_of(&self, error: Error) -> Cause {
+        if self.vmm.is_alive() { error.into() } else { Cause::GuestExited }
     }
 
     /// Unregisters the guest's RAM from the userfaultfd, and restores its huge page mappings, as if

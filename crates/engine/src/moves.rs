@@ -1,42 +1,31 @@
-//! One attempt as the rest of the agent sees it: its story, and the requests made of it.
+//! One attempt as the rest of the agent sees it: its status, and the requests made of it.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use decant_api::agent::Attempt;
-use decant_api::{
-    Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, StallCause, Stats,
-    VmOutcome,
-};
+use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, Stats};
+use decant_core::recovery::{Marker, Step};
+use decant_core::{LocalState, Status, TooLate};
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
+use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::Reason;
 use decant_protocol::pages::Builder;
 use parking_lot::Mutex;
 
-use crate::record::{Files, Record, Step};
-use crate::{Error, Guest, silence};
+use crate::record::{Files, Record};
+use crate::{Error, Guest, marker};
 
-/// Who has this host's copy of the VM, and in what state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Custody {
-    /// The engine, which is moving it away.
-    Leaving,
-    /// The engine. It has not run here.
-    Incoming,
-    /// The engine. It runs here, and is being completed or tidied.
-    Arriving,
-    /// The agent again. It runs.
-    Running,
-    /// The agent again. It is paused, because it may have run elsewhere.
-    Held,
-    /// Nobody: the VM lives elsewhere.
-    Gone,
-    /// Nobody: the VM died here.
-    Dead,
+/// The wait before a VMM that could not resume its guest is asked again.
+const RESUME_RETRY: Duration = Duration::from_millis(200);
+
+/// The state machine of either side, which alone can say whether it is too late to cancel.
+pub trait Cancel: Send + Sync {
+    fn cancel(&self) -> Result<(), TooLate>;
 }
 
 /// A handle on one attempt, in or out.
@@ -53,20 +42,15 @@ struct Shared {
     released: AtomicBool,
 }
 
+/// Apart from the record, this is what was last published.
 struct State {
     record: Record,
-    /// The last step that has been both recorded and acted on, which is what peers may be told.
     step: Step,
-    custody: Custody,
-    decision: Option<Decision>,
+    local: LocalState,
+    is_committed: bool,
     postcopy_requested: bool,
-}
-
-/// Cancelling and committing exclude each other, and the first wins.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Decision {
-    Cancel,
-    Commit,
+    /// Gone once the attempt has nothing more to do.
+    machine: Option<Weak<dyn Cancel>>,
 }
 
 impl Move {
@@ -75,21 +59,23 @@ impl Move {
         self.0.attempt.id
     }
 
-    /// Its story so far.
+    /// Its status.
     pub fn migration(&self) -> Migration {
         self.0.state.lock().record.migration.clone()
     }
 
-    /// Who has this host's copy.
-    pub fn custody(&self) -> Custody {
-        self.0.state.lock().custody
+    /// The state of this host's copy.
+    pub fn local_state(&self) -> LocalState {
+        self.0.state.lock().local
     }
 
     /// Asks it to stop. If this succeeds, the VM will not be handed over.
     pub fn cancel(&self) -> Result<(), Error> {
-        match self.0.state.lock().decision.get_or_insert(Decision::Cancel) {
-            Decision::Cancel => Ok(()),
-            Decision::Commit => Err(Error::TooLate("been committed, and can only go forward")),
+        let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
+        match machine {
+            Some(machine) => Ok(machine.cancel()?),
+            None if self.0.state.lock().is_committed => Err(TooLate.into()),
+            None => Ok(()),
         }
     }
 
@@ -98,13 +84,13 @@ impl Move {
         let mut state = self.0.state.lock();
         match state.step {
             Step::Destination(_) => return Err(Error::NotSource),
-            Step::Source(step) if step.is_over() => return Err(Error::TooLate("ended")),
+            Step::Source(step) if step.is_over() => return Err(Error::Ended),
             Step::Source(_) => state.postcopy_requested = true,
         }
         Ok(())
     }
 
-    /// Stops serving the pages of a [held](Custody::Held) copy. Call it before that copy is resumed:
+    /// Stops serving the pages of a [held](LocalState::Held) copy. Call it before that copy is resumed:
     /// no page that is read after this returns is sent.
     pub fn release(&self) {
         self.0.released.store(true, Ordering::SeqCst);
@@ -122,12 +108,22 @@ impl Move {
         files: Files,
         on_change: Arc<dyn Fn() + Send + Sync>,
     ) -> Self {
-        let custody = match step {
-            Step::Source(_) => Custody::Leaving,
-            Step::Destination(_) => Custody::Incoming,
+        let local = match step {
+            Step::Source(_) => LocalState::Leaving,
+            Step::Destination(destination::Step::Running | destination::Step::Completed) => {
+                LocalState::Postcopy
+            }
+            Step::Destination(_) => LocalState::Incoming,
         };
         let attempt = record.attempt.clone();
-        let state = State { record, step, custody, decision: None, postcopy_requested: false };
+        let state = State {
+            record,
+            step,
+            local,
+            is_committed: false,
+            postcopy_requested: false,
+            machine: None,
+        };
         Self(Arc::new(Shared {
             attempt,
             files,
@@ -164,13 +160,18 @@ impl Move {
         tracing::error_span!("migration", id = %self.id(), vm = self.0.attempt.vm.name)
     }
 
-    pub(crate) fn is_cancelled(&self) -> bool {
-        self.0.state.lock().decision == Some(Decision::Cancel)
+    pub(crate) fn attach(&self, machine: Weak<dyn Cancel>) {
+        self.0.state.lock().machine = Some(machine);
     }
 
-    /// Rules out cancelling, unless it is too late for that.
-    pub(crate) fn try_commit(&self) -> bool {
-        *self.0.state.lock().decision.get_or_insert(Decision::Commit) == Decision::Commit
+    pub(crate) fn has_begun_handover(&self) -> bool {
+        let state = self.0.state.lock();
+        let is_first_step = matches!(
+            state.step,
+            Step::Source(source::Step::Precopy) | Step::Destination(destination::Step::Receiving)
+        );
+        !(is_first_step
+            && matches!(state.record.migration.phase, Phase::Setup | Phase::Queued | Phase::Active))
     }
 
     pub(crate) fn is_postcopy_requested(&self) -> bool {
@@ -179,18 +180,15 @@ impl Move {
 
     /// Records a step, which must come before acting on it.
     pub(crate) fn record(&self, step: Step, guest: Option<&Guest>) {
-        guest.inspect(|guest| guest.witness(self.0.attempt.epoch, step));
+        if let Some(guest) = guest {
+            marker::write(&guest.ram, Marker { epoch: self.0.attempt.epoch, step });
+        }
         // Going on without the record could run two copies. The next agent starts from the last one.
         self.0.files.write_step(step).expect("the handover's record cannot be written");
     }
 
-    /// Makes a step known, once it has been acted on.
-    pub(crate) fn publish(&self, step: Step) {
-        self.0.state.lock().step = step;
-    }
-
-    /// What to tell the peer.
-    pub(crate) fn standing(&self) -> (Step, Option<Reason>) {
+    /// The step that was last published, and why the attempt failed if it has.
+    pub(crate) fn step(&self) -> (Step, Option<Reason>) {
         let state = self.0.state.lock();
         let reason = state.record.migration.failure.as_ref().map(|failure| Reason {
             cancelled: failure.kind == FailureKind::Cancelled,
@@ -240,98 +238,54 @@ impl Move {
         self.change(|state| mark(&mut state.record.migration, milestone));
     }
 
-    pub(crate) fn set_phase(&self, phase: Phase) {
-        if self.0.state.lock().record.migration.phase != phase {
-            self.change(|state| state.record.migration.phase = phase);
+    /// Lets the guest run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
+    pub(crate) fn resume(&self, guest: &Guest) -> Result<(), Error> {
+        loop {
+            match guest.vmm.resume() {
+                Err(error @ decant_vmm::Error::Failed { .. }) => {
+                    self.set_resume_error(Some(error.to_string()))
+                }
+                outcome => {
+                    self.set_resume_error(None);
+                    return Ok(outcome?);
+                }
+            }
+            std::thread::sleep(RESUME_RETRY);
         }
     }
 
-    pub(crate) fn set_resume_error(&self, resume_error: Option<String>) {
+    fn set_resume_error(&self, resume_error: Option<String>) {
         if self.0.state.lock().record.migration.resume_error != resume_error {
             resume_error.iter().for_each(|cause| tracing::warn!(cause, "trying again"));
             self.change(|state| state.record.migration.resume_error = resume_error);
         }
     }
 
-    /// Shows in the status for how long there has been no progress, and says if that is a stall.
-    pub(crate) fn show_silence(&self, silence: Duration) -> bool {
-        self.show_stall(silence, None)
-    }
-
-    /// The same, for a wait whose `cause` may be on this host.
-    pub(crate) fn show_stall(&self, length: Duration, cause: Option<StallCause>) -> bool {
-        let stalled_s = (length >= silence::STALL).then_some(length.as_secs());
-        if self.0.state.lock().record.migration.stalled_s != stalled_s {
-            self.change(|state| {
-                let migration = &mut state.record.migration;
-                if migration.phase.is_over() {
-                    return;
-                }
-                migration.stall_cause = stalled_s.and(cause);
-                if std::mem::replace(&mut migration.stalled_s, stalled_s).is_none() {
-                    tracing::warn!(
-                        cause = cause.map(decant_api::word),
-                        "the migration has stalled"
-                    );
-                    migration.stats.stalls += 1;
-                }
-            });
+    /// Shows the state machine's status. An outcome that an earlier agent showed stays as it is.
+    pub(crate) fn publish(&self, status: &Status) {
+        if status.phase.is_over() {
+            self.0.files.seal();
         }
-        stalled_s.is_some()
+        let mut state = self.0.state.lock();
+        let before = state.summary();
+        (state.step, state.local) = (status.step, status.local);
+        state.is_committed = status.is_committed;
+        if !state.record.migration.phase.is_over() {
+            apply(status, &mut state.record.migration);
+        }
+        let has_changed = state.summary() != before;
+        drop(state);
+        if has_changed {
+            (self.0.on_change)();
+        }
     }
 
-    pub(crate) fn set_custody(&self, custody: Custody) {
-        self.change(|state| state.custody = custody);
-    }
-
-    /// Ends the story, unless an earlier agent has. `None` is success.
-    pub(crate) fn end(&self, failure: Option<(VmOutcome, &Error)>, custody: Custody) {
-        self.0.files.seal();
-        self.change(|state| {
-            state.custody = custody;
-            let migration = &mut state.record.migration;
-            if migration.phase.is_over() {
-                return;
-            }
-            (migration.stalled_s, migration.stall_cause) = (None, None);
-            migration.phase = match failure {
-                None => Phase::Completed,
-                Some((VmOutcome::Stayed, error)) if error.kind() == FailureKind::Cancelled => {
-                    Phase::Cancelled
-                }
-                Some(_) => Phase::Failed,
-            };
-            migration.failure = failure.map(|(vm_outcome, error)| Failure {
-                kind: error.kind(),
-                vm_outcome,
-                message: error.to_string(),
-            });
-            mark(migration, Milestone::Ended);
-            match failure {
-                None => {
-                    migration.stats.remaining_bytes = 0;
-                    let Stats { downtime_us, postcopy_us, ref switchover_reason, .. } =
-                        migration.stats;
-                    tracing::info!(
-                        downtime_us,
-                        postcopy_us,
-                        switchover_reason,
-                        "the migration completed"
-                    );
-                }
-                Some((vm_outcome, error)) => {
-                    tracing::warn!(?vm_outcome, %error, "the migration failed")
-                }
-            }
-        });
-    }
-
-    /// Saves the story. It is only for people, so a failure stops nothing.
+    /// Saves the status. It is only for people, so a failure stops nothing.
     pub(crate) fn save(&self) {
         let _turn = self.0.saving.lock();
         let record = self.0.state.lock().record.clone();
         if let Err(error) = self.0.files.write_status(&record) {
-            tracing::warn!(%error, "could not save the migration's story");
+            tracing::warn!(%error, "could not save the migration's status");
         }
     }
 
@@ -350,7 +304,10 @@ impl Move {
 
     /// Whether the engine has nothing more to do.
     pub(crate) fn is_finished(&self) -> bool {
-        !matches!(self.custody(), Custody::Leaving | Custody::Incoming | Custody::Arriving)
+        !matches!(
+            self.local_state(),
+            LocalState::Leaving | LocalState::Incoming | LocalState::Postcopy
+        )
     }
 
     pub(crate) fn started_us(&self) -> Option<u64> {
@@ -364,6 +321,40 @@ impl Move {
     fn change(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.0.state.lock());
         (self.0.on_change)();
+    }
+}
+
+impl State {
+    /// The part of a status whose changes the agent is told of at once.
+    fn summary(&self) -> (Phase, LocalState, Option<u64>) {
+        (self.record.migration.phase, self.local, self.record.migration.stalled_s)
+    }
+}
+
+fn apply(status: &Status, migration: &mut Migration) {
+    let micros = |time: Option<Duration>| time.map(|time| time.as_micros() as u64);
+    migration.phase = status.phase;
+    migration.stats.downtime_us = micros(status.downtime).or(migration.stats.downtime_us);
+    migration.stats.postcopy_us = micros(status.postcopy);
+    migration.stall_cause = status.stall.and_then(|stall| stall.cause);
+    if status.stall.is_some() && migration.stalled_s.is_none() {
+        let cause = migration.stall_cause.map(decant_api::word);
+        tracing::warn!(cause, "the migration has stalled");
+        migration.stats.stalls += 1;
+    }
+    migration.stalled_s = status.stall.map(|stall| stall.seconds);
+    if !status.phase.is_over() {
+        return;
+    }
+    mark(migration, Milestone::Ended);
+    if let Some((vm_outcome, error)) = &status.failure {
+        tracing::warn!(?vm_outcome, %error, "the migration failed");
+        let (kind, message) = (error.kind(), error.to_string());
+        migration.failure = Some(Failure { kind, vm_outcome: *vm_outcome, message });
+    } else {
+        migration.stats.remaining_bytes = 0;
+        let Stats { downtime_us, postcopy_us, ref switchover_reason, .. } = migration.stats;
+        tracing::info!(downtime_us, postcopy_us, switchover_reason, "the migration completed");
     }
 }
 

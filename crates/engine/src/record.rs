@@ -1,9 +1,9 @@
 //! The on-disk record of a migration, from which a restarted agent recovers it.
 //!
-//! `ID.step` is one byte, and is all that safety rests on. It is overwritten in place, which is
-//! atomic, takes microseconds and needs no room. `ID.json` has the attempt, and its story as last
-//! saved. Both are on a tmpfs: they outlive the agent, and vanish with the guests at a reboot.
-//! Against their being put back to older ones, there is the [`witness`](crate::witness).
+//! `ID.step` is the handover's step, in one byte. It is overwritten in place, which is atomic, takes
+//! microseconds and needs no room. `ID.json` has the attempt, and its status as last saved. Both are on
+//! a tmpfs: they outlive the agent, and vanish with the guests at a reboot. The
+//! [`marker`](crate::marker) guards against their being rolled back.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,35 +13,10 @@ use std::path::{Path, PathBuf};
 
 use decant_api::agent::Attempt;
 use decant_api::{Migration, Stats};
-use decant_protocol::handover::{destination, source};
+use decant_core::recovery::Step;
 use decant_protocol::handshake::RegionSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-/// Where this host stands in the handover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    Source(source::Step),
-    Destination(destination::Step),
-}
-
-impl Step {
-    const DESTINATION: u8 = 0x10;
-
-    /// On either side, a later step has a higher one.
-    pub fn byte(self) -> u8 {
-        match self {
-            Self::Source(step) => step as u8,
-            Self::Destination(step) => step as u8 | Self::DESTINATION,
-        }
-    }
-
-    pub fn from_byte(byte: u8) -> Option<Self> {
-        let sources = source::Step::ALL.map(Self::Source);
-        let destinations = destination::Step::ALL.map(Self::Destination);
-        sources.into_iter().chain(destinations).find(|step| step.byte() == byte)
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {

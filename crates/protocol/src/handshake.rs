@@ -94,7 +94,7 @@ impl fmt::Display for Format {
 }
 
 /// What a connection is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Lane {
     /// Handover messages and acknowledgements. A new control connection opens a new session, which
@@ -148,7 +148,7 @@ impl RegionSize {
 pub type Reply = Result<Format, Refusal>;
 
 /// Why a destination turns a connection away.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "kebab-case")]
 pub enum Refusal {
     /// One answer for a wrong id, epoch, ticket or host, so that a stranger learns nothing.

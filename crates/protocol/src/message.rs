@@ -23,7 +23,7 @@ pub const FAILOVER: &str = "failover";
 pub const SHARING: &str = "sharing";
 
 /// From the source, on the control connection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {
     /// Asks for a `Pong`. It is a keepalive, and measures the RTT.
     Ping,
@@ -44,7 +44,7 @@ pub enum ToDestination {
 }
 
 /// From the destination, on the control connection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToSource {
     /// Answers a `Ping`.
     Pong {
@@ -72,7 +72,7 @@ pub enum ToSource {
 }
 
 /// What a source wants of the destination's link, for all its migrations there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Demand {
     /// The source has nothing to send.
     Idle,
@@ -87,7 +87,7 @@ pub enum Demand {
 }
 
 /// How a source should use the destination's link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Advice {
     /// A guest on the destination is in a long postcopy, or another source is starved.
     pub needs_short_queues: bool,
@@ -98,7 +98,7 @@ pub struct Advice {
 }
 
 /// One source's part of a destination's link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FairShare {
     /// The destination's peak receive rate in bytes a second, divided by the number of sources.
     pub rate: u64,
@@ -119,7 +119,7 @@ impl Advice {
 pub struct Fetch(pub Page);
 
 /// Why a host gave up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reason {
     /// Whether an operator cancelled the migration.
     pub cancelled: bool,

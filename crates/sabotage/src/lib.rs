@@ -36,6 +36,26 @@ pub enum Sabotage {
     /// The source remembers the tags of the guest's live page, not of the copy that it sent. The
     /// destination goes along with that too.
     TagFromLivePage,
+
+    // These were real bugs once, and are for the simulator. The journal has them under the ids given.
+    /// F3: a few failed dials end a session whose connections work.
+    RedialsEndSession,
+    /// F4: the answer to a fetch is taken as delivered, and the urgent connection has no timeout.
+    FetchesTrusted,
+    /// F5: pings count as progress, even while no page gets through.
+    PingsAreProgress,
+    /// A1: any message from the destination answers the control connection's ping.
+    AnyMessageIsPong,
+    /// A2: a new session sends no page until the bitmap of final pages has come.
+    SessionWaitsForFinals,
+    /// A3: a connection that times out is closed before its replacement works.
+    TimeoutCloses,
+    /// S1: a held copy gives up on hearing that the destination has loaded the guest.
+    HoldEndsAtLoaded,
+    /// S2: retransmissions go to the urgent connection, which no timeout of a batch judges.
+    RetransmitsOnUrgent,
+    /// Two copies: a new agent believes a record that was rolled back under a live guest.
+    OldRecordTrusted,
 }
 
 impl Sabotage {

@@ -1,26 +1,27 @@
 //! The state that an incoming migration's threads share, the thread that serves the guest's page
 //! faults, and the background jobs.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use decant_api::MigrationId;
+use decant_core::destination::Input;
+use decant_core::timeout::TICK;
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
 use parking_lot::Mutex;
 
-use super::driver::{Inbox, Input};
 use super::latency::Waits;
+use super::machine::Machine;
 use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
-use super::session::Session;
 use super::stage::{self, Stage};
-use crate::link::Link;
-use crate::silence::{Activity, TICK};
-use crate::{Move, priority};
+use crate::{Guest, Move, priority};
 
 /// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
 /// them.
@@ -41,18 +42,17 @@ enum Job {
 /// A queue of jobs, with both its ends.
 type Queue = (Sender<Job>, Receiver<Job>);
 
+/// The incoming migrations that still take connections.
+pub type Arrivals = Arc<Mutex<BTreeMap<MigrationId, Arc<Arrival>>>>;
+
 pub struct Arrival {
     pub this: Move,
+    pub machine: Arc<Machine>,
     pub stage: Stage<GuestMemory>,
-    /// When anything last came from the source.
-    pub activity: Activity,
-    /// When pages last came. Pages that were final already count too, since the source may not know
-    /// which are.
-    pub page_activity: Activity,
-    pub session: Mutex<Option<Arc<Session>>>,
-    pub link: Link,
     pub waits: Mutex<Waits>,
-    inbox: Inbox,
+    guest: Guest,
+    /// Set by pages, also those that were final already: a source may not know which are.
+    has_page_activity: AtomicBool,
     /// Jobs for chunks that the guest is likely to touch soon. They run before those in `later`.
     soon: Queue,
     later: Queue,
@@ -66,32 +66,29 @@ impl Arrival {
     /// Starts the fault and job threads, which end soon after [`Self::close`].
     pub fn start(
         this: Move,
+        machine: Arc<Machine>,
+        guest: Guest,
         stage: Stage<GuestMemory>,
-        link: Link,
-        inbox: Inbox,
     ) -> (Arc<Self>, Vec<JoinHandle<()>>) {
         let (soon, later) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
-        let (session, waits, closed) = (None.into(), Waits::new().into(), false.into());
         let arrival = Arc::new(Self {
             this,
+            machine,
             stage,
-            activity: Activity::default(),
-            page_activity: Activity::default(),
-            session,
-            link,
-            waits,
-            inbox,
+            waits: Waits::new().into(),
+            guest,
+            has_page_activity: false.into(),
             soon,
             later,
             prealloc: Mutex::default(),
             paused_at: OnceLock::new(),
-            closed,
+            closed: false.into(),
         });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
             let arrival = arrival.clone();
             crate::spawn(name, move || {
                 if let Err(error) = work(&arrival) {
-                    arrival.report(Input::Failed(error.into()));
+                    arrival.fail(error);
                 }
             })
         };
@@ -100,23 +97,34 @@ impl Arrival {
         (arrival, threads)
     }
 
-    pub fn report(&self, input: Input) {
-        // The driver may have finished.
-        _ = self.inbox.send(input);
+    pub fn fail(&self, error: decant_memory::Error) {
+        self.machine.handle(Input::Failed(self.guest.cause_of(error.into())));
     }
 
-    pub fn is_inbox_full(&self) -> bool {
-        self.inbox.len() >= crate::MAX_INBOX
-    }
-
-    /// Passes on the guest's device state. Repeats are ignored, since a migration has one pause.
-    pub fn load(&self, state: Vec<u8>) {
-        if self.paused_at.set(Instant::now()).is_ok() {
-            self.report(Input::State(state));
-            // The source ignores page requests before the pause, so have any earlier faults raised
-            // again.
-            self.repeat_faults();
+    pub fn report_if_whole(&self) {
+        if self.stage.is_whole() {
+            self.machine.with(|destination| destination.handle(Input::Whole, Instant::now()));
         }
+    }
+
+    /// Whether any page has been placed since the last call.
+    pub fn take_page_activity(&self) -> bool {
+        self.has_page_activity.swap(false, Ordering::Relaxed)
+    }
+
+    /// The source has paused the guest.
+    pub fn on_paused(&self) {
+        self.paused_at.get_or_init(Instant::now);
+    }
+
+    /// Every page is right, so the guest may see them all, without their being published one by one.
+    pub fn reveal_all(&self) {
+        let GuestMemory { ram, view, .. } = self.stage.memory();
+        if let Err(error) = ram.check().and_then(|()| view.reveal_all()) {
+            return self.fail(error);
+        }
+        self.waits.lock().end_where(|_| true, Instant::now());
+        self.machine.handle(Input::Revealed);
     }
 
     pub fn close(&self) {
@@ -133,14 +141,11 @@ impl Arrival {
         let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
         let placed = self.with_room(is_full, || place(&self.stage, pages, hasher))?;
         self.stage.memory().ram.check()?;
-        self.page_activity.touch();
+        self.has_page_activity.store(true, Ordering::Relaxed);
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
             self.end_waits();
         }
-        // Any input wakes the driver, which then looks for itself.
-        if self.stage.is_whole() && self.inbox.is_empty() {
-            self.report(Input::Whole);
-        }
+        self.report_if_whole();
         let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
         self.keep_ahead(data.map(|(run, _)| run.span.len()).sum());
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
@@ -165,7 +170,7 @@ impl Arrival {
     /// Wakes every thread that waits for a page (`UFFDIO_WAKE`), so that it faults again.
     pub fn repeat_faults(&self) {
         if let Err(error) = self.stage.memory().view.repeat_faults() {
-            self.report(Input::Failed(error.into()));
+            self.fail(error);
         }
     }
 
@@ -208,8 +213,7 @@ impl Arrival {
         self.waits.lock().end_where(is_final, Instant::now());
     }
 
-    /// Retries `work` while the tmpfs is full, and reports for how long. The handover decides when
-    /// to give up.
+    /// Repeats `work` while the tmpfs is full. The state machine decides for how long.
     fn with_room<T, E>(
         &self,
         is_full: impl Fn(&E) -> bool,
@@ -219,7 +223,9 @@ impl Arrival {
         loop {
             match work() {
                 Err(error) if is_full(&error) && !self.is_closed() => {
-                    self.report(Input::Full(since.get_or_insert_with(Instant::now).elapsed()));
+                    let waited = since.get_or_insert_with(Instant::now).elapsed();
+                    let cause = crate::Error::from(decant_memory::Error::Full).into();
+                    self.machine.with(|it| it.on_out_of_memory(waited, cause, Instant::now()));
                     std::thread::sleep(TICK);
                 }
                 result => return result,
@@ -281,8 +287,7 @@ impl Arrival {
                 };
                 self.waits.lock().begin(last, Instant::now());
                 // Without a connection the thread waits, and faults again when there is one.
-                let session = self.session.lock().clone();
-                if session.is_some_and(|session| fetches.iter().all(|&page| session.fetch(page))) {
+                if fetches.iter().all(|&page| self.machine.fetch(page)) {
                     self.this.stats(|stats| stats.remote_faults += 1);
                 }
             }

@@ -4,28 +4,31 @@ use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
 
 use decant_api::MigrationId;
+use decant_core::recovery::Step;
+use decant_core::timeout::{self, TICK};
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
-use decant_protocol::message::ToDestination;
+use decant_protocol::message::{ToDestination, ToSource};
 use decant_trust::{PendingHandshakes, Principal};
 use parking_lot::Mutex;
 
-use super::session::{Session, standing};
+use super::arrival::Arrivals;
+use super::connection::Incoming;
+use crate::Move;
+use crate::host::Host;
 use crate::net::{Connection, Error};
-use crate::silence::{self, TICK};
-use crate::{Host, Move, record};
 
 /// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
-const MAX_STRANGERS: usize = 512;
+const MAX_PENDING: usize = 512;
 
-/// A connection's place in the lobby, which it leaves when this is dropped.
-struct Place {
-    lobby: Arc<Mutex<PendingHandshakes<Weak<TcpStream>>>>,
+/// A connection's slot among the pending handshakes, which dropping this frees.
+struct Slot {
+    pending: Arc<Mutex<PendingHandshakes<Weak<TcpStream>>>>,
     from: IpAddr,
     socket: Arc<TcpStream>,
 }
 
-pub fn listen(host: &Arc<Host>) {
-    let lobby = Arc::new(Mutex::new(PendingHandshakes::new(MAX_STRANGERS)));
+pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
+    let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     loop {
         let accepted = host
             .listener
@@ -37,16 +40,16 @@ pub fn listen(host: &Arc<Host>) {
             std::thread::sleep(TICK);
             continue;
         };
-        let place = Place { lobby: lobby.clone(), from: from.ip(), socket: Arc::new(handle) };
-        if !place.enter() {
+        let slot = Slot { pending: pending.clone(), from: from.ip(), socket: Arc::new(handle) };
+        if !slot.enter() {
             continue;
         }
-        let host = host.clone();
-        // A stranger who finds the host out of threads is hung up on.
+        let (host, arrivals) = (host.clone(), arrivals.clone());
+        // A caller that finds the host out of threads is hung up on.
         _ = std::thread::Builder::new().name("receive".into()).spawn(move || {
             let greeted = Connection::answer(socket, host.settings.identity.as_ref());
-            if let Err(error) =
-                greeted.and_then(|(connection, hello)| welcome(&host, place, connection, &hello))
+            if let Err(error) = greeted
+                .and_then(|(connection, hello)| welcome(&host, &arrivals, slot, connection, &hello))
             {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
@@ -54,48 +57,55 @@ pub fn listen(host: &Arc<Host>) {
     }
 }
 
-impl Place {
-    /// Closes a connection if the lobby is full. Returns false if that is this one.
+impl Slot {
+    /// Closes a connection if there are too many. Returns false if that is this one.
     fn enter(&self) -> bool {
-        let mut lobby = self.lobby.lock();
-        lobby.retain(|socket| socket.strong_count() > 0);
-        let evicted = lobby.enter(self.from, Arc::downgrade(&self.socket));
+        let mut pending = self.pending.lock();
+        pending.retain(|socket| socket.strong_count() > 0);
+        let evicted = pending.enter(self.from, Arc::downgrade(&self.socket));
         let Some(evicted) = evicted.and_then(|it| it.upgrade()) else { return true };
         _ = evicted.shutdown(Shutdown::Both);
         !Arc::ptr_eq(&evicted, &self.socket)
     }
 }
 
-fn welcome(host: &Host, place: Place, connection: Connection, hello: &Hello) -> Result<(), Error> {
-    let connection = connection.with_timeout(Some(silence::CONNECTION));
+fn welcome(
+    host: &Host,
+    arrivals: &Arrivals,
+    slot: Slot,
+    connection: Connection,
+    hello: &Hello,
+) -> Result<(), Error> {
+    let connection = connection.with_timeout(Some(timeout::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
     let this = match identify(host, &connection, hello) {
         Ok(this) => this,
         Err(refusal) => return refuse(refusal),
     };
     let _span = this.span().entered();
-    place.lobby.lock().authenticated(place.from, &Principal::Host(this.attempt().source.clone()));
+    slot.pending.lock().authenticated(slot.from, &Principal::Host(this.attempt().source.clone()));
     host.close_if_revoked(&connection, &this);
-    let arrival = host.arrivals.lock().get(&this.id()).cloned();
+    let arrival = arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format.clone());
     match arrival {
-        Some(arrival) => match Session::join(&arrival, hello, &connection.sender) {
-            Ok(session) => {
+        Some(arrival) => match Incoming::join(arrival, &host.link, hello, &connection.sender) {
+            Ok(incoming) => {
                 // The session bounds its connections from here on.
-                drop(place);
-                // A failure closes the connection, and serving it then frees its place.
+                drop(slot);
+                // A failure closes the connection, and serving it then frees its slot.
                 _ = connection.sender.greet(&accept);
-                drop(arrival);
-                session.serve(hello.lane, connection);
+                incoming.serve(connection);
                 Ok(())
             }
             Err(refusal) => refuse(refusal),
         },
-        None if hello.lane == Lane::Control && standing(&this).0.is_over() => {
-            connection.sender.greet(&accept)?;
-            tell_outcome(&this, connection)
-        }
-        None => refuse(Refusal::Session),
+        None => match this.step() {
+            (Step::Destination(step), reason) if hello.lane == Lane::Control && step.is_over() => {
+                connection.sender.greet(&accept)?;
+                tell_outcome(&this, &ToSource::Step(step, reason), connection)
+            }
+            _ => refuse(Refusal::Session),
+        },
     }
 }
 
@@ -105,7 +115,7 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     let this =
         host.moves.lock().get(&MigrationId(label.migration)).cloned().ok_or(Refusal::Unknown)?;
     let attempt = this.attempt();
-    let is_incoming = matches!(this.standing().0, record::Step::Destination(_));
+    let is_incoming = matches!(this.step().0, Step::Destination(_));
     let is_source = host.settings.identity.is_none()
         || connection.peer() == Some(Principal::Host(attempt.source.clone()));
     if !(is_incoming && is_source && label == this.label()) {
@@ -115,8 +125,8 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     Ok(this)
 }
 
-fn tell_outcome(this: &Move, mut connection: Connection) -> Result<(), Error> {
-    connection.sender.tell(&standing(this).1);
+fn tell_outcome(this: &Move, outcome: &ToSource, mut connection: Connection) -> Result<(), Error> {
+    connection.sender.tell(outcome);
     if matches!(connection.receiver.message()?, ToDestination::Step(peer, _) if peer.is_over()) {
         this.acknowledge();
     }

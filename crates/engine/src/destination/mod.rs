@@ -1,61 +1,72 @@
 //! The side that a guest arrives on.
 //!
 //! ```text
-//! listener ── session ── bulk, urgent ──> stage <── faults, jobs
-//!                └────── control ───────> driver
+//! listener ── connections ── pages ─────> stage <── faults, jobs
+//!                  └──────── messages ──> machine <── runner
 //! ```
 //!
-//! The [`driver`] alone changes the handover's step and touches the VMM, and the [`stage`] alone
-//! writes and publishes pages.
+//! [`decant_core::destination::Destination`] decides, and the [`runner`] carries out what it decides.
+//! The [`stage`] alone writes and publishes pages.
 
 mod arrival;
-mod driver;
-mod fetch_timer;
+mod connection;
 mod latency;
 mod listener;
+mod machine;
 mod memory;
 mod prealloc;
-mod session;
+mod runner;
 pub mod stage;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use decant_api::Milestone;
 use decant_api::agent::Attempt;
+use decant_core::destination::Destination;
+use decant_core::recovery;
 use decant_protocol::handover::destination::Step;
 
-pub use self::arrival::Arrival;
-use self::driver::Driver;
+pub use self::arrival::Arrivals;
 pub use self::listener::listen;
+use self::machine::Machine;
 use self::memory::GuestMemory;
+use self::runner::Runner;
 use self::stage::Stage;
-use crate::record::{self, Record};
-use crate::{Error, Guest, Host, Move};
+use crate::host::Host;
+use crate::record::Record;
+use crate::{Error, Guest, Move};
 
-pub fn start(host: &Arc<Host>, attempt: Attempt, guest: Guest) -> Result<Move, Error> {
+pub fn start(
+    host: &Host,
+    arrivals: &Arrivals,
+    attempt: Attempt,
+    guest: Guest,
+) -> Result<Move, Error> {
     let stage = Stage::fresh(GuestMemory::create(&guest)?);
+    let machine = Arc::new(Machine::new(Destination::new(attempt.parameters, Instant::now())));
     let record = Record::new(attempt, None, stage.all().bytes().len() as u64);
-    let this = host.admit(record, record::Step::Destination(Step::Receiving), &guest)?;
+    let step = recovery::Step::Destination(Step::Receiving);
+    let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine))?;
     this.mark(Milestone::Started);
-    this.span().in_scope(|| {
-        let driver = Driver::new(host, this.clone(), Step::Receiving, Some(guest), Some(stage));
-        crate::spawn("destination", move || driver.run());
-    });
+    Runner::spawn(&host.link, arrivals, this.clone(), machine, Some(guest), Some(stage));
     Ok(this)
 }
 
-pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
-    // As at the source, only its guest can vouch for a record from before the commit.
-    let is_uncommitted = matches!(step, Step::Receiving | Step::Loaded) && guest.is_some();
-    if !(is_uncommitted || step == Step::Renounced) {
-        this.try_commit();
+/// Carries on with an attempt that an earlier agent left at `step`.
+pub fn recover(host: &Host, arrivals: &Arrivals, this: &Move, step: Step, guest: Option<Guest>) {
+    let running = guest.as_ref().filter(|_| step == Step::Running);
+    let (stage, failure) = match running.map(GuestMemory::reopen).transpose() {
+        Ok(memory) => (memory.map(Stage::recovered), None),
+        Err(error) => (None, Some(error.into())),
+    };
+    let (parameters, now) = (this.attempt().parameters, Instant::now());
+    let destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
+    if destination.is_finished() {
+        this.publish(&destination.status());
+        return this.save();
     }
-    this.span().in_scope(|| {
-        let running = guest.as_ref().filter(|_| step == Step::Running);
-        let (stage, failure) = match running.map(GuestMemory::reopen).transpose() {
-            Ok(memory) => (memory.map(Stage::recovered), None),
-            Err(error) => (None, Some(error)),
-        };
-        Driver::new(host, this.clone(), step, guest, stage).restart(failure);
-    });
+    let machine = Arc::new(Machine::new(destination));
+    this.attach(Arc::<Machine>::downgrade(&machine));
+    Runner::spawn(&host.link, arrivals, this.clone(), machine, guest, stage);
 }

@@ -27,7 +27,7 @@ pub use self::socket::listen;
 use self::socket::{Socket, Wait};
 use self::writer::Writer;
 use crate::link::SocketQueues;
-use crate::silence;
+use decant_core::timeout;
 
 /// Enough for any frame but the device state and the bitmap of final pages.
 const SMALL_FRAME_BYTES: usize = 1 << 20;
@@ -100,12 +100,12 @@ impl Connection {
         label: Label,
         hello: &Hello,
     ) -> Result<(Self, Reply), Error> {
-        let wait = Wait::Until(Instant::now() + silence::CONNECTION);
+        let wait = Wait::Until(Instant::now() + timeout::CONNECTION);
         let tls = identity.map(|identity| {
             let server = Principal::Host(name.into()).server_name();
             rustls::ClientConnection::new(identity.client_config(), server).map(Into::into)
         });
-        let socket = Socket::connect(address, silence::CONNECTION / 3)?;
+        let socket = Socket::connect(address, timeout::CONNECTION / 3)?;
         let mut this = Self::new(socket, tls, label, wait)?;
         this.sender.greet(hello)?;
         let reply = handshake::decode(this.receiver.frame(&[Kind::Handshake])?.1)?;
@@ -115,7 +115,7 @@ impl Connection {
     /// Accepts a connection, and reads its [`Hello`]. One deadline covers all of that, against
     /// slowloris attacks.
     pub fn answer(socket: TcpStream, identity: Option<&Identity>) -> Result<(Self, Hello), Error> {
-        let wait = Wait::Until(Instant::now() + silence::CONNECTION);
+        let wait = Wait::Until(Instant::now() + timeout::CONNECTION);
         let tls =
             identity.map(|it| rustls::ServerConnection::new(it.server_config()).map(Into::into));
         let mut this =
@@ -282,11 +282,6 @@ impl Sender {
     pub fn downgrade(&self) -> WeakSender {
         let (socket, writer) = (Arc::downgrade(&self.socket), Arc::downgrade(&self.writer));
         WeakSender { socket, writer, label: self.label }
-    }
-
-    /// Whether both send on one connection.
-    pub fn is_same(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.socket, &other.socket)
     }
 
     /// Ends the connection, and wakes the threads that wait on it.

@@ -4,12 +4,18 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::buffer::spare_capacity;
-use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
 
 use super::socket::Socket;
 
-pub struct Poller(OwnedFd);
+/// The token of the `eventfd`. No connection has it.
+const WAKE: u64 = u64::MAX;
+
+pub struct Poller {
+    epoll: OwnedFd,
+    wake: OwnedFd,
+}
 
 /// A connection has become ready. It is reported again only after a read or a write would block.
 pub struct Event {
@@ -20,14 +26,23 @@ pub struct Event {
 
 impl Poller {
     pub fn new() -> std::io::Result<Self> {
-        Ok(Self(epoll::create(CreateFlags::CLOEXEC)?))
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        let wake = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // Each write is an edge, so the counter is never read.
+        epoll::add(&epoll, &wake, EventData::new_u64(WAKE), EventFlags::IN | EventFlags::ET)?;
+        Ok(Self { epoll, wake })
+    }
+
+    /// Ends the present [`wait`](Self::wait), or else the next.
+    pub fn wake(&self) {
+        _ = rustix::io::write(&self.wake, &1u64.to_ne_bytes());
     }
 
     /// Watches a socket until it is dropped: for room to write, and for bytes to read if `reads`.
     pub fn add(&self, socket: &Socket, token: u32, reads: bool) -> std::io::Result<()> {
         let reads = if reads { EventFlags::IN } else { EventFlags::empty() };
         let flags = reads | EventFlags::OUT | EventFlags::ET;
-        Ok(epoll::add(&self.0, socket, EventData::new_u64(token.into()), flags)?)
+        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token.into()), flags)?)
     }
 
     /// The kernel rounds `timeout` up to a millisecond.
@@ -35,7 +50,8 @@ impl Poller {
         let mut events = Vec::with_capacity(64);
         let timeout = Timespec::try_from(timeout).ok();
         // It fails only if a signal interrupts it, which is as good as a timeout.
-        _ = epoll::wait(&self.0, spare_capacity(&mut events), timeout.as_ref());
+        _ = epoll::wait(&self.epoll, spare_capacity(&mut events), timeout.as_ref());
+        events.retain(|event| event.data.u64() != WAKE);
         events.into_iter().map(|epoll::Event { flags, data, .. }| Event {
             token: data.u64() as u32,
             is_readable: flags.intersects(EventFlags::IN | EventFlags::ERR | EventFlags::HUP),

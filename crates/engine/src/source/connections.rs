@@ -1,26 +1,35 @@
-//! One session's sockets, and the [`Pool`] that tracks their health. A worker leases a stream for
-//! one frame.
+//! The [`Source`] state machine under its lock, with the sockets that its connection ids stand for.
+//! A worker leases a stream for one frame.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Instant;
 
+use decant_core::TooLate;
+use decant_core::source::Source;
 use decant_protocol::StreamId;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::pool::Pool;
+use crate::Error;
 use crate::link::SocketQueues;
-use crate::net::{self, Sender};
+use crate::moves::Cancel;
+use crate::net::{self, Poller, Sender};
+
+/// Any thread may pass it events. Only the runner carries out its actions.
+pub struct Machine {
+    /// What the runner waits on.
+    pub poller: Poller,
+    connections: Mutex<Connections>,
+}
 
 pub struct Connections {
-    pub pool: Pool,
-    /// Why the control connection broke.
-    pub control_error: Option<net::Error>,
+    pub source: Source,
     /// Set when a worker has parked because no stream had room. The flag says whether its batch is
     /// a retransmission.
     unserved: Option<bool>,
     sockets: BTreeMap<StreamId, Socket>,
 }
 
-/// A connection of the session. Dropping it closes the connection.
 struct Socket {
     sender: Sender,
     /// Whether the socket would take a whole frame. A lease clears this, and `epoll` or the worker
@@ -45,27 +54,41 @@ pub struct Backpressure {
     pub is_starving: bool,
 }
 
-impl Drop for Socket {
-    fn drop(&mut self) {
-        self.sender.close();
+impl Machine {
+    pub fn new(source: Source) -> Result<Arc<Self>, Error> {
+        let connections = Connections { source, unserved: None, sockets: BTreeMap::new() }.into();
+        Ok(Arc::new(Self { poller: Poller::new().map_err(net::Error::from)?, connections }))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Connections> {
+        self.connections.lock()
+    }
+
+    pub fn on_broken(&self, id: StreamId, error: net::Error) {
+        tracing::debug!(id = id.0, %error, "a connection ended");
+        self.lock().source.on_broken(id, Error::from(error).into(), Instant::now());
+    }
+}
+
+impl Cancel for Machine {
+    fn cancel(&self) -> Result<(), TooLate> {
+        self.lock().source.cancel(Instant::now())?;
+        self.poller.wake();
+        Ok(())
     }
 }
 
 impl Connections {
-    pub fn new(pool: Pool) -> Self {
-        Self { pool, control_error: None, unserved: None, sockets: BTreeMap::new() }
-    }
-
     pub fn add(&mut self, id: StreamId, sender: Sender) {
         self.sockets.insert(id, Socket { sender, has_room: true, is_leased: false });
     }
 
-    pub fn remove(&mut self, id: StreamId) {
-        self.sockets.remove(&id);
+    pub fn remove(&mut self, id: StreamId) -> Option<Sender> {
+        self.sockets.remove(&id).map(|socket| socket.sender)
     }
 
-    pub fn remove_all(&mut self) {
-        self.sockets.clear();
+    pub fn remove_all(&mut self) -> Vec<Sender> {
+        std::mem::take(&mut self.sockets).into_values().map(|socket| socket.sender).collect()
     }
 
     pub fn sender(&self, id: StreamId) -> Option<Sender> {
@@ -73,20 +96,11 @@ impl Connections {
     }
 
     pub fn control(&self) -> Option<Sender> {
-        self.sender(self.pool.control())
+        self.sender(self.source.pool()?.control())
     }
 
     pub fn senders(&self) -> Vec<Sender> {
         self.sockets.values().map(|socket| socket.sender.clone()).collect()
-    }
-
-    /// A connection has broken.
-    pub fn on_error(&mut self, id: StreamId, error: net::Error, now: Instant) {
-        tracing::debug!(id = id.0, %error, "a connection ended");
-        if id == self.pool.control() {
-            self.control_error = Some(error);
-        }
-        self.pool.close(id, now);
     }
 
     /// Leases the stream with the fewest batches in flight, among those that have room.
@@ -95,13 +109,14 @@ impl Connections {
         is_retransmission: bool,
         now: Instant,
     ) -> (Option<Lease>, Backpressure) {
-        let carriers = self.pool.carriers(is_retransmission, now);
-        let stream = self.free(&carriers).min_by_key(|&id| self.pool.batches_in_flight(id));
+        let Some(pool) = self.source.pool() else { return Default::default() };
+        let carriers = pool.carriers(is_retransmission, now);
+        let stream = self.free(&carriers).min_by_key(|&id| pool.batches_in_flight(id));
         self.unserved = stream.is_none().then_some(is_retransmission);
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
             (socket.has_room, socket.is_leased) = (false, true);
-            let is_control = stream == self.pool.control();
+            let is_control = stream == pool.control();
             Lease { stream, sender: socket.sender.clone(), is_control }
         });
         let sockets = carriers.iter().filter_map(|id| self.sockets.get(id));
@@ -129,8 +144,10 @@ impl Connections {
     /// Whether a worker that parked for lack of a stream would find one now. It returns true only
     /// once for each such worker.
     pub fn can_serve_worker(&mut self, now: Instant) -> bool {
-        let Some(is_retransmission) = self.unserved else { return false };
-        let has_stream = self.free(&self.pool.carriers(is_retransmission, now)).next().is_some();
+        let Some((is_retransmission, pool)) = self.unserved.zip(self.source.pool()) else {
+            return false;
+        };
+        let has_stream = self.free(&pool.carriers(is_retransmission, now)).next().is_some();
         self.unserved.take_if(|_| has_stream).is_some()
     }
 

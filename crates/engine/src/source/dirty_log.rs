@@ -28,7 +28,7 @@ const WALKERS: u32 = 8;
 const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
 
 pub struct DirtyLog {
-    pub disks: Arc<DiskBarrier>,
+    pub disks: DiskBarrier,
     tracker: Tracker,
     ram: Ram,
     /// Whether each chunk has been write-protected.
@@ -37,7 +37,7 @@ pub struct DirtyLog {
 }
 
 impl DirtyLog {
-    pub fn new(guest: &Guest, disks: Arc<DiskBarrier>) -> Result<Self, Error> {
+    pub fn new(guest: &Guest, disks: DiskBarrier) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();

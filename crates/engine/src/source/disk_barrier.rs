@@ -85,16 +85,18 @@ impl DiskBarrier {
         let is_waiting = |state: &mut State| state.passed < ticket && !state.is_closed;
         self.0.drained.wait_while_for(&mut state, is_waiting, timeout);
         match (ticket <= state.passed, state.is_closed) {
-            (false, true) => Err(state.failure.clone().map_or(Error::Cancelled, Error::from)),
+            (false, true) => Err(state.failure.clone().map_or(Error::Ended, Error::from)),
             (is_passed, _) => Ok(is_passed),
         }
     }
 
-    /// The time spent in drains, by which the caller decides that one has hung. Fails if a drain
-    /// has failed.
-    pub fn check(&self) -> Result<Waits, Error> {
-        let state = self.0.state.lock();
-        state.failure.clone().map_or(Ok(state.waits_until_now()), |error| Err(error.into()))
+    pub fn waits(&self) -> Waits {
+        self.0.state.lock().waits_until_now()
+    }
+
+    /// Fails if a drain has failed.
+    pub fn check(&self) -> Result<(), Error> {
+        self.0.state.lock().failure.clone().map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Fails every wait for a ticket that has not passed, now and later.

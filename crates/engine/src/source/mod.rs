@@ -3,35 +3,28 @@
 //! ```text
 //! precopy ── plans rounds ──> outbox <── scan, send ── workers ──> connections ──> destination
 //!    │                          ^                                      │ one session after another
-//!    └─ switchover ─> driver ───┘ pause      acks, fetches <── replies ┘
+//!    └─ converged ──> runner ───┘ freeze     acks, fetches <── replies ┘
 //! ```
 //!
-//! The [`driver`] alone changes the handover's step, and pauses or resumes the VMM.
-//!
-//! A move's threads are the driver; precopy, which surveys and decides; the session, which polls the
-//! sockets; the urgent connection's reader; the disk barrier; and up to eight workers, of which as
-//! many run as the link needs.
-//!
-//! The session's [`connections`] may be locked before the link, and the [`outbox`] before the disk
-//! barrier or the [`parking`]. Neither is held over a scan, a call to the VMM or a write to a socket.
+//! [`decant_core::source::Source`] decides, and the [`runner`] carries out what it decides.
+//! ARCHITECTURE.md lists the threads, and the order of the locks.
 
 mod connections;
 mod deltas;
 mod dialer;
 mod dirty_log;
 mod disk_barrier;
-mod driver;
-pub mod held;
 mod outbox;
 mod parking;
 mod policy;
-mod pool;
 mod precopy;
 mod reader;
 mod replies;
 mod rounds;
+mod runner;
 mod sampler;
 mod session;
+mod stats;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -39,47 +32,83 @@ mod transfer_rate;
 mod worker;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use decant_api::Milestone;
 use decant_api::agent::Outgoing;
+use decant_core::recovery::{self, Marker};
+use decant_core::source::Source;
 use decant_protocol::handover::source::Step;
 
+use self::connections::Machine;
+use self::dialer::Dialer;
 use self::dirty_log::DirtyLog;
 use self::disk_barrier::DiskBarrier;
-use self::driver::Driver;
 use self::outbox::Outbox;
 use self::reader::Reader;
-use crate::record::{self, Record};
-use crate::{Error, Guest, Host, Move};
+use self::runner::Runner;
+use crate::host::Host;
+use crate::record::Record;
+use crate::{Error, Guest, Move, marker};
 
 pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
+    let Outgoing { attempt, address } = outgoing;
     // First, so that a successor undoes the tracking even if there is no record yet.
-    let step = record::Step::Source(Step::Precopy);
-    guest.witness(outgoing.attempt.epoch, step);
-    let disks = Arc::new(DiskBarrier::new(guest.vmm.clone()));
+    let step = recovery::Step::Source(Step::Precopy);
+    marker::write(&guest.ram, Marker { epoch: attempt.epoch, step });
     let reader = Reader::new(&guest, host.settings.zero_pages)?;
-    let outbox = Outbox::new(reader, DirtyLog::new(&guest, disks.clone())?);
-    let record =
-        Record::new(outgoing.attempt, Some(outgoing.address), outbox.all().bytes().len() as u64);
-    let this = host.admit(record, step, &guest).inspect_err(|_| guest.restore())?;
+    let machine = Machine::new(Source::new(attempt.parameters, reader.all().end, Instant::now()))?;
+    let outbox = Outbox::new(reader, DirtyLog::new(&guest, DiskBarrier::new(guest.vmm.clone()))?);
+    let record = Record::new(attempt, Some(address), outbox.all().bytes().len() as u64);
+    let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine));
+    let this = this.inspect_err(|_| guest.restore())?;
     this.mark(Milestone::Started);
-    let driver =
-        Driver::new(host, this.clone(), Step::Precopy, Some(guest), Some(outbox), Some(disks));
-    this.span().in_scope(|| crate::spawn("source", move || driver.run()));
+    Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), Some(guest), Some(outbox));
     Ok(this)
 }
 
-pub fn recover(host: &Arc<Host>, this: Move, step: Step, guest: Option<Guest>) {
-    // Only its guest can vouch for a record from before the commit, which may be an old one.
-    let is_uncommitted = matches!(step, Step::Precopy | Step::Pausing) && guest.is_some();
-    if !(is_uncommitted || step == Step::Stayed) {
-        this.try_commit();
+/// Carries on with an attempt that an earlier agent left at `step`.
+pub fn recover(
+    host: &Arc<Host>,
+    this: &Move,
+    step: Step,
+    guest: Option<Guest>,
+) -> Result<(), Error> {
+    let parameters = this.attempt().parameters;
+    let source = Source::recover(parameters, this.pages(), step, guest.is_some(), Instant::now());
+    if source.is_finished() {
+        this.publish(&source.status());
+        this.save();
+        return Ok(());
     }
     let serving = guest.as_ref().filter(|_| step == Step::Committed);
     let outbox = serving.and_then(|guest| {
         let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
         outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
     });
-    let driver = Driver::new(host, this.clone(), step, guest, outbox, None);
-    this.span().in_scope(|| driver.restart());
+    run(host, this, source, guest, outbox)
+}
+
+/// Serves the pages of a copy that an earlier agent left held.
+pub fn serve_held(host: &Arc<Host>, this: &Move, guest: Guest) -> Result<(), Error> {
+    // Only the marker shows that no later attempt has begun on this copy.
+    let held = Marker { epoch: this.attempt().epoch, step: recovery::Step::Source(Step::InDoubt) };
+    if marker::read(&guest.ram) != Some(held) {
+        return Ok(());
+    }
+    let source = Source::held(this.attempt().parameters, this.pages(), Instant::now());
+    run(host, this, source, Some(guest), None)
+}
+
+fn run(
+    host: &Arc<Host>,
+    this: &Move,
+    source: Source,
+    guest: Option<Guest>,
+    outbox: Option<Outbox>,
+) -> Result<(), Error> {
+    let machine = Machine::new(source)?;
+    this.attach(Arc::<Machine>::downgrade(&machine));
+    Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), guest, outbox);
+    Ok(())
 }

@@ -21,8 +21,8 @@ use super::sampler::Sampler;
 use super::throttle::Throttle;
 use crate::link::Flow;
 use crate::net::WeakSender;
-use crate::silence::TICK;
 use crate::{Error, Move};
+use decant_core::timeout::TICK;
 
 /// Pages sent before the first peek. Each later gap is twice as long, up to a limit.
 const FIRST_GAP: u64 = 4096;
@@ -70,13 +70,15 @@ pub fn run(
     this: &Move,
     outbox: &Outbox,
     flow: &Flow,
-    control: &WeakSender,
+    control: Option<&WeakSender>,
     throttle: &Throttle,
     deltas: Option<&Encoder>,
 ) -> Result<String, Error> {
     let holes = outbox.reader.holes()?;
     let data: Vec<_> = holes.gaps(outbox.all()).collect();
-    control.tell(&ToDestination::Allocate(data.clone()));
+    if let Some(control) = control {
+        control.tell(&ToDestination::Allocate(data.clone()));
+    }
     let data_pages = u64::from(outbox.all().len() - holes.len());
     let chunks = outbox.all().split(CHUNK_PAGES);
     let plan =

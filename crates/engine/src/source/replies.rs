@@ -1,14 +1,16 @@
 //! What the destination sends back on a connection: acknowledgements, pongs, steps and fetches.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Instant;
 
+use decant_core::source::{Input, PageEvent};
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{Advice, FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
+use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{BatchId, Page, PageSet, Round, StreamId};
+use decant_protocol::{Page, Round, StreamId};
 
-use super::dialer::Input;
 use super::worker::Workers;
 use crate::net::{Connection, Error};
 
@@ -20,9 +22,8 @@ const FETCHES_PER_ANSWER: usize = 8;
 const MAX_UNSENT_ANSWERS: usize = 1 << 20;
 
 /// The receiving end of one connection.
-pub struct Replies<'a> {
-    workers: &'a Workers<'a>,
-    finals: &'a crossbeam_channel::Sender<PageSet>,
+pub struct Replies {
+    workers: Arc<Workers>,
     id: StreamId,
     connection: Connection,
     /// Without failover, the urgent connection carries bare fetches and nothing else.
@@ -30,25 +31,32 @@ pub struct Replies<'a> {
     fetches_per_answer: usize,
     fetches: Vec<Page>,
     answer: Builder,
+    /// A message has left the runner something to do.
+    has_action: bool,
 }
 
-impl<'a> Replies<'a> {
-    pub fn new(
-        workers: &'a Workers<'a>,
-        finals: &'a crossbeam_channel::Sender<PageSet>,
-        (id, lane): (StreamId, Lane),
-        connection: Connection,
-    ) -> Self {
+impl Replies {
+    pub fn new(workers: Arc<Workers>, id: StreamId, lane: Lane, connection: Connection) -> Self {
         let has = |feature| workers.features.contains(feature);
         Self {
-            workers,
-            finals,
             id,
             connection,
             has_only_fetches: lane == Lane::Urgent && !has(FAILOVER),
             fetches_per_answer: if has(JOINT_ANSWERS) { FETCHES_PER_ANSWER } else { 1 },
             fetches: Vec::new(),
             answer: Builder::default(),
+            has_action: false,
+            workers,
+        }
+    }
+
+    /// Reads messages until the connection ends, on a thread that is not the runner.
+    pub fn receive_all(&mut self) -> Result<Infallible, Error> {
+        loop {
+            self.receive().inspect_err(|_| self.connection.sender.close())?;
+            if std::mem::take(&mut self.has_action) {
+                self.workers.machine.poller.wake();
+            }
         }
     }
 
@@ -70,58 +78,37 @@ impl<'a> Replies<'a> {
     }
 
     fn handle(&mut self, message: ToSource) -> Result<(), Error> {
-        let Workers { dialer, outbox, connections, .. } = self.workers;
-        let invalid = |why| Err(Malformed::Invalid(why).into());
-        match message {
-            ToSource::Fetch(page) if page < outbox.all().end => self.fetches.push(page),
-            ToSource::Fetch(_) => return invalid("it asks for a page outside the guest"),
-            ToSource::Ack(batch) => self.on_ack(batch, &[]),
-            ToSource::PartialAck(batch, pages) => self.on_ack(batch, &pages),
-            ToSource::Pong { has_arrivals } => self.on_pong(Advice::of_pong(has_arrivals)),
-            ToSource::PongWith(advice) => self.on_pong(advice),
-            ToSource::Step(..) if dialer.is_inbox_full() => {
-                return invalid("it repeats its step without end");
+        let Workers { machine, dialer, outbox, .. } = &*self.workers;
+        let event = match message {
+            // A fault does not wait for the lock.
+            ToSource::Fetch(page) => Some(PageEvent::Fetch(page)),
+            message => {
+                let source = &mut machine.lock().source;
+                let event = source.on_message(self.id, message, Instant::now())?;
+                self.has_action = source.has_action();
+                event
             }
-            ToSource::Step(peer, reason) => dialer.report(Input::Heard(peer, reason)),
-            ToSource::StreamLost(stream) => connections.lock().pool.close(stream, Instant::now()),
-            ToSource::UrgentStalled => connections.lock().pool.on_urgent_stalled(),
-            ToSource::Finals(words) => match PageSet::from_words(outbox.all().end, words) {
-                Some(finals) => _ = self.finals.try_send(finals),
-                None => return invalid("its final pages are of another guest"),
-            },
+        };
+        match event {
+            Some(PageEvent::Fetch(page)) if page < outbox.all().end => self.fetches.push(page),
+            Some(PageEvent::Fetch(_)) => {
+                return Err(Malformed::Invalid("it asks for a page outside the guest").into());
+            }
+            Some(PageEvent::Ack { batch, refused, bytes }) => {
+                bytes.into_iter().for_each(|bytes| dialer.on_acknowledged(bytes));
+                if outbox.on_ack(batch, &refused) {
+                    machine.lock().source.handle(Input::Settled, Instant::now());
+                    self.has_action = true;
+                }
+            }
+            Some(PageEvent::Rtt(rtt, advice)) => dialer.flow.on_pong(rtt, advice),
+            None => {}
         }
         Ok(())
     }
 
-    fn on_ack(&self, batch: BatchId, refused: &[Page]) {
-        let Workers { dialer, outbox, connections, .. } = self.workers;
-        let bytes = connections.lock().pool.on_ack(batch, Instant::now());
-        if let Some(bytes) = bytes {
-            dialer.on_acknowledged(bytes);
-        }
-        if outbox.on_ack(batch, refused) {
-            dialer.report(Input::Settled);
-        }
-    }
-
-    fn on_pong(&self, advice: Advice) {
-        let (Workers { dialer, outbox, connections, .. }, now) = (self.workers, Instant::now());
-        let mut connections = connections.lock();
-        let rtt = connections.pool.on_pong(self.id, now);
-        // With no connection that could carry pages, none is ever unacknowledged.
-        let has_carrier = !connections.pool.carriers(false, now).is_empty();
-        drop(connections);
-        if let Some(rtt) = rtt {
-            dialer.flow.on_pong(rtt, advice);
-        }
-        dialer.on_heard();
-        if has_carrier && (!outbox.has_unacknowledged() || dialer.flow.is_held()) {
-            dialer.progress.touch();
-        }
-    }
-
     fn answer_fetches(&mut self) {
-        let (Workers { dialer, outbox, .. }, sender) = (self.workers, &self.connection.sender);
+        let (Workers { dialer, outbox, .. }, sender) = (&*self.workers, &self.connection.sender);
         if sender.unsent_bytes() < MAX_UNSENT_ANSWERS
             && let Some(batch) = outbox.fetch(&self.fetches)
             && self.workers.read_pages(&batch, &mut self.answer)

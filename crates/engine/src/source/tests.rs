@@ -33,7 +33,7 @@ fn start(chunks: &[Span]) -> (Arc<Puppet>, Arc<Outbox>, tempfile::TempDir) {
     let home = tempfile::tempdir_in("/dev/shm").unwrap();
     let puppet = Puppet::with_pages(&home.path().join("ram"), CHUNKS * CHUNK_PAGES);
     (0..chunk(CHUNKS - 1).start).step_by(2).for_each(|page| puppet.write(page, 1));
-    let (guest, disks) = (puppet.guest(), Arc::new(DiskBarrier::new(puppet.clone())));
+    let (guest, disks) = (puppet.guest(), DiskBarrier::new(puppet.clone()));
     let reader = Reader::new(&guest, ZeroPages::Markers).unwrap();
     let outbox = Outbox::new(reader, DirtyLog::new(&guest, disks).unwrap());
     outbox.start(outbox.reader.holes().unwrap(), plan(chunks));

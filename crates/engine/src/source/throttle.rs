@@ -1,4 +1,4 @@
-//! The leaving guest's throttle. Precopy sets it, the driver lifts and ends it, and the figures show it.
+//! The leaving guest's throttle. Precopy sets it, the state machine lifts and ends it, and the figures show it.
 
 use std::sync::Arc;
 

@@ -10,8 +10,8 @@
 //! stream with room parks, and one that finds most of them empty wakes another.
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use decant_protocol::backlog::Batch;
@@ -19,12 +19,11 @@ use decant_protocol::compression::{self, Codec};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
 use decant_protocol::{BatchId, PAGE_BYTES, delta};
-use parking_lot::Mutex;
 
-use super::connections::{Connections, Lease};
+use super::connections::{Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
-use crate::silence::TICK;
+use decant_core::timeout::TICK;
 
 /// How many workers a move has. Each can fill about 15 Gbit/s.
 pub static COUNT: LazyLock<usize> =
@@ -41,10 +40,10 @@ const SLOW_LINK: f64 = 1.5e9;
 const MAX_WAITING_FRAMES: usize = 2;
 
 /// What one session's workers share.
-pub struct Workers<'a> {
-    pub dialer: &'a Dialer,
-    pub outbox: &'a Outbox,
-    pub connections: Mutex<Connections>,
+pub struct Workers {
+    pub machine: Arc<Machine>,
+    pub dialer: Arc<Dialer>,
+    pub outbox: Arc<Outbox>,
     pub features: BTreeSet<String>,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
@@ -59,17 +58,17 @@ struct Buffers {
     codec: Option<Codec>,
 }
 
-impl<'a> Workers<'a> {
+impl Workers {
     pub fn new(
-        dialer: &'a Dialer,
-        outbox: &'a Outbox,
-        connections: Connections,
+        machine: Arc<Machine>,
+        dialer: Arc<Dialer>,
+        outbox: Arc<Outbox>,
         features: BTreeSet<String>,
     ) -> Self {
         Self {
             dialer,
             outbox,
-            connections: connections.into(),
+            machine,
             features,
             is_stopped: false.into(),
             are_sockets_full: false.into(),
@@ -112,7 +111,7 @@ impl<'a> Workers<'a> {
             Some(Task::LastScan(range)) => self.outbox.last_scan(range),
             Some(Task::AwaitDisks(ticket)) => {
                 self.set_sockets_full(false);
-                // The driver ends a move whose disks fail.
+                // The runner ends a move whose disks fail.
                 return self.outbox.dirty_log().disks.wait(ticket, TICK).is_ok();
             }
             Some(Task::Send { is_retransmission }) => {
@@ -134,8 +133,13 @@ impl<'a> Workers<'a> {
         frame_bytes: usize,
         buffers: &mut Buffers,
     ) -> bool {
-        let (lease, backpressure) =
-            self.connections.lock().lease(is_retransmission, Instant::now());
+        let mut connections = self.machine.lock();
+        // The streams may be a later session's by now.
+        if self.is_stopped.load(Relaxed) {
+            return false;
+        }
+        let (lease, backpressure) = connections.lease(is_retransmission, Instant::now());
+        drop(connections);
         self.set_sockets_full(backpressure.is_full);
         let Some(lease) = lease else { return false };
         if let Some((id, batch, has_more)) = self.outbox.take_batch(lease.stream) {
@@ -146,12 +150,12 @@ impl<'a> Workers<'a> {
             self.send(&lease, id, &batch, buffers);
         }
         let has_room = lease.sender.has_room();
-        self.connections.lock().release(&lease, has_room);
+        self.machine.lock().release(&lease, has_room);
         true
     }
 
     fn send(&self, lease: &Lease, id: BatchId, batch: &Batch, buffers: &mut Buffers) {
-        let (Dialer { this, flow, .. }, Buffers { builder, codec }) = (self.dialer, buffers);
+        let (Dialer { this, flow, .. }, Buffers { builder, codec }) = (&*self.dialer, buffers);
         if !self.read_pages(batch, builder) {
             return;
         }
@@ -170,7 +174,7 @@ impl<'a> Workers<'a> {
             flow.await_turn(bytes);
             self.waiting_frames.fetch_sub(1, Relaxed);
         }
-        if !self.connections.lock().pool.on_sent(lease.stream, id, bytes, Instant::now()) {
+        if !self.machine.lock().source.on_sent(lease.stream, id, bytes, Instant::now()) {
             return self.outbox.retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
@@ -181,7 +185,7 @@ impl<'a> Workers<'a> {
     /// Reads a batch, and returns whether it may be sent. During the read the guest may have been
     /// resumed, or its RAM file truncated.
     pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
-        let Dialer { this, deltas, flow, .. } = self.dialer;
+        let Dialer { this, deltas, flow, .. } = &*self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
             && deltas.is_wanted(batch, || flow.rate().is_some_and(|rate| rate < SLOW_LINK));
         self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
@@ -201,7 +205,7 @@ impl<'a> Workers<'a> {
     fn set_sockets_full(&self, are_full: bool) {
         if self.are_sockets_full.load(Relaxed) != are_full {
             // Take the lock, so that the scheduler sees two workers' changes in order.
-            let _order = self.connections.lock();
+            let _order = self.machine.lock();
             self.are_sockets_full.store(are_full, Relaxed);
             self.dialer.flow.set_sockets_full(are_full);
         }

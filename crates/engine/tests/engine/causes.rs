@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::message::{self, Fetch, ToDestination};
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Page, Round, Span};
@@ -85,7 +85,7 @@ fn a_postcopy_that_dies_of_dropped_large_packets_names_the_mtu() {
     until("the guest runs", || pair.new.is_running());
     let guest = pair.new.clone();
     thread::spawn(move || guest.read(LAST));
-    until("the destination gives up", || moves.into.custody() == Custody::Dead);
+    until("the destination gives up", || moves.into.local_state() == LocalState::Dead);
     until("the source gives up", || moves.out.migration().phase.is_over());
     let causes = [&moves.out, &moves.into].map(|side| side.migration().failure.unwrap().message);
     assert!(causes.iter().all(|cause| cause.contains("MTU")), "{causes:?}");

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::StreamId;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::ToDestination;
@@ -109,7 +109,7 @@ fn a_past_source_cannot_hold_more_connections_than_the_lobby_has_room_for() {
     let pair = Pair::new(Postcopy::Auto);
     let ended = pair.receive();
     ended.cancel().unwrap();
-    until("the attempt has ended", || ended.custody() == Custody::Gone);
+    until("the attempt has ended", || ended.local_state() == LocalState::Gone);
     let connect = |_| {
         let socket = TcpStream::connect(loopback(pair.destination.port())).unwrap();
         let mut peer = Peer::on(socket.try_clone().unwrap(), None, label(&pair.attempt));

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use decant_api::{Postcopy, Stats};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::delta;
 use decant_protocol::handshake::{self, Hello};
 use decant_protocol::{PAGE_BYTES, Page, Round};
@@ -204,7 +204,7 @@ fn each_attempt_has_its_own_key_for_deltas() {
         let mut source = Peer::on(listener.accept().unwrap().0, None, label(&pair.attempt));
         let hello: Hello = handshake::decode(&source.listen().unwrap().1).unwrap();
         out.cancel().unwrap();
-        until("the guest is handed back", || out.custody() == Custody::Running);
+        until("the guest is handed back", || out.local_state() == LocalState::Running);
         hello.delta_key.unwrap()
     });
     assert_ne!(keys[0], keys[1]);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::Duration;
 
 use decant_api::{FailureKind, Phase, Postcopy, StallCause};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::PAGE_BYTES;
 use decant_vmm::Error;
 
@@ -100,7 +100,7 @@ fn a_vmm_that_stops_answering_at_the_pause_is_shown_as_the_stall_and_the_move_en
     until("the move ends", || moves.out.migration().phase == Phase::Failed);
 
     // The pause may yet take effect, so the guest is the engine's until it has been resumed.
-    assert_eq!(moves.out.custody(), Custody::Leaving);
+    assert_eq!(moves.out.local_state(), LocalState::Leaving);
     let resumed = Flag::default();
     let resume = resumed.clone();
     *pair.old.on_resume.lock() = Some(Box::new(move |_| Ok(_ = resume.raise())));

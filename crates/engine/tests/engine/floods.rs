@@ -20,8 +20,8 @@ use crate::peer::Peer;
 const FLOOD_BYTES: usize = 64 << 20;
 const MAX_GROWTH_KIB: u64 = 16 << 10;
 
-/// Each host's driver stops for good at its first change of phase.
-fn with_stuck_drivers() -> Pair {
+/// Each host's runner stops for good at its first change of phase.
+fn with_stuck_runners() -> Pair {
     let stick = |settings: &mut Settings| {
         settings.on_change = Arc::new(|| {
             if matches!(thread::current().name(), Some("source" | "destination")) {
@@ -51,10 +51,10 @@ fn assert_takes_no_memory(mut peer: Peer, frame: &[u8]) {
 
 /// The source first makes every page final, after which no job is done.
 fn flood_the_destination(kind: Kind, round: Round, body: &[u8]) {
-    let pair = with_stuck_drivers();
+    let pair = with_stuck_runners();
     let into = pair.receive();
     let mut peer = join(&pair, Lane::Control);
-    until("the driver is stuck", || into.migration().phase == Phase::Active);
+    until("the runner is stuck", || into.migration().phase == Phase::Active);
     peer.send(Kind::Pages, Round::FINAL, &zeros(Span::new(0, PAGES)));
     let frame = peer.seal(kind, round, body);
     assert_takes_no_memory(peer, &frame);
@@ -90,22 +90,34 @@ fn a_source_cannot_fill_memory_with_pages_that_have_arrived_already() {
     flood_the_destination(Kind::Pages, Round::FINAL, &zeros(Span::page(0)));
 }
 
-#[test]
-fn a_destination_cannot_fill_memory_with_steps() {
-    let pair = with_stuck_drivers();
-    let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+fn flood_the_source_with_steps(pair: &Pair, lane: Lane) {
+    let (_out, connections) = false_destination(pair, Ok(Format::ours(ZeroPages::Markers)));
     let session = 2 + usize::from(pair.attempt.parameters.streams);
     let mut peers: Vec<_> = connections.iter().take(session).collect();
-    let (_, control) = peers.remove(0);
+    let (_, peer) = peers.remove(peers.iter().position(|it| it.0 == lane).unwrap());
     let step = message::encode(&ToSource::Step(destination::Step::Receiving, None));
-    let frame = control.seal(Kind::Message, Round(0), &step);
-    assert_takes_no_memory(control, &frame);
+    let frame = peer.seal(Kind::Message, Round(0), &step);
+    assert_takes_no_memory(peer, &frame);
+}
+
+/// Only the urgent connection is read while the source's runner is stuck.
+#[test]
+fn a_destination_cannot_fill_memory_with_steps() {
+    flood_the_source_with_steps(&with_stuck_runners(), Lane::Urgent);
+}
+
+#[test]
+fn a_destination_cannot_fill_memory_with_steps_on_the_control_connection() {
+    flood_the_source_with_steps(
+        &Pair::with_settings(Postcopy::Auto, |_| (), |_| ()),
+        Lane::Control,
+    );
 }
 
 /// Each report of a stall calls for a ping, and each pong allows another. The destination reads none.
 #[test]
 fn a_destination_cannot_fill_memory_with_the_pings_that_it_provokes() {
-    let pair = with_stuck_drivers();
+    let pair = with_stuck_runners();
     let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
     let session = 2 + usize::from(pair.attempt.parameters.streams);
     let mut peers: Vec<_> = connections.iter().take(session).collect();

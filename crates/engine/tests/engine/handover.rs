@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use decant_api::{FailureKind, Phase, Postcopy, VmOutcome};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Lane;
@@ -161,7 +161,7 @@ fn a_source_in_doubt_resumes_on_the_word_that_the_guest_never_ran() {
     let moves = pair.start(cut_at(is_commit, &healed));
     until("the source is in doubt", || moves.out.migration().phase == Phase::PostcopyPaused);
     moves.into.cancel().unwrap();
-    until("the destination renounces", || moves.into.custody() == Custody::Gone);
+    until("the destination renounces", || moves.into.local_state() == LocalState::Gone);
     assert!(!pair.old.is_running());
     healed.raise();
     assert_eq!(pair.stayed(&moves).kind, FailureKind::Cancelled);
@@ -182,9 +182,9 @@ fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
         }
         if cut.is_raised() { Fate::Reset } else { Fate::Pass }
     });
-    until("the destination gives up", || moves.into.custody() == Custody::Dead);
+    until("the destination gives up", || moves.into.local_state() == LocalState::Dead);
     assert!(!pair.new.is_alive());
-    until("the source gives up", || moves.out.custody() == Custody::Held);
+    until("the source gives up", || moves.out.local_state() == LocalState::Held);
     assert!(pair.old.is_alive() && !pair.old.is_running());
     let vm_outcomes =
         [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().vm_outcome);
@@ -196,12 +196,12 @@ fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
     let mut pair = with_a_missing_page(Postcopy::Force);
     pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
     let held = pair.start(cut_at(is_commit, &Flag::default())).out;
-    until("the source gives up", || held.custody() == Custody::Held);
+    until("the source gives up", || held.local_state() == LocalState::Held);
     for id in 2..70 {
         (pair.attempt.id.0, pair.attempt.epoch) = (id, 10 + id);
         let later = pair.send(loopback(1));
         later.cancel().unwrap();
-        until("the guest is handed back", || later.custody() == Custody::Running);
+        until("the guest is handed back", || later.local_state() == LocalState::Running);
     }
     let is_listed = || pair.source.moves().iter().any(|it| it.id() == held.id());
     pair.source.forget_old(|id| id == held.id());
@@ -233,5 +233,5 @@ fn a_guest_that_outruns_the_link_stays_if_postcopy_is_forbidden() {
         Fate::Pass
     });
     assert_eq!(pair.stayed(&moves).kind, FailureKind::NotConverging);
-    until("the destination lets go", || moves.into.custody() == Custody::Gone);
+    until("the destination lets go", || moves.into.local_state() == LocalState::Gone);
 }

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use decant_api::{Phase, Postcopy};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::ToDestination;
@@ -27,7 +27,7 @@ pub fn held_after(postcopy_timeout_ms: u64, pair: &mut Pair, tap: impl Tap) -> M
     let into = pair.receive();
     pair.attempt.parameters.postcopy_timeout_ms = Some(postcopy_timeout_ms);
     let out = pair.send(pair.tapped(tap));
-    until("the source gives up", || out.custody() == Custody::Held);
+    until("the source gives up", || out.local_state() == LocalState::Held);
     Moves { out, into }
 }
 
@@ -61,7 +61,7 @@ fn a_held_copy_serves_a_destination_that_is_still_resuming_its_guest() {
     healed.raise();
     until("the destination is done", || moves.into.migration().phase.is_over());
     assert_eq!(moves.into.migration().failure, None);
-    until("the guest has arrived", || moves.into.custody() == Custody::Running);
+    until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
     assert!(pair.new.is_running() && !pair.old.is_running());
     pair.assert_differs_in(&[]);
 }
@@ -92,6 +92,6 @@ fn a_running_guest_outlives_the_news_that_its_source_is_in_doubt() {
     control.greet(&Hello { session: 2, ..hello(&pair.attempt, Lane::Control) });
     control.reply().unwrap().unwrap();
     control.send_batch(BatchId(1), Round::FINAL, &zeros(Span::new(0, PAGES)));
-    until("the guest has arrived", || into.custody() == Custody::Running);
+    until("the guest has arrived", || into.local_state() == LocalState::Running);
     assert_eq!(into.migration().phase, Phase::Completed);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Phase, Postcopy};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::frame::{Kind, Label};
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{Lane, Refusal, Reply};
@@ -201,7 +201,7 @@ fn a_ticket_for_another_vm_or_an_earlier_attempt_changes_nothing() {
     let (_, other) = expect(2, "other", pair.attempt.epoch);
     let (ended, earlier) = expect(3, "vm", pair.attempt.epoch - 1);
     ended.cancel().unwrap();
-    until("the earlier attempt has ended", || ended.custody() == Custody::Gone);
+    until("the earlier attempt has ended", || ended.local_state() == LocalState::Gone);
 
     let source = Caller::source(&fleet, &pair);
     let claiming = |claim| Caller { claim, ..source.clone() };

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::mpsc;
 
 use decant_api::{Postcopy, VmOutcome};
-use decant_engine::{Custody, Move};
+use decant_engine::{LocalState, Move};
 use decant_protocol::delta::{Hasher, Signature};
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
@@ -159,7 +159,7 @@ pub fn false_destination(pair: &Pair, reply: Reply) -> (Move, mpsc::Receiver<(La
 }
 
 fn assert_runs_on(pair: &Pair, out: &Move) -> String {
-    until("the guest is handed back", || out.custody() == Custody::Running);
+    until("the guest is handed back", || out.local_state() == LocalState::Running);
     assert!(pair.old.is_running() && (0..FILLED).all(|page| pair.old.read(page) == INITIAL));
     let failure = out.migration().failure.unwrap();
     assert_eq!(failure.vm_outcome, VmOutcome::Stayed);

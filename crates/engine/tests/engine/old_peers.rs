@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use decant_api::{FailureKind, Phase, Postcopy};
-use decant_engine::{Custody, Move};
+use decant_engine::{LocalState, Move};
 use decant_protocol::Round;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::{destination, source};
@@ -89,6 +89,6 @@ fn a_move_ends_if_an_old_destination_takes_no_stream() {
             }
         }
     });
-    until("the guest is handed back", || out.custody() == Custody::Running);
+    until("the guest is handed back", || out.local_state() == LocalState::Running);
     assert_eq!(out.migration().failure.unwrap().kind, FailureKind::PeerLost);
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, Outgoing};
 use decant_api::{Migration, MigrationId, Parameters, Phase, Postcopy};
-use decant_engine::{Custody, Engine, Move, Settings, ZeroPages};
+use decant_engine::{Engine, LocalState, Move, Settings, ZeroPages};
 use decant_protocol::Page;
 use decant_vmm::Vmm;
 use tempfile::TempDir;
@@ -167,7 +167,7 @@ impl Pair {
     pub fn moved(&self, moves: &Moves) -> (Migration, Migration) {
         until("the source is done", || moves.out.migration().phase.is_over());
         assert_eq!(moves.out.migration().failure, None);
-        until("the guest is handed back", || moves.into.custody() == Custody::Running);
+        until("the guest is handed back", || moves.into.local_state() == LocalState::Running);
         until("the old copy is killed", || !self.old.is_alive());
         assert!(self.new.is_running());
         assert_eq!(moves.into.migration().phase, Phase::Completed);
@@ -176,7 +176,7 @@ impl Pair {
 
     /// Waits for the move to fail harmlessly, and gives the source's account of why.
     pub fn stayed(&self, moves: &Moves) -> decant_api::Failure {
-        until("the guest is handed back", || moves.out.custody() == Custody::Running);
+        until("the guest is handed back", || moves.out.local_state() == LocalState::Running);
         assert!(self.old.is_running() && !self.new.has_run().unwrap());
         let failure = moves.out.migration().failure.unwrap();
         assert_eq!(failure.vm_outcome, decant_api::VmOutcome::Stayed);

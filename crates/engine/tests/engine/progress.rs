@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use decant_api::{FailureKind, Milestone, Phase, Postcopy};
-use decant_engine::Custody;
+use decant_engine::LocalState;
 use decant_protocol::frame::Kind;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::ToDestination;
@@ -211,7 +211,7 @@ fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
         until("the status shows it", || side.migration().stalled_s.is_some());
         until("it is paused", || side.migration().phase == Phase::PostcopyPaused);
     }
-    until("the destination gives up", || moves.into.custody() == Custody::Dead);
+    until("the destination gives up", || moves.into.local_state() == LocalState::Dead);
     until("the source gives up", || moves.out.migration().phase.is_over());
 }
 
@@ -226,7 +226,7 @@ fn a_held_copy_still_serves_a_guest_that_is_alive() {
     let (mut pair, healed) = (with_every_page_missing(), Flag::default());
     let moves = held_while_the_guest_waits(&mut pair, &healed);
     healed.raise();
-    until("the guest has arrived", || moves.into.custody() == Custody::Running);
+    until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
     assert!(!pair.old.is_running());
     pair.assert_differs_in(&[]);
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use decant_api::Postcopy;
-use decant_engine::{Custody, ZeroPages};
+use decant_engine::{LocalState, ZeroPages};
 use decant_protocol::Round;
 use decant_vmm::Vmm;
 
@@ -51,7 +51,9 @@ fn an_arriving_guest_that_truncates_its_ram_ends_only_its_own_move() {
     });
     let failure = pair.stayed(&moves);
     assert!(failure.message.contains("truncated"), "{failure:?}");
-    until("its copy is killed", || moves.into.custody() == Custody::Gone && !pair.new.is_alive());
+    until("its copy is killed", || {
+        moves.into.local_state() == LocalState::Gone && !pair.new.is_alive()
+    });
 }
 
 /// Filling them would fail on a full tmpfs, which is when a guest most needs to leave.

@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 
 use decant_protocol::handshake::Lane;
 use decant_protocol::{BatchId, StreamId};
+use decant_sabotage::Sabotage;
+
+use crate::timeout::MAX_TICK_GAP;
 
 /// The least is above TCP's minimum RTO, so that one lost packet stalls nothing.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
@@ -34,9 +37,6 @@ const MAX_REDIAL: Duration = Duration::from_millis(800);
 /// An urgent connection that opens but does not work costs the guest a timeout each time.
 const MAX_URGENT_REDIAL: Duration = Duration::from_secs(6);
 
-/// A longer gap between two ticks means that this host was frozen, which is not the peer's fault.
-const MAX_TICK_GAP: Duration = Duration::from_millis(200);
-
 /// What the session must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -52,6 +52,7 @@ pub enum Action {
     ControlUp,
 }
 
+/// The connections of one session.
 pub struct Pool {
     /// How many bulk streams the move should have.
     streams: usize,
@@ -60,6 +61,7 @@ pub struct Pool {
     dialing: BTreeMap<StreamId, Lane>,
     /// The connections with lower numbers are the session's first, which start out trusted.
     first_replacement: StreamId,
+    first_id: StreamId,
     next_id: StreamId,
     bulk_redial: Backoff,
     urgent_redial: Backoff,
@@ -147,7 +149,7 @@ impl Member {
 impl Pool {
     /// A session whose `control` connection has just opened, after a handshake that took `setup`.
     /// The other connections are numbered on from it.
-    pub fn new(
+    pub(super) fn new(
         control: StreamId,
         streams: u8,
         can_fail_over: bool,
@@ -160,6 +162,7 @@ impl Pool {
             open: [(control, Member::new(Lane::Control, false, now))].into(),
             dialing: BTreeMap::new(),
             first_replacement: StreamId(control.0 + 2 + u32::from(streams)),
+            first_id: control,
             next_id: StreamId(control.0 + 1),
             bulk_redial: Backoff::new(now),
             urgent_redial: Backoff::new(now),
@@ -177,12 +180,12 @@ impl Pool {
         }
     }
 
-    pub fn poll_action(&mut self) -> Option<Action> {
+    pub(super) fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
-    pub fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
+    pub(super) fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
         if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
             self.thawed_at = now;
         }
@@ -212,7 +215,7 @@ impl Pool {
         self.dial_what_is_missing(now);
     }
 
-    pub fn on_dialed(&mut self, id: StreamId, now: Instant) {
+    pub(super) fn on_dialed(&mut self, id: StreamId, now: Instant) {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = false;
         // A stalled connection that never delivered is worth no more than this new one.
@@ -230,14 +233,19 @@ impl Pool {
     }
 
     /// `is_refused` says that the destination answered, and has no place for the connection.
-    pub fn on_dial_failed(&mut self, id: StreamId, is_refused: bool, now: Instant) {
+    pub(super) fn on_dial_failed(&mut self, id: StreamId, is_refused: bool, now: Instant) {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = is_refused;
         self.redial(lane).on_failure(MAX_REDIAL, now);
+        if Sabotage::RedialsEndSession.is_on() && self.redial(lane).interval >= MAX_REDIAL {
+            Vec::from_iter(self.open.keys().copied())
+                .into_iter()
+                .for_each(|id| self.close(id, now));
+        }
     }
 
     /// A connection has broken.
-    pub fn close(&mut self, id: StreamId, now: Instant) {
+    pub(super) fn close(&mut self, id: StreamId, now: Instant) {
         let Some(member) = self.open.remove(&id) else { return };
         self.in_flight.retain(|_, batch| batch.stream != id);
         self.actions.extend([Action::Close(id), Action::Retransmit(id)]);
@@ -250,12 +258,18 @@ impl Pool {
     }
 
     /// The destination's fetches on the urgent connection go unanswered.
-    pub fn on_urgent_stalled(&mut self) {
+    pub(super) fn on_urgent_stalled(&mut self) {
         self.stalled_urgent = self.urgent;
     }
 
     /// A batch is being written to a connection. Says whether that is still open.
-    pub fn on_sent(&mut self, stream: StreamId, id: BatchId, bytes: usize, now: Instant) -> bool {
+    pub(super) fn on_sent(
+        &mut self,
+        stream: StreamId,
+        id: BatchId,
+        bytes: usize,
+        now: Instant,
+    ) -> bool {
         let Some(member) = self.open.get_mut(&stream) else { return false };
         if member.batches.is_empty() {
             member.waiting_since = now;
@@ -266,7 +280,7 @@ impl Pool {
     }
 
     /// The destination has acknowledged a batch. Gives its size, if it was in flight.
-    pub fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
+    pub(super) fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
         let is_straggler = latency > self.straggler_latency();
@@ -291,7 +305,7 @@ impl Pool {
     }
 
     /// Gives the RTT, if this is the control connection's pong.
-    pub fn on_pong(&mut self, id: StreamId, now: Instant) -> Option<Duration> {
+    pub(super) fn on_pong(&mut self, id: StreamId, now: Instant) -> Option<Duration> {
         let member = self.open.get_mut(&id).filter(|member| member.is_pong_due)?;
         (member.is_pong_due, member.is_stalled) =
             (false, std::mem::take(&mut member.is_ping_stale));
@@ -324,7 +338,7 @@ impl Pool {
 
     fn stall(&mut self, id: StreamId, now: Instant) {
         // A destination without failover answers no ping on a stream, so none could recover.
-        if !self.can_fail_over && id != self.control {
+        if (!self.can_fail_over || Sabotage::TimeoutCloses.is_on()) && id != self.control {
             return self.close(id, now);
         }
         let member = self.open.get_mut(&id).expect("it is open");
@@ -395,14 +409,30 @@ impl Pool {
 
 /// Questions.
 impl Pool {
+    /// The control connection, whether it works or not.
     pub fn control(&self) -> StreamId {
         self.control
     }
 
-    pub fn is_control_up(&self) -> bool {
+    /// The lowest id that no connection has had.
+    pub(super) fn next_id(&self) -> StreamId {
+        self.next_id
+    }
+
+    /// Whether a connection, open or not, is of this session.
+    pub(super) fn owns(&self, id: StreamId) -> bool {
+        id >= self.first_id
+    }
+
+    pub(super) fn is_dialing(&self, id: StreamId) -> bool {
+        self.dialing.contains_key(&id)
+    }
+
+    pub(super) fn is_control_up(&self) -> bool {
         self.control_down_since.is_none()
     }
 
+    /// How many batches wait for their acknowledgements on a connection.
     pub fn batches_in_flight(&self, id: StreamId) -> usize {
         self.open.get(&id).map_or(0, |member| member.batches.len())
     }
@@ -413,14 +443,14 @@ impl Pool {
     }
 
     /// Whether any of the session's first connections is still being dialled.
-    pub fn is_opening(&self) -> bool {
+    pub(super) fn is_opening(&self) -> bool {
         self.next_id < self.first_replacement
             || self.dialing.keys().any(|&id| !self.is_replacement(id))
     }
 
     /// Whether this session cannot recover. As long as it can, replacements join it, since a new
     /// session would close connections that may yet come back.
-    pub fn needs_new_session(&self, now: Instant) -> bool {
+    pub(super) fn needs_new_session(&self, now: Instant) -> bool {
         let Some(down_since) = self.control_down_since else { return false };
         match self.can_fail_over {
             true => self.is_refused || self.open.is_empty(),

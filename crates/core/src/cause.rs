@@ -1,0 +1,97 @@
+//! Why a migration did not complete.
+
+use std::time::Duration;
+
+use decant_api::FailureKind;
+use decant_protocol::handshake::Refusal;
+use decant_protocol::message::Reason;
+
+/// Why a migration did not complete.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Cause {
+    /// An operator cancelled.
+    #[error("cancelled by an operator")]
+    Cancelled,
+    /// The controller cancelled. Operators cancel at the source, and only the controller at the
+    /// destination.
+    #[error("cancelled by the controller, because the source had not started or had given up")]
+    Abandoned,
+    /// The destination refused the handshake.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A connection failed when it could not be replaced.
+    #[error("the connection to the other host failed: {0}")]
+    Connection(String),
+    /// The peer has been silent for this long. With the last connection error, if there was one.
+    #[error("the other host was silent for {0:.0?}{cause}", cause = .1.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
+    Silent(Duration, Option<Box<Cause>>),
+    /// The peer answers pings, but no page has got through for this long.
+    #[error(
+        "no page reached the destination for {0:.0?}, though small messages did; either the path \
+         drops large packets (check its MTU), or a host is too busy to copy pages"
+    )]
+    Stalled(Duration),
+    /// The source answers, but has not sent its commit.
+    #[error("the source did not hand the guest over within {0:.0?} of pausing it")]
+    NotCommitted(Duration),
+    /// The peer answers, but the downtime has reached its hard limit.
+    #[error("the handover had not finished after a pause of {0:.0?}")]
+    PauseTooLong(Duration),
+    /// The peer ended the attempt.
+    #[error("the other host gave up: {}", .0.text)]
+    PeerGaveUp(Reason),
+    /// The peer told a step that cannot follow from ours.
+    #[error("the other host broke the handover's rules")]
+    PeerConfused,
+    /// The agent died during the attempt.
+    #[error("the agent was restarted during the migration")]
+    Restarted,
+    /// A drain of the guest's disks has not ended.
+    #[error("the guest's disk I/O did not finish in {0:.0?}; check the storage of its disks")]
+    DiskHung(Duration),
+    /// A drain has not ended because the VMM has stopped, for the reason given.
+    #[error("the VMM did not answer for {0:.0?}: {1}")]
+    VmmHung(Duration, String),
+    /// The device state does not fit in a message.
+    #[error("the VMM's device state, of {0} bytes, is too big to send")]
+    StateTooBig(usize),
+    /// The guest's process ended.
+    #[error("the VMM has exited")]
+    GuestExited,
+    /// Precopy cannot meet the downtime goal, and postcopy is forbidden.
+    #[error("{0}")]
+    NotConverging(String),
+    /// This host's memory or VMM failed.
+    #[error("{0}")]
+    Host(String),
+}
+
+impl Cause {
+    /// The cause to give if a step that the peer told ends the attempt.
+    pub(crate) fn from_peer(reason: Option<Reason>) -> Self {
+        reason.map_or(Self::PeerConfused, Self::PeerGaveUp)
+    }
+
+    /// The cause as the peer is told it.
+    pub(crate) fn reason(&self) -> Reason {
+        Reason { cancelled: self.kind() == FailureKind::Cancelled, text: self.to_string() }
+    }
+
+    /// The cause as programs see it.
+    pub fn kind(&self) -> FailureKind {
+        match self {
+            Self::Cancelled
+            | Self::Abandoned
+            | Self::PeerGaveUp(Reason { cancelled: true, .. }) => FailureKind::Cancelled,
+            Self::Refused(Refusal::Unknown | Refusal::Session)
+            | Self::Connection(_)
+            | Self::Silent(..)
+            | Self::Stalled(_)
+            | Self::NotCommitted(_) => FailureKind::PeerLost,
+            Self::Refused(_) => FailureKind::Incompatible,
+            Self::NotConverging(_) => FailureKind::NotConverging,
+            Self::GuestExited => FailureKind::GuestExited,
+            _ => FailureKind::Host,
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! The destination's handover: its step, the calls to the VMM that the step needs, and how an attempt
+//! ends. It knows neither time nor sockets, so the model check can visit all its states.
+
+use std::collections::VecDeque;
+
+use decant_api::{Milestone, VmOutcome};
+use decant_protocol::handover::destination::{Action as Order, Event, Found, Step};
+use decant_protocol::handover::source::Step as Peer;
+use decant_protocol::message::{Reason, ToSource};
+
+use super::action::Action;
+use crate::{Cause, LocalState, TooLate};
+
+/// What can happen to a destination's handover.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Input {
+    /// The source told its step.
+    Heard(Peer, Option<Reason>),
+    /// The source has paused the guest, and this is its device state.
+    State(Vec<u8>),
+    /// Every page is final.
+    Whole,
+    /// The memory or the VMM failed, or the idle timeout expired.
+    Failed(Cause),
+
+    /// The result of [`Action::ProbeGuest`].
+    Probed(Found),
+    /// [`Action::LoadGuest`] is done.
+    Loaded,
+    /// [`Action::ResumeGuest`] is done.
+    Resumed,
+    /// [`Action::KillGuest`] is done.
+    Killed,
+    /// [`Action::RestoreGuest`] is done.
+    Restored,
+    /// [`Action::RevealPages`] is done.
+    Revealed,
+}
+
+/// What a destination's handover needs done, in this order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Output {
+    /// For the runner.
+    Act(Action),
+    /// The source may know of this step now. Send [`Handover::step_message`], if there is a connection.
+    Tell(Step),
+}
+
+/// What was last asked of the VMM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Vmm {
+    /// There is no process.
+    Absent,
+    Probing,
+    /// For the device state.
+    Waiting,
+    /// Or it has loaded, and waits for the commit.
+    Loading,
+    Resuming,
+    Running,
+    Killing,
+    Restoring,
+    /// The engine has no more to ask.
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Pages {
+    Missing,
+    Whole,
+    Revealed,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Handover {
+    step: Step,
+    /// The latest step that has been both recorded and acted on.
+    told: Step,
+    vmm: Vmm,
+    pages: Pages,
+    is_committed: bool,
+    is_concluded: bool,
+    /// Why the attempt ended, if it has and did not complete.
+    cause: Cause,
+    outputs: VecDeque<Output>,
+}
+
+impl Default for Handover {
+    /// A new attempt, whose first step has been recorded.
+    fn default() -> Self {
+        Self {
+            step: Step::Receiving,
+            told: Step::Receiving,
+            vmm: Vmm::Waiting,
+            pages: Pages::Missing,
+            is_committed: false,
+            is_concluded: false,
+            cause: Cause::Restarted,
+            outputs: VecDeque::new(),
+        }
+    }
+}
+
+impl Handover {
+    /// An attempt that an earlier agent left at `step`. `failure` is why the memory of a guest in
+    /// postcopy could not be taken over.
+    pub fn recover(step: Step, has_guest: bool, failure: Option<Cause>) -> Self {
+        // Only its guest can vouch for a record from before the commit, which may be an old one.
+        let is_uncommitted = matches!(step, Step::Receiving | Step::Loaded) && has_guest;
+        let mut this = Self {
+            step,
+            told: step,
+            vmm: if has_guest { Vmm::Running } else { Vmm::Absent },
+            is_committed: !(is_uncommitted || step == Step::Renounced),
+            ..Self::default()
+        };
+        match failure {
+            Some(cause) => this.end_for(Event::Failed, cause),
+            None if step.is_over() && !has_guest => this.is_concluded = true,
+            None if !has_guest => this.take_step(Event::Restarted(Found::Nothing)),
+            None if is_uncommitted => this.call(Vmm::Probing, Action::ProbeGuest),
+            // The VMM is not asked, since it may be waiting for a page.
+            None => this.take_step(Event::Restarted(Found::Started)),
+        }
+        this.advance();
+        this
+    }
+
+    /// Takes an event.
+    pub fn handle(&mut self, input: Input) {
+        match input {
+            Input::Probed(found) => self.take_step(Event::Restarted(found)),
+            Input::Killed => self.vmm = Vmm::Absent,
+            Input::Restored => self.vmm = Vmm::Done,
+            // Until the VMM has answered, this host cannot promise that the guest never ran.
+            _ if self.step.is_over() || self.vmm == Vmm::Probing => {}
+
+            // A guest that has all its pages no longer needs the source, whatever becomes of that.
+            Input::Heard(..) if self.is_independent() => {}
+            Input::Heard(peer, reason) => {
+                self.is_committed |= peer == Peer::Committed;
+                self.end_for(Event::Heard(peer), Cause::from_peer(reason));
+            }
+            Input::State(state) if self.vmm == Vmm::Waiting => {
+                self.call(Vmm::Loading, Action::LoadGuest(state));
+                // The source answers no fetch before the pause.
+                self.act(Action::RepeatFaults);
+            }
+            Input::Whole if self.pages == Pages::Missing => {
+                self.pages = Pages::Whole;
+                self.act(Action::RevealPages);
+            }
+            Input::State(_) | Input::Whole => {}
+            Input::Failed(cause) => self.end_for(Event::Failed, cause),
+            Input::Loaded => {
+                self.take_step(Event::Loaded);
+                self.tell();
+            }
+            Input::Resumed => self.on_resumed(),
+            Input::Revealed => self.pages = Pages::Revealed,
+        }
+        self.advance();
+    }
+
+    /// Ends the attempt before the guest runs here, unless it has been committed.
+    pub fn cancel(&mut self) -> Result<(), TooLate> {
+        if self.is_committed {
+            return Err(TooLate);
+        }
+        self.handle(Input::Failed(Cause::Abandoned));
+        Ok(())
+    }
+
+    /// The next thing to do. Whatever came before it must have been done.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let output = self.outputs.pop_front()?;
+        if let Output::Tell(step) = output {
+            self.told = step;
+        }
+        Some(output)
+    }
+
+    fn on_resumed(&mut self) {
+        self.vmm = Vmm::Running;
+        self.tell();
+        self.act(Action::Mark(Milestone::Resumed));
+        if self.pages == Pages::Missing {
+            self.act(Action::Mark(Milestone::Postcopy));
+            self.act(Action::Save);
+        }
+    }
+
+    /// Takes an event which, if it ends the attempt, does so for `cause`.
+    fn end_for(&mut self, event: Event, cause: Cause) {
+        if self.step.on(event).0 != self.step {
+            self.cause = cause;
+            self.take_step(event);
+        }
+    }
+
+    fn take_step(&mut self, event: Event) {
+        let order;
+        (self.step, order) = self.step.on(event);
+        self.act(Action::Record(self.step));
+        match order.filter(|_| self.vmm != Vmm::Absent) {
+            Some(Order::Resume) => {
+                self.call(Vmm::Resuming, Action::ResumeGuest);
+                self.act(Action::Mark(Milestone::Committed));
+            }
+            Some(Order::Kill) => self.call(Vmm::Killing, Action::KillGuest),
+            None => {}
+        }
+    }
+
+    /// Does whatever the state now calls for.
+    fn advance(&mut self) {
+        if (self.step, self.vmm, self.pages) == (Step::Running, Vmm::Running, Pages::Revealed) {
+            self.take_step(Event::Whole);
+        }
+        // The source may resume its copy on hearing the outcome, so this one must be dead by then.
+        if self.step.is_over() && self.vmm != Vmm::Killing && !self.is_concluded {
+            self.is_concluded = true;
+            self.act(Action::ClosePages);
+            self.act(Action::Publish);
+            self.tell();
+            self.act(Action::Save);
+            if self.vmm == Vmm::Running {
+                self.call(Vmm::Restoring, Action::RestoreGuest);
+            }
+        }
+    }
+
+    fn call(&mut self, vmm: Vmm, action: Action) {
+        self.vmm = vmm;
+        self.act(action);
+    }
+
+    fn tell(&mut self) {
+        self.outputs.push_back(Output::Tell(self.step));
+    }
+
+    fn act(&mut self, action: Action) {
+        self.outputs.push_back(Output::Act(action));
+    }
+}
+
+/// Questions.
+impl Handover {
+    /// The latest step. It may have yet to be recorded.
+    pub fn step(&self) -> Step {
+        self.step
+    }
+
+    /// The latest step that the source may be told.
+    pub fn told(&self) -> Step {
+        self.told
+    }
+
+    /// The message that tells it.
+    pub fn step_message(&self) -> ToSource {
+        let failure = self.failure().filter(|_| self.told.is_over());
+        ToSource::Step(self.told, failure.map(|(_, cause)| cause.reason()))
+    }
+
+    /// Whether the outcome is public.
+    pub fn is_concluded(&self) -> bool {
+        self.is_concluded
+    }
+
+    /// Whether the guest has been handed over, and has all its pages.
+    pub fn is_independent(&self) -> bool {
+        self.step == Step::Running && self.pages != Pages::Missing
+    }
+
+    /// Whether there is nothing more to do or to wait for.
+    pub fn is_finished(&self) -> bool {
+        self.is_concluded && self.vmm != Vmm::Restoring && self.outputs.is_empty()
+    }
+
+    /// What became of the VM and why, once a failure is public.
+    pub fn failure(&self) -> Option<(VmOutcome, Cause)> {
+        let outcome = match self.step {
+            Step::Renounced => VmOutcome::Stayed,
+            Step::Unknown => VmOutcome::InDoubt,
+            Step::Lost => VmOutcome::Lost,
+            _ => return None,
+        };
+        self.is_concluded.then(|| (outcome, self.cause.clone()))
+    }
+
+    /// The state of this host's copy.
+    pub fn local_state(&self) -> LocalState {
+        match (self.step, self.is_concluded, self.vmm) {
+            (Step::Completed, true, Vmm::Done) => LocalState::Running,
+            (Step::Completed, true, Vmm::Absent) | (Step::Lost, true, _) => LocalState::Dead,
+            (Step::Running | Step::Completed | Step::Lost, ..) => LocalState::Postcopy,
+            (_, true, _) => LocalState::Gone,
+            (_, false, _) => LocalState::Incoming,
+        }
+    }
+
+    pub(super) fn is_committed(&self) -> bool {
+        self.is_committed
+    }
+
+    pub(super) fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub(super) fn has_state(&self) -> bool {
+        !matches!(self.vmm, Vmm::Waiting | Vmm::Probing)
+    }
+}

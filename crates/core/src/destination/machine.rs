@@ -1,0 +1,375 @@
+//! The destination's state machine: passes events between the handover and the session, and keeps time.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::{Duration, Instant};
+
+use decant_api::{Parameters, Phase};
+use decant_protocol::handover::destination::Step;
+use decant_protocol::handshake::{Lane, Refusal};
+use decant_protocol::message::{Demand, ToDestination, ToSource};
+use decant_sabotage::Sabotage;
+
+use super::action::{Action, ConnectionId};
+use super::handover::{Handover, Input, Output};
+use super::session::Session;
+use crate::status::final_phase;
+use crate::timeout::{self, IdleTimer};
+use crate::{Cause, Stall, Status, TooLate, recovery};
+
+/// How long the source has to hear the outcome and hang up.
+const LINGER: Duration = timeout::BEFORE_COMMIT;
+
+/// What no event reports. The runner reads it every [`TICK`](timeout::TICK).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Readings {
+    /// Whether pages have been placed since the last readings. Those that were final already count,
+    /// since a source may not know which are.
+    pub has_pages: bool,
+}
+
+/// Where and how to ask for a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FetchRoute {
+    /// The connection to ask on.
+    pub connection: ConnectionId,
+    /// Whether to send a bare `Fetch`, as a source without `failover` expects.
+    pub is_bare: bool,
+}
+
+/// See the [module](super).
+pub struct Destination {
+    parameters: Parameters,
+    handover: Handover,
+    /// Whether this agent has a place for the guest's pages. An attempt that ends at once has none.
+    takes_pages: bool,
+    session: Option<Session>,
+    next_id: ConnectionId,
+    closed: Vec<ConnectionId>,
+    actions: VecDeque<Action>,
+    /// These are flags, so that a peer that repeats itself cannot make a queue grow.
+    must_repeat_faults: bool,
+    must_tell_step: bool,
+    must_tell_urgent_stalled: bool,
+    is_acknowledged: bool,
+    idle: IdleTimer,
+    was_heard: bool,
+    resumed_at: Option<Instant>,
+    ended_at: Option<Instant>,
+}
+
+/// Events.
+impl Destination {
+    /// A new attempt, whose first step has been recorded.
+    pub fn new(parameters: Parameters, now: Instant) -> Self {
+        Self {
+            parameters,
+            handover: Handover::default(),
+            takes_pages: true,
+            session: None,
+            next_id: ConnectionId(0),
+            closed: Vec::new(),
+            actions: VecDeque::new(),
+            must_repeat_faults: false,
+            must_tell_step: false,
+            must_tell_urgent_stalled: false,
+            is_acknowledged: false,
+            idle: IdleTimer::new(now),
+            was_heard: false,
+            resumed_at: None,
+            ended_at: None,
+        }
+    }
+
+    /// An attempt that an earlier agent left at `step`. If that is `Running`, the runner must have taken
+    /// over the guest's memory, or give the `failure` to do so.
+    pub fn recover(
+        parameters: Parameters,
+        step: Step,
+        has_guest: bool,
+        failure: Option<Cause>,
+        now: Instant,
+    ) -> Self {
+        let handover = Handover::recover(step, has_guest, failure);
+        Self {
+            takes_pages: handover.step() == Step::Running,
+            handover,
+            ..Self::new(parameters, now)
+        }
+    }
+
+    /// Takes an event for the handover: a failure, the last page, or an answer of the VMM.
+    pub fn handle(&mut self, input: Input, now: Instant) {
+        if input == Input::Resumed {
+            self.resumed_at = Some(now);
+        }
+        self.handover.handle(input);
+        if self.handover.is_concluded() {
+            self.ended_at.get_or_insert(now);
+        }
+    }
+
+    /// Ends the attempt before the guest runs here, unless it has been committed.
+    pub fn cancel(&mut self) -> Result<(), TooLate> {
+        self.handover.cancel()
+    }
+
+    /// A page has `waited` this long for memory, and fails with `cause` if it may wait no longer.
+    pub fn on_out_of_memory(&mut self, waited: Duration, cause: Cause, now: Instant) {
+        // After the commit giving up kills the VM, so memory is waited for like a silent source.
+        let may_wait = self.handover.step() == Step::Running
+            && timeout::idle_timeout(&self.parameters, true).is_none_or(|limit| waited < limit);
+        if !may_wait {
+            self.handle(Input::Failed(cause), now);
+        }
+    }
+
+    /// The source has opened a connection. A control connection starts a new session, which ends the one
+    /// before. Any other joins the current one.
+    pub fn on_hello(
+        &mut self,
+        session: u64,
+        lane: Lane,
+        can_fail_over: bool,
+    ) -> Result<ConnectionId, Refusal> {
+        if !self.takes_pages || self.handover.is_concluded() {
+            return Err(Refusal::Session);
+        }
+        if lane == Lane::Control {
+            self.close_session();
+            self.session = Some(Session::new(session, can_fail_over));
+        }
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let current = self.session.as_mut().filter(|current| current.id == session);
+        if !current.is_some_and(|current| current.add(id, lane)) {
+            return Err(Refusal::Session);
+        }
+        self.was_heard = true;
+        Ok(id)
+    }
+
+    /// The first message of a control connection, and whether the bitmap of final pages must follow.
+    pub fn greeting(&self) -> (ToSource, bool) {
+        (self.handover.step_message(), matches!(self.handover.told(), Step::Loaded | Step::Running))
+    }
+
+    /// A connection has been accepted, and sent its [`greeting`](Self::greeting) if it needs one.
+    pub fn on_greeted(&mut self, id: ConnectionId, greeting: Option<&ToSource>) {
+        let Some(session) = &mut self.session else { return };
+        session.on_greeted(id);
+        self.must_repeat_faults |= !matches!(session.lane(id), Some(Lane::Bulk(_)));
+        self.must_tell_step |= greeting.is_some_and(|it| *it != self.handover.step_message());
+    }
+
+    /// A message has come on a connection. The runner answers a `Ping` itself, on that connection.
+    pub fn on_message(&mut self, id: ConnectionId, message: ToDestination, now: Instant) {
+        self.was_heard = true;
+        let session = self.session.as_mut().filter(|session| session.lane(id).is_some());
+        match (message, session) {
+            (ToDestination::State(state), _) => self.handle(Input::State(state), now),
+            (ToDestination::Step(peer, reason), session) => {
+                if peer.is_over() && session.is_some() {
+                    self.close_session();
+                }
+                self.handle(Input::Heard(peer, reason), now);
+                if peer.is_over() && !std::mem::replace(&mut self.is_acknowledged, true) {
+                    self.actions.push_back(Action::Acknowledge);
+                }
+            }
+            (ToDestination::Ping, Some(session)) => session.on_ping(id),
+            (ToDestination::Demand(demand), Some(session)) => session.demand = Some(demand),
+            (ToDestination::MoveControl, Some(session)) => {
+                // The old control connection may have lost any of these.
+                let has_moved = session.move_control(id);
+                self.must_repeat_faults |= has_moved;
+                self.must_tell_step |= has_moved;
+                self.must_tell_urgent_stalled |= has_moved && session.is_urgent_stalled();
+            }
+            (ToDestination::Retire(stream), Some(session)) => {
+                self.closed.extend(session.connections_of(stream));
+            }
+            _ => {}
+        }
+    }
+
+    /// A connection has ended. Says whether the session was still using it.
+    pub fn on_broken(&mut self, id: ConnectionId) -> bool {
+        let Some(session) = &mut self.session else { return false };
+        let Some(lane) = session.remove(id) else { return false };
+        if self.handover.is_concluded() {
+            return false;
+        }
+        // Fetches that went on this connection will never be answered.
+        self.must_repeat_faults = true;
+        match (lane, session.control()) {
+            (Lane::Bulk(stream), Some(control)) => {
+                self.actions.push_back(Action::Send(control, ToSource::StreamLost(stream)));
+            }
+            // Only a new session makes such a source resend the answers that were lost.
+            (Lane::Control | Lane::Urgent, _) if !session.can_fail_over => self.close_session(),
+            _ => {}
+        }
+        true
+    }
+
+    /// The guest waits for a page. Says where to ask, if there is a connection to ask on.
+    pub fn route_fetch(&mut self, now: Instant) -> Option<FetchRoute> {
+        let session = self.session.as_mut()?;
+        Some(FetchRoute { connection: session.route_fetch(now)?, is_bare: !session.can_fail_over })
+    }
+
+    /// The answer to so many fetches has come on a connection.
+    pub fn on_answer(&mut self, id: ConnectionId, pages: usize) {
+        if let Some(session) = &mut self.session {
+            session.on_answer(id, pages);
+        }
+    }
+
+    /// Runs the timeouts. Call it every [`TICK`](timeout::TICK).
+    pub fn on_readings(&mut self, readings: Readings, now: Instant) {
+        if self.handover.is_concluded() {
+            if now - *self.ended_at.get_or_insert(now) > LINGER {
+                self.close_session();
+            }
+            return;
+        }
+        self.check_urgent(now);
+        let was_heard = take(&mut self.was_heard) || readings.has_pages;
+        if was_heard {
+            self.idle.on_heard(now);
+        }
+        if readings.has_pages
+            || (was_heard && self.are_pings_progress())
+            || self.handover.is_independent()
+        {
+            self.idle.on_progress();
+        }
+        self.idle.on_tick(now);
+        let (step, idle) = (self.handover.step(), self.idle.idle());
+        if timeout::idle_timeout(&self.parameters, step == Step::Running)
+            .is_some_and(|it| idle > it)
+        {
+            let cause = match self.idle.is_peer_alive(now) {
+                true if step == Step::Loaded => Cause::NotCommitted(idle),
+                true => Cause::Stalled(idle),
+                false => Cause::Silent(idle, None),
+            };
+            self.handle(Input::Failed(cause), now);
+        }
+    }
+
+    fn are_pings_progress(&self) -> bool {
+        match self.handover.step() {
+            // A source that is in doubt pings for ever, and will never send its commit again.
+            Step::Loaded => false,
+            _ if Sabotage::PingsAreProgress.is_on() => true,
+            // A source of the first release may leave one postcopy waiting until another has ended.
+            Step::Running => self.session.as_ref().is_some_and(|session| !session.can_fail_over),
+            _ => true,
+        }
+    }
+
+    fn check_urgent(&mut self, now: Instant) {
+        let Some(session) = &mut self.session else { return };
+        match (session.check_urgent(now), session.can_fail_over) {
+            (false, _) => {}
+            (true, true) => (self.must_repeat_faults, self.must_tell_urgent_stalled) = (true, true),
+            (true, false) => self.close_session(),
+        }
+    }
+
+    fn close_session(&mut self) {
+        if let Some(session) = self.session.take() {
+            self.closed.extend(session.connections());
+        }
+    }
+
+    /// The connections to close. Whichever thread has passed an event closes them at once, since the
+    /// runner may be waiting to write to one.
+    pub fn take_closed(&mut self) -> Vec<ConnectionId> {
+        take(&mut self.closed)
+    }
+
+    /// The next thing for the runner to do. Whatever came before it must have been done.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        loop {
+            let message = if take(&mut self.must_tell_step) {
+                self.handover.step_message()
+            } else if take(&mut self.must_tell_urgent_stalled) {
+                ToSource::UrgentStalled
+            } else {
+                match self.handover.poll_output() {
+                    Some(Output::Act(action)) => return Some(action),
+                    Some(Output::Tell(_)) => self.handover.step_message(),
+                    None if take(&mut self.must_repeat_faults) => {
+                        return Some(Action::RepeatFaults);
+                    }
+                    None => return self.actions.pop_front(),
+                }
+            };
+            if let Some(control) = self.session.as_ref().and_then(Session::control) {
+                return Some(Action::Send(control, message));
+            }
+        }
+    }
+}
+
+/// Questions.
+impl Destination {
+    /// The status, which may be shown when [`poll_action`](Self::poll_action) has nothing more.
+    pub fn status(&self) -> Status {
+        let (handover, failure) = (&self.handover, self.handover.failure());
+        let stall = Stall::after(self.idle.idle(), None).filter(|_| !handover.is_concluded());
+        let is_connected = self.session.as_ref().and_then(Session::control).is_some();
+        let phase = match handover.step() {
+            _ if handover.is_concluded() => final_phase(failure.as_ref()),
+            Step::Running if is_connected && stall.is_none() => Phase::PostcopyActive,
+            Step::Running | Step::Lost => Phase::PostcopyPaused,
+            Step::Receiving | Step::Loaded if handover.has_state() => Phase::Handover,
+            _ if is_connected => Phase::Active,
+            _ => Phase::Setup,
+        };
+        let postcopy = self.resumed_at.zip(self.ended_at).map(|(start, end)| end - start);
+        Status {
+            step: recovery::Step::Destination(match handover.is_concluded() {
+                true => handover.step(),
+                false => handover.told(),
+            }),
+            phase,
+            local: handover.local_state(),
+            failure,
+            is_committed: handover.is_committed(),
+            stall,
+            downtime: None,
+            postcopy: postcopy.filter(|_| phase == Phase::Completed),
+        }
+    }
+
+    /// Whether [`poll_action`](Self::poll_action) may have something.
+    pub fn has_action(&self) -> bool {
+        self.must_repeat_faults
+            || self.must_tell_step
+            || self.must_tell_urgent_stalled
+            || !self.actions.is_empty()
+            || self.handover.has_output()
+    }
+
+    /// Whether the runner has nothing more to do or to wait for.
+    pub fn is_finished(&self) -> bool {
+        self.handover.is_finished()
+            && !self.has_action()
+            && self.session.as_ref().is_none_or(|session| session.connections().next().is_none())
+    }
+
+    /// What the source wants of this host's link, if it has said.
+    pub fn demand(&self) -> Option<Demand> {
+        self.session.as_ref()?.demand
+    }
+
+    /// The connection on which to acknowledge a batch that came on `id`. An earlier session's batches
+    /// get none, since their ids mean other batches now.
+    pub fn route_ack(&self, id: ConnectionId) -> Option<ConnectionId> {
+        self.session.as_ref().filter(|session| session.lane(id).is_some())?.control()
+    }
+}

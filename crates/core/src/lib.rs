@@ -1,0 +1,27 @@
+//! Each side of a migration as one state machine, with no sockets, threads or clock.
+//!
+//! ```text
+//!   requests, messages, the VMM's answers, readings, the time
+//!                            |
+//!           Source / Destination ── status()
+//!                            |  poll_action()
+//!      record, call the VMM, dial, send, close, start or stop the pages
+//! ```
+//!
+//! A [`Source`](source::Source) or a [`Destination`](destination::Destination) decides everything but
+//! which page goes next: the handover, timeouts, cancellation, sessions, which connections to trust,
+//! the held copy and the throttle's life. Its runner carries out the actions **in order**, which is
+//! what makes each step recorded, then acted on, then told.
+//!
+//! The engine and the simulator run the whole of both machines. The model check runs their `Handover`s,
+//! which know no time, and so can take any timeout at any moment.
+
+mod cause;
+pub mod destination;
+pub mod recovery;
+pub mod source;
+mod status;
+pub mod timeout;
+
+pub use cause::Cause;
+pub use status::{LocalState, Stall, Status, TooLate};

@@ -1,0 +1,505 @@
+//! The source's state machine: passes events between the handover and the sessions, and keeps time.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use decant_api::{Milestone, Parameters, Phase, Postcopy, StallCause};
+use decant_protocol::frame::Malformed;
+use decant_protocol::handover::destination::Step as Peer;
+use decant_protocol::handover::source::Step;
+use decant_protocol::message::{Advice, Reason, ToSource};
+use decant_protocol::{BatchId, Page, PageSet, StreamId};
+use decant_sabotage::Sabotage;
+
+use super::action::Action;
+use super::handover::{self, Handover, Input};
+use super::pool::Pool;
+use super::sessions::{self, Restart, Sessions};
+use crate::status::final_phase;
+use crate::timeout::{self, IdleTimer, STALL, TICK};
+use crate::{Cause, Stall, Status, TooLate, recovery};
+
+/// The idle timeout of a guest that is paused and not committed, unless its downtime goal is longer.
+const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A guest that is not committed resumes after this much downtime, however well the destination answers.
+const MAX_DOWNTIME: Duration = Duration::from_secs(10);
+
+/// The migration fails when one drain of the guest's disks has taken this long.
+const DISK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The throttle is lifted when the migration has been unable to send for this long, plus two RTTs.
+const LIFT_THROTTLE_AFTER: Duration = Duration::from_millis(100);
+
+/// The throttle outlasts the request to pause by this much, so that the vCPUs do not dirty pages at
+/// full speed while the VMM reads the request. No longer, since they have to run in order to pause.
+const THROTTLE_INTO_PAUSE: Duration = Duration::from_millis(1);
+
+/// How often the timers of a migration that is sending run.
+const TIMER_INTERVAL: Duration = Duration::from_millis(2);
+
+/// What no event reports. The runner reads it every [`TICK`].
+#[derive(Clone, Debug, Default)]
+pub struct Readings {
+    /// Whether any batch of pages waits for its acknowledgement.
+    pub has_unacknowledged: bool,
+    /// Whether the link's scheduler is giving the link to another migration.
+    pub is_preempted: bool,
+    /// The path's RTT with no queue.
+    pub min_rtt: Duration,
+    /// How long the drain of the guest's disks that is under way has taken.
+    pub disk_wait: Duration,
+    /// Why the VMM has stopped by itself, if it has.
+    pub stop_reason: Option<String>,
+}
+
+/// The result of [`Action::OpenSession`].
+#[derive(Clone, Debug)]
+pub struct Opened {
+    /// The step that the destination told first.
+    pub peer: Peer,
+    /// Why the destination gave up, if it has.
+    pub reason: Option<Reason>,
+    /// Whether both hosts have the `failover` feature.
+    pub can_fail_over: bool,
+    /// How long the handshake took.
+    pub setup: Duration,
+}
+
+/// What a message from the destination means for the page path.
+#[derive(Clone, Debug, PartialEq)]
+pub enum PageEvent {
+    /// A batch was placed, but for the deltas of the `refused` pages.
+    Ack {
+        /// The batch.
+        batch: BatchId,
+        /// The pages that must go again, whole.
+        refused: Vec<Page>,
+        /// The batch's size on the wire, if it was in flight.
+        bytes: Option<usize>,
+    },
+    /// The guest waits for this page. Answer on the same connection.
+    Fetch(Page),
+    /// An RTT sample, and how the destination wants its link used.
+    Rtt(Duration, Advice),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Precopy {
+    Unstarted,
+    Queued,
+    Copying,
+    Converged,
+}
+
+/// See the [module](super).
+pub struct Source {
+    parameters: Parameters,
+    pages: u32,
+    handover: Handover,
+    sessions: Sessions,
+    actions: VecDeque<Action>,
+    precopy: Precopy,
+    /// The phase until the switchover. It stays as it is while no control connection works.
+    early_phase: Phase,
+    idle: IdleTimer,
+    /// A pong has come since the last readings, while some connection could have carried pages.
+    has_pong: bool,
+    /// Why there is no control connection.
+    connection_error: Option<Cause>,
+    stall: Option<Stall>,
+    paused_at: Option<Instant>,
+    /// When the destination said that the guest runs.
+    resumed_at: Option<Instant>,
+    ended_at: Option<Instant>,
+    /// Rises while another migration keeps this one off the link, and falls while none does.
+    preempted: Duration,
+    /// What the runner was last told. `None` once the throttle has ended.
+    is_throttle_lifted: Option<bool>,
+    is_pushing: bool,
+    is_urgent: bool,
+}
+
+/// Events.
+impl Source {
+    /// A new attempt to move a guest of so many `pages`. Its first step has been recorded.
+    pub fn new(parameters: Parameters, pages: u32, now: Instant) -> Self {
+        Self::with(Handover::new(parameters.postcopy != Postcopy::Never), parameters, pages, now)
+    }
+
+    /// An attempt that an earlier agent left at `step`. If that is `Committed`, the runner must serve
+    /// the guest's pages as frozen and pushed.
+    pub fn recover(
+        parameters: Parameters,
+        pages: u32,
+        step: Step,
+        has_guest: bool,
+        now: Instant,
+    ) -> Self {
+        let handover = Handover::recover(step, has_guest);
+        let mut this = Self { is_pushing: true, ..Self::with(handover, parameters, pages, now) };
+        this.advance(now);
+        this
+    }
+
+    /// An attempt whose copy an earlier agent left held, and so serves its pages.
+    pub fn held(parameters: Parameters, pages: u32, now: Instant) -> Self {
+        Self::with(Handover::held(), parameters, pages, now)
+    }
+
+    fn with(handover: Handover, parameters: Parameters, pages: u32, now: Instant) -> Self {
+        Self {
+            parameters,
+            pages,
+            handover,
+            sessions: Sessions::new(parameters.streams, pages, now),
+            actions: VecDeque::new(),
+            precopy: Precopy::Unstarted,
+            early_phase: Phase::Setup,
+            idle: IdleTimer::new(now),
+            has_pong: false,
+            connection_error: None,
+            stall: None,
+            paused_at: None,
+            resumed_at: None,
+            ended_at: None,
+            preempted: Duration::ZERO,
+            is_throttle_lifted: Some(false),
+            is_pushing: false,
+            is_urgent: false,
+        }
+    }
+
+    /// Takes an event for the handover: an operator's request, a failure, or an answer of the VMM.
+    pub fn handle(&mut self, input: Input, now: Instant) {
+        match &input {
+            Input::Connected => self.connection_error = None,
+            Input::Disconnected(cause) => self.connection_error = Some(cause.clone()),
+            Input::Heard(Peer::Running | Peer::Completed, _) => {
+                self.resumed_at.get_or_insert(now);
+            }
+            _ => {}
+        }
+        self.handover.handle(input);
+        self.advance(now);
+    }
+
+    /// Ends the attempt with the guest still here, unless it has been committed.
+    pub fn cancel(&mut self, now: Instant) -> Result<(), TooLate> {
+        self.handover.cancel().map(|()| self.advance(now))
+    }
+
+    /// The migration has its turn on the link, and precopy's first round has begun.
+    pub fn on_dequeued(&mut self, now: Instant) {
+        self.precopy = Precopy::Copying;
+        self.advance(now);
+    }
+
+    /// Precopy's policy has decided on the switchover, and what was in flight has been acknowledged.
+    pub fn on_converged(&mut self, now: Instant) {
+        self.precopy = Precopy::Converged;
+        self.advance(now);
+    }
+
+    /// Takes the result of [`Action::OpenSession`]. If the connection is wanted, gives its id: it is the
+    /// control connection of a new session, and the runner must close the old session at once.
+    pub fn on_session(&mut self, result: Result<Opened, Cause>, now: Instant) -> Option<StreamId> {
+        if !self.sessions.on_open_ended(now) {
+            return None;
+        }
+        let Opened { peer, reason, can_fail_over, setup } = match result {
+            Ok(opened) => opened,
+            Err(cause) => {
+                if self.sessions.pool().is_none_or(|pool| !pool.is_control_up()) {
+                    self.handle(Input::Disconnected(cause), now);
+                }
+                return None;
+            }
+        };
+        self.idle.on_heard(now);
+        self.handle(Input::Heard(peer, reason), now);
+        if peer.is_over() {
+            return None;
+        }
+        self.handle(Input::SessionOpened, now);
+        let restart = match (self.handover.is_committed(), peer) {
+            (false, _) => Restart::Backlog,
+            (true, Peer::Loaded | Peer::Running) => Restart::AwaitFinals,
+            (true, _) => Restart::Finals(PageSet::empty(self.pages)),
+        };
+        if self.handover.step() == Step::Precopy && self.precopy == Precopy::Unstarted {
+            self.precopy = Precopy::Queued;
+            self.actions.push_back(Action::StartPrecopy);
+        }
+        Some(self.sessions.open(can_fail_over, setup, restart, now))
+    }
+
+    /// Takes the result of [`Action::Dial`]. Says whether the connection is wanted.
+    pub fn on_dialed(&mut self, id: StreamId, result: Result<(), Cause>, now: Instant) -> bool {
+        if result.is_ok() {
+            self.idle.on_heard(now);
+        }
+        self.sessions.on_dialed(id, result, now)
+    }
+
+    /// A connection has broken.
+    pub fn on_broken(&mut self, id: StreamId, cause: Cause, now: Instant) {
+        self.sessions.on_broken(id, cause, now);
+    }
+
+    /// A batch is being written to a connection. Says whether that is still open.
+    pub fn on_sent(&mut self, id: StreamId, batch: BatchId, bytes: usize, now: Instant) -> bool {
+        self.sessions.pool_mut().is_some_and(|pool| pool.on_sent(id, batch, bytes, now))
+    }
+
+    /// A message has come on a connection. If it is malformed, that connection must be closed.
+    pub fn on_message(
+        &mut self,
+        id: StreamId,
+        message: ToSource,
+        now: Instant,
+    ) -> Result<Option<PageEvent>, Malformed> {
+        // Batch ids start again in a later session, so an earlier one's acknowledgements must not count.
+        let Some(pool) = self.sessions.pool_mut().filter(|pool| pool.owns(id)) else {
+            return Ok(None);
+        };
+        if Sabotage::AnyMessageIsPong.is_on() {
+            pool.on_pong(pool.control(), now);
+        }
+        match message {
+            ToSource::Fetch(page) => return Ok(Some(PageEvent::Fetch(page))),
+            ToSource::Ack(batch) => return Ok(Some(self.on_ack(batch, Vec::new(), now))),
+            ToSource::PartialAck(batch, pages) => return Ok(Some(self.on_ack(batch, pages, now))),
+            ToSource::Pong { has_arrivals } => {
+                return Ok(self.on_pong(id, Advice::of_pong(has_arrivals), now));
+            }
+            ToSource::PongWith(advice) => return Ok(self.on_pong(id, advice, now)),
+            ToSource::Step(peer, reason) => self.handle(Input::Heard(peer, reason), now),
+            ToSource::StreamLost(stream) => pool.close(stream, now),
+            ToSource::UrgentStalled => pool.on_urgent_stalled(),
+            ToSource::Finals(words) => self.sessions.on_finals(
+                PageSet::from_words(self.pages, words)
+                    .ok_or(Malformed::Invalid("its final pages are of another guest"))?,
+            ),
+        }
+        Ok(None)
+    }
+
+    fn on_ack(&mut self, batch: BatchId, refused: Vec<Page>, now: Instant) -> PageEvent {
+        let bytes = self.sessions.pool_mut().and_then(|pool| pool.on_ack(batch, now));
+        if bytes.is_some() {
+            self.idle.on_progress();
+        }
+        PageEvent::Ack { batch, refused, bytes }
+    }
+
+    fn on_pong(&mut self, id: StreamId, advice: Advice, now: Instant) -> Option<PageEvent> {
+        let pool = self.sessions.pool_mut()?;
+        let rtt = pool.on_pong(id, now);
+        // With no connection that could carry pages, none is ever unacknowledged.
+        self.has_pong = self.has_pong || !pool.carriers(false, now).is_empty();
+        self.idle.on_heard(now);
+        rtt.map(|rtt| PageEvent::Rtt(rtt, advice))
+    }
+
+    /// Runs the short timers. Gives the longest time until the next call.
+    pub fn on_timer(&mut self, ping_interval: Duration, now: Instant) -> Duration {
+        self.sessions.on_tick(self.handover.needs_session(), ping_interval, now);
+        self.advance(now);
+        if self.paused_at.is_some() && self.is_throttle_lifted.is_some() {
+            THROTTLE_INTO_PAUSE
+        } else if ping_interval > 2 * TIMER_INTERVAL && !self.sessions.is_starting() {
+            // A migration that is queued pings seldom, and has nothing else to wake for.
+            ping_interval.min(TICK)
+        } else {
+            ping_interval.min(TIMER_INTERVAL)
+        }
+    }
+
+    /// Runs the timeouts. Call it every [`TICK`].
+    pub fn on_readings(&mut self, readings: &Readings, now: Instant) {
+        let is_waiting = readings.has_unacknowledged && !readings.is_preempted;
+        if std::mem::take(&mut self.has_pong) && (!is_waiting || Sabotage::PingsAreProgress.is_on())
+        {
+            self.idle.on_progress();
+        }
+        let gap = self.idle.on_tick(now);
+        let is_precopy = self.handover.step() == Step::Precopy;
+        let disk_wait = if is_precopy { readings.disk_wait } else { Duration::ZERO };
+        self.stall = self.find_stall(disk_wait, readings.stop_reason.is_some(), now);
+        self.lift_throttle_if_blocked(readings, self.idle.idle().max(disk_wait), gap);
+
+        if disk_wait > DISK_TIMEOUT {
+            let hung = readings.stop_reason.clone().map(|reason| Cause::VmmHung(disk_wait, reason));
+            self.handle(Input::Failed(hung.unwrap_or(Cause::DiskHung(disk_wait))), now);
+        }
+        let downtime = self.paused_at.map(|at| now - at);
+        if downtime.is_some_and(|it| it >= self.downtime_goal()) {
+            self.handle(Input::DowntimeGoalPassed, now);
+        }
+        if let Some(cause) = self.idle_timeout(now) {
+            self.handle(Input::IdleTimeout(cause), now);
+        }
+        if downtime.is_some_and(|it| it > MAX_DOWNTIME) {
+            self.handle(Input::Failed(Cause::PauseTooLong(MAX_DOWNTIME)), now);
+        }
+        if self.ended_at.is_some_and(|at| now - at >= STALL) {
+            self.handle(Input::ResumeOverdue, now);
+        }
+    }
+
+    fn downtime_goal(&self) -> Duration {
+        Duration::from_millis(self.parameters.max_downtime_ms)
+    }
+
+    fn idle_timeout(&self, now: Instant) -> Option<Cause> {
+        let limit = match self.handover.step() {
+            Step::Pausing => self.downtime_goal(),
+            step => timeout::idle_timeout(&self.parameters, step == Step::Committed)?,
+        };
+        let idle = self.idle.idle();
+        (idle > limit.max(MIN_PAUSE_TIMEOUT)).then(|| match self.idle.is_peer_alive(now) {
+            true => Cause::Stalled(idle),
+            false => Cause::Silent(idle, self.connection_error.clone().map(Box::new)),
+        })
+    }
+
+    fn find_stall(&self, disk_wait: Duration, is_stopped: bool, now: Instant) -> Option<Stall> {
+        match self.paused_at.filter(|_| self.handover.is_waiting_for_pause()) {
+            Some(paused_at) => Stall::after(now - paused_at, Some(StallCause::Vmm)),
+            None if disk_wait <= self.idle.idle() => Stall::after(self.idle.idle(), None),
+            None if is_stopped => Stall::after(disk_wait, Some(StallCause::Vmm)),
+            None => Stall::after(disk_wait, Some(StallCause::Disks)),
+        }
+    }
+
+    /// Slowing the guest gains nothing while its pages cannot be sent.
+    fn lift_throttle_if_blocked(&mut self, readings: &Readings, blocked: Duration, gap: Duration) {
+        let limit = LIFT_THROTTLE_AFTER + 2 * readings.min_rtt;
+        // A short gap in the other migration's traffic does not bring the throttle back.
+        self.preempted = match readings.is_preempted {
+            true => (self.preempted + gap).min(3 * limit),
+            false => self.preempted.saturating_sub(gap),
+        };
+        let must_lift = blocked.max(self.preempted) > limit;
+        if self.is_throttle_lifted == Some(!must_lift) {
+            self.is_throttle_lifted = Some(must_lift);
+            self.actions.push_back(Action::LiftThrottle(must_lift));
+        }
+    }
+
+    /// Does whatever the state and the time now call for.
+    fn advance(&mut self, now: Instant) {
+        if self.handover.step() == Step::Precopy && self.handover.is_connected() {
+            self.advance_precopy(now);
+        }
+        let step = self.handover.step();
+        if step.is_over() {
+            self.ended_at.get_or_insert(now);
+        }
+        let downtime = self.paused_at.map_or(Duration::ZERO, |at| now - at);
+        if downtime >= THROTTLE_INTO_PAUSE && self.is_throttle_lifted.take().is_some() {
+            self.actions.push_back(Action::EndThrottle);
+        }
+        // The last scan wakes every worker on both hosts, which would delay the handover's few threads.
+        // So it waits until the guest runs, unless that is slow in coming.
+        let is_due = step == Step::Committed && (self.resumed_at.is_some() || downtime > TICK);
+        if (is_due || self.handover.needs_all_pages()) && !self.is_pushing {
+            self.is_pushing = true;
+            self.actions.push_back(Action::PushMissing);
+        }
+        // Precopy has made the migration urgent already, if this agent ran it.
+        let is_urgent = (step == Step::Committed && self.paused_at.is_none())
+            || (self.handover.is_serving_held() && self.handover.is_connected());
+        if std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent {
+            self.actions.push_back(Action::SetUrgent(is_urgent));
+        }
+    }
+
+    fn advance_precopy(&mut self, now: Instant) {
+        if self.precopy < Precopy::Copying {
+            self.early_phase = Phase::Queued;
+        } else if std::mem::replace(&mut self.early_phase, Phase::Active) != Phase::Active {
+            self.handover.mark(Milestone::Copying);
+        }
+        // A pause that began during a silence would time out at once. One slow dial makes such a
+        // silence, since the first ping waits for it.
+        if self.precopy == Precopy::Converged && self.idle.idle() < MIN_PAUSE_TIMEOUT / 2 {
+            self.paused_at = Some(now);
+            self.handover.handle(Input::Switchover);
+        }
+    }
+
+    /// The next thing for the runner to do.
+    pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        loop {
+            // The sessions come first, so that the handover's messages follow a `MoveControl`.
+            match self.sessions.poll_output() {
+                Some(sessions::Output::Act(action)) => return Some(action),
+                Some(sessions::Output::Connected) => self.handle(Input::Connected, now),
+                Some(sessions::Output::Disconnected(cause)) => {
+                    self.handle(Input::Disconnected(cause), now)
+                }
+                None => match self.handover.poll_output() {
+                    Some(handover::Output::Act(action)) => {
+                        if action == Action::ServeHeldPages {
+                            self.sessions.close();
+                        }
+                        return Some(action);
+                    }
+                    Some(handover::Output::Send(message)) => {
+                        if let Some(pool) = self.pool() {
+                            return Some(Action::Send(pool.control(), message));
+                        }
+                    }
+                    Some(handover::Output::Finish(outcome)) => self.sessions.finish(outcome, now),
+                    None => return self.actions.pop_front(),
+                },
+            }
+        }
+    }
+}
+
+/// Questions.
+impl Source {
+    /// The status, which may be shown when [`poll_action`](Self::poll_action) has nothing more.
+    pub fn status(&self) -> Status {
+        let (handover, failure) = (&self.handover, self.handover.failure());
+        let is_flowing = handover.is_connected() && self.stall.is_none();
+        let phase = match handover.step() {
+            _ if handover.is_concluded() => final_phase(failure.as_ref()),
+            Step::Committed if is_flowing => Phase::PostcopyActive,
+            _ if handover.is_committed() => Phase::PostcopyPaused,
+            _ if self.paused_at.is_some() => Phase::Handover,
+            _ => self.early_phase,
+        };
+        let since = |start: Option<Instant>, end: Option<Instant>| Some(end? - start?);
+        Status {
+            step: recovery::Step::Source(handover.step()),
+            phase,
+            local: handover.local_state(),
+            failure,
+            is_committed: handover.is_committed(),
+            stall: self.stall.filter(|_| !handover.is_concluded()),
+            downtime: since(self.paused_at, self.resumed_at),
+            postcopy: since(self.paused_at.and(self.resumed_at), self.ended_at)
+                .filter(|_| phase == Phase::Completed),
+        }
+    }
+
+    /// Whether the handover has anything for [`poll_action`](Self::poll_action). What the sessions have
+    /// can wait for the next timer.
+    pub fn has_action(&self) -> bool {
+        self.handover.has_output() || !self.actions.is_empty()
+    }
+
+    /// Whether the runner has nothing more to do or to wait for.
+    pub fn is_finished(&self) -> bool {
+        self.handover.is_finished() && self.sessions.is_idle() && self.actions.is_empty()
+    }
+
+    /// The session's connections, which say where the next batch may go.
+    pub fn pool(&self) -> Option<&Pool> {
+        self.sessions.pool()
+    }
+}

@@ -1,0 +1,168 @@
+//! The thread of one incoming connection: it places pages, answers pings, and passes all other messages
+//! to the state machine.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use decant_core::destination::ConnectionId;
+use decant_core::timeout;
+use decant_protocol::compression::Codec;
+use decant_protocol::delta::Hasher;
+use decant_protocol::frame::{Header, Kind, Malformed};
+use decant_protocol::handshake::{Hello, Lane, Refusal};
+use decant_protocol::message::{self, ToDestination, ToSource};
+use decant_protocol::pages::Pages;
+use decant_protocol::{BatchId, Round};
+
+use super::arrival::Arrival;
+use super::machine::Machine;
+use super::stage;
+use crate::link::Link;
+use crate::net::{Connection, Error, Receiver, Sender};
+use crate::{Move, priority};
+
+/// A connection that has joined a session.
+pub struct Incoming {
+    id: ConnectionId,
+    lane: Lane,
+    this: Move,
+    link: Link,
+    machine: Arc<Machine>,
+    /// Gone once the attempt is over. The connection stays to tell the outcome, without the guest's RAM.
+    arrival: Weak<Arrival>,
+    /// For deltas, if the source may send them.
+    hasher: Option<Hasher>,
+}
+
+impl Incoming {
+    pub fn join(
+        arrival: Arc<Arrival>,
+        link: &Link,
+        hello: &Hello,
+        sender: &Sender,
+    ) -> Result<Self, Refusal> {
+        Ok(Self {
+            id: arrival.machine.join(hello, sender)?,
+            lane: hello.lane,
+            this: arrival.this.clone(),
+            link: link.clone(),
+            machine: arrival.machine.clone(),
+            arrival: Arc::downgrade(&arrival),
+            hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
+        })
+    }
+
+    /// Serves the connection until it ends.
+    pub fn serve(&self, connection: Connection) {
+        let connection = connection.with_timeout(Some(timeout::CONNECTION));
+        let Connection { sender, mut receiver, .. } = match self.lane {
+            Lane::Urgent => {
+                priority::raise();
+                connection.eager()
+            }
+            Lane::Control | Lane::Bulk(_) => connection.without_read_timeout(),
+        };
+        let greeting = (self.lane == Lane::Control).then(|| self.greet(&sender, &mut receiver));
+        self.machine.with(|destination| destination.on_greeted(self.id, greeting.as_ref()));
+        let Err(error) = self.receive(&sender, &mut receiver);
+        sender.close();
+        if self.machine.leave(self.id) {
+            tracing::info!(lane = ?self.lane, %error, "a connection ended");
+        }
+    }
+
+    fn greet(&self, sender: &Sender, receiver: &mut Receiver) -> ToSource {
+        receiver.allow_large_messages();
+        let (greeting, needs_finals) = self.machine.with(|destination| destination.greeting());
+        sender.tell(&greeting);
+        let arrival = self.arrival.upgrade().filter(|_| needs_finals);
+        if let Some(finals) = arrival.map(|arrival| arrival.stage.memory().finals.words()) {
+            sender.tell(&ToSource::Finals(finals));
+        }
+        greeting
+    }
+
+    fn arrival(&self) -> Option<Arc<Arrival>> {
+        self.arrival.upgrade().filter(|arrival| !arrival.is_closed())
+    }
+
+    fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
+        let mut codec = Codec::default();
+        loop {
+            let (header, body) =
+                receiver.frame(&[Kind::Message, Kind::Pages, Kind::PackedPages])?;
+            self.link.on_received(body.len());
+            match header.kind {
+                Kind::Pages => self.place(header, body)?,
+                Kind::PackedPages => self.place(header, codec.unpack(body)?)?,
+                _ => {
+                    let message = message::decode(body)?;
+                    if message == ToDestination::MoveControl {
+                        receiver.allow_large_messages();
+                    }
+                    self.handle(message, sender);
+                }
+            }
+        }
+    }
+
+    fn handle(&self, message: ToDestination, sender: &Sender) {
+        match (&message, self.arrival()) {
+            (ToDestination::Allocate(spans), Some(arrival)) => arrival.allocate_ahead(spans),
+            // A source that gives up must not kill a guest whose last page has just been placed.
+            (ToDestination::Step(..), Some(arrival)) => arrival.report_if_whole(),
+            _ => {}
+        }
+        let is_ping = message == ToDestination::Ping;
+        let demand = self.machine.with(|destination| {
+            destination.on_message(self.id, message, Instant::now());
+            destination.demand()
+        });
+        if is_ping {
+            sender.tell(&match demand {
+                Some(it) => ToSource::PongWith(self.link.advise(&self.this.attempt().source, it)),
+                None => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
+            });
+        }
+    }
+
+    /// A failure of this host's memory ends the attempt, but not the connection, which may be the
+    /// one that has to tell the source why.
+    fn place(&self, header: Header, body: &[u8]) -> Result<(), Malformed> {
+        let Some(arrival) = self.arrival() else { return Ok(()) };
+        match self.place_in(&arrival, header, body) {
+            Ok(()) => {}
+            Err(stage::Error::Frame(malformed)) => return Err(malformed),
+            Err(stage::Error::Memory(error)) => arrival.fail(error),
+        }
+        Ok(())
+    }
+
+    fn place_in(&self, arrival: &Arrival, header: Header, body: &[u8]) -> Result<(), stage::Error> {
+        let pages = Pages::parse(body, header.round, arrival.stage.all().end)?;
+        if header.batch != BatchId::default() {
+            let ack = match arrival.place(&pages, self.hasher.as_ref())? {
+                refused if refused.is_empty() => ToSource::Ack(header.batch),
+                refused => ToSource::PartialAck(header.batch, refused),
+            };
+            self.machine.acknowledge(self.id, &ack);
+            return Ok(());
+        }
+        if header.round != Round::FINAL {
+            return Err(Malformed::Invalid("the answer to a fetch is not final").into());
+        }
+        let (mut to_fetch, mut answered) = (Vec::new(), 0);
+        arrival.place(&pages, self.hasher.as_ref())?;
+        // A page may have been final already, as a clean one, or be a hole. Its thread still waits.
+        for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
+            arrival.answer(page)?;
+            answered += 1;
+            // The page itself, if its delta was refused: the source sends a final delta only once.
+            to_fetch.extend(arrival.stage.memory().next_fetch(page));
+        }
+        self.machine.with(|destination| destination.on_answer(self.id, answered));
+        to_fetch.into_iter().for_each(|page| _ = self.machine.fetch(page));
+        Ok(())
+    }
+}

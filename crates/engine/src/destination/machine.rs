@@ -1,0 +1,113 @@
+//! The [`Destination`] state machine under its lock, with the sockets that its connection ids stand for.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, bounded};
+use decant_core::TooLate;
+use decant_core::destination::{ConnectionId, Destination, FetchRoute, Input};
+use decant_protocol::Page;
+use decant_protocol::handshake::{Hello, Refusal};
+use decant_protocol::message::{FAILOVER, Fetch, ToSource};
+use parking_lot::Mutex;
+
+use crate::moves::Cancel;
+use crate::net::Sender;
+
+/// Any thread may pass it events. Only the runner carries out its actions.
+pub struct Machine {
+    state: Mutex<State>,
+    wake: crossbeam_channel::Sender<()>,
+    woken: Receiver<()>,
+}
+
+struct State {
+    destination: Destination,
+    senders: BTreeMap<ConnectionId, Sender>,
+}
+
+impl Machine {
+    pub fn new(destination: Destination) -> Self {
+        let (wake, woken) = bounded(1);
+        Self { state: State { destination, senders: BTreeMap::new() }.into(), wake, woken }
+    }
+
+    /// For the runner: waits until there may be something to do, or until `deadline`.
+    pub fn wait(&self, deadline: Instant) {
+        _ = self.woken.recv_deadline(deadline);
+    }
+
+    /// Passes the machine an event, or asks it a question.
+    pub fn with<T>(&self, event: impl FnOnce(&mut Destination) -> T) -> T {
+        self.update(|state| event(&mut state.destination))
+    }
+
+    pub fn handle(&self, input: Input) {
+        self.with(|destination| destination.handle(input, Instant::now()));
+        // Some inputs change only the status.
+        _ = self.wake.try_send(());
+    }
+
+    pub fn join(&self, hello: &Hello, sender: &Sender) -> Result<ConnectionId, Refusal> {
+        let can_fail_over = hello.format.features().contains(FAILOVER);
+        self.update(|state| {
+            let id = state.destination.on_hello(hello.session, hello.lane, can_fail_over)?;
+            state.senders.insert(id, sender.clone());
+            Ok(id)
+        })
+    }
+
+    /// Says whether the session was still using the connection.
+    pub fn leave(&self, id: ConnectionId) -> bool {
+        self.update(|state| (state.senders.remove(&id), state.destination.on_broken(id))).1
+    }
+
+    pub fn send(&self, id: ConnectionId, message: &ToSource) {
+        let sender = self.state.lock().senders.get(&id).cloned();
+        if let Some(sender) = sender {
+            sender.tell(message);
+        }
+    }
+
+    /// Acknowledges a batch that came on connection `id`.
+    pub fn acknowledge(&self, id: ConnectionId, ack: &ToSource) {
+        let control = self.state.lock().destination.route_ack(id);
+        if let Some(control) = control {
+            self.send(control, ack);
+        }
+    }
+
+    /// Asks for a page, and says whether there was a connection to ask on.
+    pub fn fetch(&self, page: Page) -> bool {
+        let mut state = self.state.lock();
+        let route = state.destination.route_fetch(Instant::now());
+        let Some(FetchRoute { connection, is_bare }) = route else { return false };
+        let Some(sender) = state.senders.get(&connection).cloned() else { return false };
+        drop(state);
+        match is_bare {
+            true => sender.tell(&Fetch(page)),
+            false => sender.tell(&ToSource::Fetch(page)),
+        }
+        true
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let closed = state.destination.take_closed();
+        let closed = Vec::from_iter(closed.iter().filter_map(|id| state.senders.remove(id)));
+        let has_action = state.destination.has_action();
+        drop(state);
+        closed.iter().for_each(Sender::close);
+        if has_action {
+            _ = self.wake.try_send(());
+        }
+        result
+    }
+}
+
+impl Cancel for Machine {
+    fn cancel(&self) -> Result<(), TooLate> {
+        self.with(Destination::cancel)
+    }
+}

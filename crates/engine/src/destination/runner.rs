@@ -1,0 +1,196 @@
+//! The thread that runs a `Destination`: it passes the time in, and carries out the actions. It never
+//! waits for the VMM, which may itself be waiting for a page.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use decant_api::Phase;
+use decant_core::destination::{Action, Input, Readings};
+use decant_core::recovery::Step;
+use decant_core::timeout::TICK;
+use decant_core::{Cause, Status};
+use decant_protocol::handover::destination::Found;
+
+use super::arrival::{Arrival, Arrivals};
+use super::machine::Machine;
+use super::memory::{GuestMemory, finals_path};
+use super::stage::Stage;
+use crate::link::{ArrivalGuard, Link};
+use crate::{Error, Guest, Move};
+
+pub struct Runner {
+    link: Link,
+    arrivals: Arrivals,
+    this: Move,
+    machine: Arc<Machine>,
+    guest: Option<Guest>,
+    /// `None` once no more pages are taken.
+    arrival: Option<Arc<Arrival>>,
+    threads: Vec<JoinHandle<()>>,
+    /// From the handover on, whoever sends to this host should keep its queue short.
+    low_latency: Option<ArrivalGuard>,
+    published: Option<Status>,
+}
+
+impl Runner {
+    pub fn spawn(
+        link: &Link,
+        arrivals: &Arrivals,
+        this: Move,
+        machine: Arc<Machine>,
+        guest: Option<Guest>,
+        stage: Option<Stage<GuestMemory>>,
+    ) {
+        let _span = this.span().entered();
+        let start = |(stage, guest)| Arrival::start(this.clone(), machine.clone(), guest, stage);
+        let (arrival, threads) = stage.zip(guest.clone()).map(start).unzip();
+        if let Some(arrival) = &arrival {
+            arrivals.lock().insert(this.id(), arrival.clone());
+        }
+        let runner = Self {
+            link: link.clone(),
+            arrivals: arrivals.clone(),
+            this,
+            machine,
+            guest,
+            arrival,
+            threads: threads.unwrap_or_default(),
+            low_latency: None,
+            published: None,
+        };
+        crate::spawn("destination", move || runner.run());
+    }
+
+    fn run(mut self) {
+        let mut next_readings = Instant::now();
+        while !self.act() {
+            self.machine.wait(next_readings);
+            if Instant::now() >= next_readings {
+                self.take_readings();
+                next_readings = Instant::now() + TICK;
+            }
+        }
+    }
+
+    /// Carries out every action, then shows the status. Says whether the attempt is finished.
+    fn act(&mut self) -> bool {
+        loop {
+            let (action, status, is_finished) =
+                self.machine.with(|it| (it.poll_action(), it.status(), it.is_finished()));
+            let Some(action) = action else {
+                self.publish(status);
+                return is_finished;
+            };
+            self.carry_out(action);
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Record(step) => self.this.record(Step::Destination(step), self.guest.as_ref()),
+            Action::Mark(milestone) => self.this.mark(milestone),
+            Action::Publish => self.publish(self.machine.with(|it| it.status())),
+            Action::Save => self.this.save(),
+            Action::Acknowledge => self.this.acknowledge(),
+
+            Action::ProbeGuest => self.call_vmm("probe", |guest| {
+                Ok(Input::Probed(match guest.vmm.has_run() {
+                    Ok(false) => Found::Waiting,
+                    Ok(true) => Found::Started,
+                    Err(_) => Found::Nothing,
+                }))
+            }),
+            Action::LoadGuest(state) => {
+                self.arrival().on_paused();
+                self.call_vmm("load", move |guest| {
+                    guest.vmm.load(&state)?;
+                    Ok(Input::Loaded)
+                });
+            }
+            Action::ResumeGuest => {
+                let this = self.this.clone();
+                self.call_vmm("resume", move |guest| this.resume(guest).map(|()| Input::Resumed));
+            }
+            Action::KillGuest => self.call_vmm("kill", |guest| {
+                guest.vmm.kill();
+                Ok(Input::Killed)
+            }),
+            Action::RestoreGuest => {
+                let threads = std::mem::take(&mut self.threads);
+                self.call_vmm("restore", |guest| {
+                    threads.into_iter().for_each(|it| it.join().expect("a fault thread panicked"));
+                    guest.collapse();
+                    _ = std::fs::remove_file(finals_path(guest));
+                    Ok(Input::Restored)
+                });
+            }
+
+            Action::RevealPages => self.arrival().reveal_all(),
+            Action::RepeatFaults => self.arrival.iter().for_each(|it| it.repeat_faults()),
+            Action::ClosePages => {
+                self.update_stats();
+                if let Some(arrival) = self.arrival.take() {
+                    arrival.close();
+                }
+            }
+            Action::Send(id, message) => self.machine.send(id, &message),
+        }
+    }
+
+    /// Looks for what no thread reports.
+    fn take_readings(&self) {
+        let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
+        let has_pages = self.arrival.as_ref().is_some_and(|arrival| arrival.take_page_activity());
+        self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
+        self.machine.with(|destination| {
+            if !is_alive {
+                destination.handle(Input::Failed(Cause::GuestExited), Instant::now());
+            }
+            destination.on_readings(Readings { has_pages }, Instant::now());
+        });
+        self.update_stats();
+    }
+
+    fn update_stats(&self) {
+        if let Some(arrival) = &self.arrival {
+            let latency = arrival.waits.lock().latency();
+            self.this.stats(|stats| stats.fault_latency = latency);
+        }
+    }
+
+    fn publish(&mut self, status: Status) {
+        if self.published.as_ref() == Some(&status) {
+            return;
+        }
+        match status.phase {
+            Phase::Handover | Phase::PostcopyActive | Phase::PostcopyPaused => {
+                self.low_latency.get_or_insert_with(|| self.link.arrival());
+            }
+            _ => self.low_latency = None,
+        }
+        self.this.publish(&status);
+        // From now on the listener tells the outcome from the record.
+        if status.phase.is_over() {
+            self.arrivals.lock().remove(&self.this.id());
+        }
+        self.published = Some(status);
+    }
+
+    fn call_vmm(
+        &self,
+        name: &str,
+        call: impl FnOnce(&Guest) -> Result<Input, Error> + Send + 'static,
+    ) {
+        let guest = self.guest.clone().expect("the machine asks nothing of a guest that is absent");
+        let machine = self.machine.clone();
+        crate::spawn(name, move || {
+            let answer = call(&guest).unwrap_or_else(|error| Input::Failed(guest.cause_of(error)));
+            machine.handle(answer);
+        });
+    }
+
+    fn arrival(&self) -> &Arrival {
+        self.arrival.as_ref().expect("an attempt that is not over takes pages")
+    }
+}

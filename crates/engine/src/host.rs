@@ -1,0 +1,93 @@
+//! What all of a host's migrations share.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use decant_api::agent::Attempt;
+use decant_api::{MigrationId, Parameters};
+use decant_core::recovery::Step;
+use decant_protocol::handshake::{Format, ZeroPages};
+use decant_trust::Identity;
+use parking_lot::Mutex;
+
+use crate::link::Link;
+use crate::moves::Cancel;
+use crate::record::{self, Record};
+use crate::{Error, Guest, Move, net};
+
+/// How an engine works.
+pub struct Settings {
+    /// Where it takes streams.
+    pub listen: SocketAddr,
+    /// Its certificate. `None` is plain TCP.
+    pub identity: Option<Identity>,
+    /// A cap on the bytes a second that all its migrations send together.
+    pub bandwidth: Option<u64>,
+    /// How it sends empty pages.
+    pub zero_pages: ZeroPages,
+    /// A directory of its own on a tmpfs, where the handover's records outlive it.
+    pub records: PathBuf,
+    /// Called at every change of a migration's phase, milestones or local state. It must not wait.
+    pub on_change: Arc<dyn Fn() + Send + Sync>,
+}
+
+pub struct Host {
+    pub settings: Settings,
+    pub format: Format,
+    pub listener: TcpListener,
+    pub link: Link,
+    pub moves: Mutex<BTreeMap<MigrationId, Move>>,
+}
+
+impl Host {
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        std::fs::create_dir_all(&settings.records).map_err(Error::Record)?;
+        let listener =
+            net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
+        Ok(Self {
+            format: Format::ours(settings.zero_pages),
+            link: Link::new(settings.bandwidth),
+            settings,
+            listener,
+            moves: Mutex::default(),
+        })
+    }
+
+    pub fn check(&self, attempt: &Attempt) -> Result<(), Error> {
+        if !(1..=Parameters::MAX_STREAMS).contains(&attempt.parameters.streams) {
+            return Err(Error::Streams(attempt.parameters.streams));
+        }
+        if self.moves.lock().contains_key(&attempt.id) {
+            return Err(Error::Duplicate(attempt.id));
+        }
+        Ok(())
+    }
+
+    /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then on
+    /// that could kill the VM, and would take nothing from a peer that has its memory already.
+    pub fn close_if_revoked(&self, connection: &net::Connection, this: &Move) {
+        let Some(identity) = &self.settings.identity else { return };
+        let this = this.clone();
+        connection.close_if_revoked(identity, move || this.has_begun_handover());
+    }
+
+    /// Records a new attempt, whose state machine is `machine`.
+    pub fn admit(
+        &self,
+        record: Record,
+        step: Step,
+        guest: &Guest,
+        machine: Weak<dyn Cancel>,
+    ) -> Result<Move, Error> {
+        let record = Record { ram: Some(guest.ram.clone()), regions: guest.regions(), ..record };
+        let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
+        let this = Move::new(record, step, files, self.settings.on_change.clone());
+        this.attach(machine);
+        let Attempt { source, destination, .. } = this.attempt();
+        this.span().in_scope(|| tracing::info!(source, destination, "the migration began"));
+        self.moves.lock().insert(this.id(), this.clone());
+        Ok(this)
+    }
+}

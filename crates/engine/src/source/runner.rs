@@ -1,0 +1,352 @@
+//! The thread that runs a `Source`: it polls the sockets, passes events and the time in, and carries
+//! out the actions. It never waits for the VMM or for a dial, which get threads of their own.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use decant_api::Milestone;
+use decant_core::Cause;
+use decant_core::recovery::Step;
+use decant_core::source::{Action, Input, Opened, Readings};
+use decant_core::timeout::TICK;
+use decant_protocol::handshake::Lane;
+use decant_protocol::message::FAILOVER;
+use decant_protocol::{StreamId, delta};
+
+use super::connections::Machine;
+use super::dialer::{Dialer, Opening};
+use super::outbox::Outbox;
+use super::precopy;
+use super::reader::Reader;
+use super::session::Session;
+use super::stats::Publisher;
+use super::throttle::Throttle;
+use crate::net::Connection;
+use crate::{Error, Guest, priority};
+
+/// How often a queued move asks whether its turn has come.
+const QUEUE_POLL: Duration = Duration::from_millis(5);
+
+/// What a background thread reports.
+enum Event {
+    Input(Input),
+    Opened(Result<Opening, Error>),
+    Dialed(StreamId, Lane, Result<Connection, Error>),
+    Dequeued,
+    Converged,
+}
+
+pub struct Runner {
+    machine: Arc<Machine>,
+    dialer: Arc<Dialer>,
+    guest: Option<Guest>,
+    /// `None` if a recovered attempt has no pages to serve.
+    outbox: Option<Arc<Outbox>>,
+    throttle: Arc<Throttle>,
+    publisher: Publisher,
+    session: Option<Session>,
+    /// The threads of earlier sessions, which must stop before the next session's workers start.
+    stopping: Vec<JoinHandle<()>>,
+    precopy: Option<JoinHandle<()>>,
+    events: (Sender<Event>, Receiver<Event>),
+}
+
+impl Runner {
+    pub fn spawn(
+        machine: Arc<Machine>,
+        dialer: Dialer,
+        guest: Option<Guest>,
+        outbox: Option<Outbox>,
+    ) {
+        let _span = dialer.this.span().entered();
+        let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
+        let runner = Self {
+            machine,
+            throttle: Throttle::new(dialer.this.clone(), vmm).into(),
+            publisher: Publisher::new(dialer.clone()),
+            dialer,
+            guest,
+            outbox: outbox.map(Arc::new),
+            session: None,
+            stopping: Vec::new(),
+            precopy: None,
+            events: crossbeam_channel::unbounded(),
+        };
+        crate::spawn("source", move || runner.run());
+    }
+
+    fn run(mut self) {
+        // The handover's messages pass through this thread.
+        priority::raise();
+        let mut next_readings = Instant::now();
+        loop {
+            while let Ok(event) = self.events.1.try_recv() {
+                self.on_event(event);
+            }
+            if Instant::now() >= next_readings {
+                self.take_readings();
+                next_readings = Instant::now() + TICK;
+            }
+            let ping_interval = self.dialer.flow.ping_interval();
+            let timeout = self.machine.lock().source.on_timer(ping_interval, Instant::now());
+            if self.act() {
+                return;
+            }
+            match &mut self.session {
+                Some(session) => session.poll(timeout),
+                None => _ = self.machine.poller.wait(timeout),
+            }
+        }
+    }
+
+    /// Carries out every action, then shows the status. Says whether the attempt is finished.
+    fn act(&mut self) -> bool {
+        loop {
+            let mut locked = self.machine.lock();
+            let Some(action) = locked.source.poll_action(Instant::now()) else {
+                let (status, is_finished) = (locked.source.status(), locked.source.is_finished());
+                drop(locked);
+                self.publisher.publish(status, self.outbox.as_deref());
+                return is_finished;
+            };
+            drop(locked);
+            self.carry_out(action);
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        let (this, flow) = (&self.dialer.this, &self.dialer.flow);
+        match action {
+            Action::Record(step) => this.record(Step::Source(step), self.guest.as_ref()),
+            Action::Mark(milestone) => {
+                if milestone == Milestone::Committed {
+                    flow.end_handover();
+                }
+                this.mark(milestone);
+            }
+            Action::Publish => {
+                let status = self.machine.lock().source.status();
+                self.publisher.publish(status, self.outbox.as_deref());
+            }
+            Action::Save => this.save(),
+
+            Action::PauseGuest => self.pause_guest(),
+            Action::ResumeGuest => {
+                let (guest, this) = (self.guest(), this.clone());
+                self.background("resume", move |report| {
+                    report(Event::Input(Input::Resumed(this.resume(&guest).map_err(Cause::from))))
+                });
+            }
+            Action::RestoreGuest => self.restore_guest(),
+            Action::KillGuest => {
+                let guest = self.guest();
+                self.background("kill", move |_| guest.vmm.kill());
+            }
+            Action::LiftThrottle(is_lifted) => self.throttle.set_lifted(is_lifted),
+            Action::EndThrottle => self.throttle.end(),
+
+            Action::StartPrecopy => self.start_precopy(),
+            Action::FreezePages => self.outbox().pause(),
+            Action::PushMissing => self.outbox().push_missing(),
+            Action::ClosePages => {
+                self.outbox.iter().for_each(|outbox| outbox.close());
+                flow.set_urgent(false);
+            }
+            Action::ServeHeldPages => self.serve_held_pages(),
+            Action::SetUrgent(is_urgent) => flow.set_urgent(is_urgent),
+
+            Action::OpenSession => self.open_session(),
+            Action::StartWorkers(finals) => {
+                let stopping = std::mem::take(&mut self.stopping);
+                self.session().start_workers(stopping, finals);
+            }
+            Action::CloseSession => self.close_session(),
+            Action::Dial(id, lane) => {
+                let (dialer, session) = (self.dialer.clone(), self.session().number);
+                self.background("dial", move |report| {
+                    report(Event::Dialed(id, lane, dialer.dial(session, lane).map(|it| it.0)))
+                });
+            }
+            Action::Send(id, message) => self.session().send(id, &message),
+            Action::Retransmit(id) => self.outbox().retransmit(|stream| stream == id),
+            Action::Close(id) => self.session().close(id),
+            Action::SendOutcome(outcome) => {
+                let dialer = self.dialer.clone();
+                self.background("outcome", move |_| dialer.send_outcome(&outcome));
+            }
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        let now = Instant::now();
+        match event {
+            Event::Input(input) => self.machine.lock().source.handle(input, now),
+            Event::Opened(Ok(opening)) => self.on_opened(opening),
+            Event::Opened(Err(error)) => {
+                self.machine.lock().source.on_session(Err(error.into()), now);
+            }
+            Event::Dialed(id, lane, Ok(connection)) => {
+                if self.machine.lock().source.on_dialed(id, Ok(()), now) {
+                    self.session().add(id, lane, connection);
+                }
+            }
+            Event::Dialed(id, _, Err(error)) => {
+                self.machine.lock().source.on_dialed(id, Err(error.into()), now);
+            }
+            Event::Dequeued => {
+                self.publisher.restart_transfer_rate();
+                self.machine.lock().source.on_dequeued(now);
+            }
+            Event::Converged => self.machine.lock().source.on_converged(now),
+        }
+    }
+
+    fn open_session(&self) {
+        let (dialer, has_pages) = (self.dialer.clone(), self.outbox.is_some());
+        self.background("dial", move |report| {
+            report(Event::Opened(if has_pages {
+                dialer.open_session()
+            } else {
+                Err(Error::NoPages)
+            }))
+        });
+    }
+
+    fn on_opened(&mut self, opening: Opening) {
+        let opened = Opened {
+            peer: opening.peer,
+            reason: opening.reason.clone(),
+            can_fail_over: opening.features.contains(FAILOVER),
+            setup: opening.setup,
+        };
+        let control = self.machine.lock().source.on_session(Ok(opened), Instant::now());
+        if let Some(id) = control {
+            self.close_session();
+            let (machine, dialer) = (self.machine.clone(), self.dialer.clone());
+            self.session = Some(Session::open(machine, dialer, self.outbox().clone(), id, opening));
+        }
+    }
+
+    fn close_session(&mut self) {
+        self.stopping.retain(|thread| !thread.is_finished());
+        self.stopping.extend(self.session.take().into_iter().flat_map(Session::stop));
+    }
+
+    fn start_precopy(&mut self) {
+        let session = self.session();
+        let (control, has_deltas) = (session.control(), session.has_feature(delta::FEATURE));
+        let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
+        let (throttle, guest) = (self.throttle.clone(), self.guest());
+        self.precopy = Some(self.background("precopy", move |report| {
+            let Dialer { this, flow, deltas, .. } = &*dialer;
+            // The guest is not tracked while its move waits for a turn on the link.
+            while !(outbox.is_closed() || this.is_postcopy_requested() || flow.try_start()) {
+                std::thread::sleep(QUEUE_POLL);
+            }
+            flow.dequeue();
+            if outbox.is_closed() {
+                return;
+            }
+            report(Event::Dequeued);
+            let deltas = has_deltas.then_some(deltas);
+            match precopy::run(this, &outbox, flow, control.as_ref(), &throttle, deltas) {
+                Ok(reason) => {
+                    this.stats(|stats| stats.switchover_reason = Some(reason));
+                    report(Event::Converged);
+                }
+                Err(error) => report(Event::Input(Input::Failed(guest.cause_of(error)))),
+            }
+        }));
+    }
+
+    fn pause_guest(&self) {
+        let (guest, throttle) = (self.guest(), self.throttle.clone());
+        self.background("pause", move |report| {
+            priority::raise();
+            let paused = guest.vmm.pause();
+            throttle.end();
+            let state = paused.and_then(|()| guest.vmm.save());
+            report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error.into())))))
+        });
+    }
+
+    fn restore_guest(&mut self) {
+        let (guest, dialer, precopy) = (self.guest(), self.dialer.clone(), self.precopy.take());
+        self.background("restore", move |report| {
+            // Once precopy has stopped, no scan can hide a write from the next attempt.
+            precopy.map(JoinHandle::join).transpose().expect("precopy panicked");
+            dialer.flow.set_urgent(false);
+            guest.restore();
+            report(Event::Input(Input::Restored));
+        });
+    }
+
+    fn serve_held_pages(&mut self) {
+        match Reader::new(&self.guest(), self.dialer.host.settings.zero_pages) {
+            Ok(reader) => self.outbox = Some(Outbox::paused(reader).into()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot serve the held copy's pages");
+                self.on_event(Event::Input(Input::Released));
+            }
+        }
+    }
+
+    /// Looks for what no thread reports.
+    fn take_readings(&mut self) {
+        let Dialer { this, flow, .. } = &*self.dialer;
+        let outbox = self.outbox.as_deref().filter(|outbox| !outbox.is_closed());
+        let readings = Readings {
+            has_unacknowledged: outbox.is_some_and(Outbox::has_unacknowledged),
+            is_preempted: flow.is_held(),
+            min_rtt: flow.min_rtt(),
+            disk_wait: outbox.and_then(Outbox::disk_waits).unwrap_or_default().current,
+            stop_reason: self.guest.as_ref().and_then(|guest| guest.vmm.stop_reason()),
+        };
+        let failure = outbox.and_then(|outbox| outbox.check().err());
+        let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
+        let inputs = [
+            (!is_alive).then_some(Input::Failed(Cause::GuestExited)),
+            failure.map(|error| Input::Failed(error.into())),
+            this.is_postcopy_requested().then_some(Input::AllowPostcopy),
+            this.is_released().then_some(Input::Released),
+        ];
+        let (mut locked, now) = (self.machine.lock(), Instant::now());
+        inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));
+        locked.source.on_readings(&readings, now);
+        drop(locked);
+        self.publisher.update(self.outbox.as_deref());
+    }
+
+    /// Does `work` on a thread of its own, with a function to report events.
+    fn background(
+        &self,
+        name: &str,
+        work: impl FnOnce(&dyn Fn(Event)) + Send + 'static,
+    ) -> JoinHandle<()> {
+        let (events, machine) = (self.events.0.clone(), Arc::downgrade(&self.machine));
+        crate::spawn(name, move || {
+            priority::reset();
+            work(&|event| {
+                // The runner may have finished.
+                _ = events.send(event);
+                if let Some(machine) = machine.upgrade() {
+                    machine.poller.wake();
+                }
+            })
+        })
+    }
+
+    fn guest(&self) -> Guest {
+        self.guest.clone().expect("the machine asks nothing of a guest that is absent")
+    }
+
+    fn outbox(&self) -> &Arc<Outbox> {
+        self.outbox.as_ref().expect("no session opens without an outbox")
+    }
+
+    fn session(&mut self) -> &mut Session {
+        self.session.as_mut().expect("the machine has a session")
+    }
+}
