@@ -84,7 +84,7 @@ impl Totals {
             ),
             pause: histogram(
                 "decant_agent_downtime_seconds",
-                "From pausing a guest until hearing that it runs on its destination.",
+                "Downtime: from pausing a guest until hearing that it runs on its destination.",
                 0.001,
                 14,
             ),
@@ -189,7 +189,11 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
         (used_mib << 20) as f64,
     );
     let capacity = report.capacity_mib as f64 * f64::from(1 << 20);
-    scrape.gauge("decant_agent_memory_capacity_bytes", "The limit on that RAM.", capacity);
+    scrape.gauge(
+        "decant_agent_memory_capacity_bytes",
+        "The limit on this host's VMs' RAM.",
+        capacity,
+    );
 
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
@@ -202,15 +206,15 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
     each_leaving("decant_agent_remaining_bytes", "A leaving VM's RAM still to send.", |it| {
         Some(it.remaining_bytes as f64)
     });
-    each_leaving("decant_agent_dirty_bytes_per_second", "How fast it rewrites its RAM.", |it| {
+    each_leaving("decant_agent_dirty_bytes_per_second", "A leaving VM's dirty rate.", |it| {
         Some(it.dirty_rate as f64)
     });
-    each_leaving("decant_agent_throttle_ratio", "The share of time that it is stopped.", |it| {
+    each_leaving("decant_agent_throttle_ratio", "A leaving VM's auto-converge throttle.", |it| {
         Some(f64::from(it.throttle_percent) / 100.0)
     });
     each_leaving(
         "decant_agent_brownout_forecast_seconds",
-        "Its brownout, if it switched over now.",
+        "A leaving VM's brownout, if it switched over now.",
         |it| Some(it.brownout_forecast_us? as f64 / 1e6),
     );
 }

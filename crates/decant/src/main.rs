@@ -32,7 +32,7 @@ Examples:
   decant migration show web
   decant host uncordon a";
 
-/// Empties hosts of their running VMs, quickly, with every page right.
+/// Live-migrates running VMs off their hosts, quickly, with every page right.
 #[derive(Parser)]
 #[command(version, after_help = format!("{EXAMPLES}\n\n{}", error::EXIT_CODES))]
 struct Cli {

@@ -62,7 +62,7 @@ impl Backing {
         let is_hugetlb = system.f_type == libc::HUGETLBFS_MAGIC;
         if FileId::of(&metadata) != id || metadata.len() < region.bytes {
             Err(Error::WrongMapping)
-        } else if is_hugetlb && system.f_bsize as usize != HUGE_PAGE_BYTES {
+        } else if is_hugetlb && usize::try_from(system.f_bsize) != Ok(HUGE_PAGE_BYTES) {
             Err(refuse("has huge pages of another size than 2 MiB"))
         } else if is_shared {
             Ok(Self::Shared { file, id, is_hugetlb })

@@ -7,6 +7,7 @@ use std::ffi::{c_int, c_void};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use decant_protocol::cast::narrow;
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -42,5 +43,5 @@ unsafe extern "C" fn madvise(start: *mut c_void, len: usize, advice: c_int) -> c
         other => other,
     };
     // SAFETY: the caller vouches for the range, and either advice discards the same pages.
-    unsafe { libc::syscall(libc::SYS_madvise, start, len, advice) as c_int }
+    narrow(unsafe { libc::syscall(libc::SYS_madvise, start, len, advice) })
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use decant_protocol::cast::narrow;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 
@@ -43,7 +44,7 @@ impl Process {
     pub fn read(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
         let iovec = |range: &Range<u64>| libc::iovec {
             iov_base: range.start as *mut _,
-            iov_len: (range.end - range.start) as usize,
+            iov_len: narrow(range.end - range.start),
         };
         for ranges in ranges.chunks(IOV_MAX) {
             let remote: Vec<_> = ranges.iter().map(iovec).collect();

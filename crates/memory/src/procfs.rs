@@ -73,7 +73,8 @@ impl Area {
         let is_shared = fields.next()?.ends_with('s');
         let offset = hex(fields.next()?)?;
         let (major, minor) = fields.next()?.split_once(':')?;
-        let device = rustix::fs::makedev(hex(major)? as u32, hex(minor)? as u32);
+        let device =
+            rustix::fs::makedev(hex(major)?.try_into().ok()?, hex(minor)?.try_into().ok()?);
         let origin = match (device, fields.next()?.parse().ok()?) {
             (0, 0) => Origin::Anonymous,
             (device, inode) => Origin::File { id: FileId { device, inode }, is_shared },

@@ -163,8 +163,8 @@ impl Ram {
         Ok(true)
     }
 
-    /// The stretches that are not holes, in order. A hole holds zeros for certain, but not every
-    /// page without memory can be found: none on hugetlbfs, nor write-protected anonymous ones.
+    /// The ranges that are not holes, in order. A hole holds zeros for certain, but not every page
+    /// without memory can be found: none on hugetlbfs, nor write-protected anonymous ones.
     pub fn data(&self) -> Result<Vec<Span>, Error> {
         self.data_in(self.all())
     }

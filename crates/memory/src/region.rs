@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use decant_protocol::cast::narrow;
 use decant_protocol::{PAGE_BYTES, Page, Span};
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +89,7 @@ pub(crate) fn addresses(address: u64, local: Span) -> Range<u64> {
 
 /// The inverse of [`addresses`].
 pub(crate) fn pages(address: u64, addresses: Range<u64>) -> Span {
-    let page = |at: u64| ((at - address) / PAGE_BYTES as u64) as Page;
+    let page = |at: u64| narrow((at - address) / PAGE_BYTES as u64);
     Span::new(page(addresses.start), page(addresses.end))
 }
 

@@ -10,6 +10,7 @@ use std::ptr;
 use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
 
+use decant_protocol::cast::narrow;
 use rustix::mm::{self, MapFlags, ProtFlags};
 
 use crate::Mapping;
@@ -64,7 +65,7 @@ impl Guarded {
 
     /// Maps a blank page at `address`, if that is in the mapping. Returns whether it did.
     fn blank(&self, address: usize) -> bool {
-        let start = self.mapping.address() as usize;
+        let start: usize = narrow(self.mapping.address());
         if !(start..start + self.mapping.size()).contains(&address) {
             return false;
         }

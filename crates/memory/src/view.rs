@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::narrow;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use rustix::io::Errno;
 
@@ -243,7 +244,7 @@ impl GuestView {
     }
 
     fn collapse_range(&self, addresses: Range<u64>) -> Result<(), Errno> {
-        let iov_len = (addresses.end - addresses.start) as usize;
+        let iov_len = narrow(addresses.end - addresses.start);
         let range = libc::iovec { iov_base: addresses.start as *mut _, iov_len };
         let process = self.process.as_fd().as_raw_fd();
         // SAFETY: the kernel reads one `iovec`, and this advice changes no contents.

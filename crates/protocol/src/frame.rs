@@ -13,6 +13,7 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::cast::narrow;
 pub use crate::malformed::Malformed;
 use crate::{BatchId, Round, pages};
 
@@ -134,7 +135,7 @@ impl Header {
             migration: self.label.migration.into(),
             epoch: self.label.epoch.into(),
             batch: self.batch.0.into(),
-            body_bytes: (body_bytes as u32).into(),
+            body_bytes: U32::new(narrow(body_bytes)),
             body_checksum: body_checksum.unwrap_or(0).into(),
             checksum: U32::ZERO,
         };
@@ -181,7 +182,7 @@ impl Expected {
 }
 
 fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    narrow(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes))
 }
 
 #[cfg(test)]

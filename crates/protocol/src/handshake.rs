@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
+use crate::cast::narrow;
 use crate::frame::Malformed;
 use crate::{PAGE_BYTES, StreamId, compression, delta, frame, message};
 
@@ -49,7 +50,7 @@ impl Format {
         };
         Self {
             versions: VERSIONS.into(),
-            page_bytes: PAGE_BYTES as u32,
+            page_bytes: narrow(PAGE_BYTES),
             requires: ["crc32c", zero_pages].map(String::from).into(),
             offers: [
                 compression::FEATURE,

@@ -9,6 +9,7 @@
 
 pub mod backlog;
 mod buffer;
+pub mod cast;
 pub mod compression;
 pub mod delta;
 pub mod frame;

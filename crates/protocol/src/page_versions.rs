@@ -9,6 +9,7 @@
 
 use decant_sabotage::Sabotage;
 
+use crate::cast::narrow;
 use crate::frame::Malformed;
 use crate::pages::{Fill, Run};
 use crate::{CHUNK_PAGES, Page, Round, Span};
@@ -68,7 +69,7 @@ impl PageVersions {
         let mut claims: Vec<Claim> = Vec::new();
         let mut next: Page = run.span.start;
         for alike in rounds.chunk_by_mut(|a, b| a == b) {
-            let span = Span::new(next, next + alike.len() as u32);
+            let span = Span::new(next, next + narrow::<u32, _>(alike.len()));
             next = span.end;
             if alike[0] < round || Sabotage::FenceRemoved.is_on() && alike[0].is_precopy() {
                 let blank = alike[0] == BLANK;

@@ -11,6 +11,7 @@
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::cast::narrow;
 use crate::delta::{BLOCK_BYTES, Delta};
 use crate::malformed::Malformed;
 use crate::{Buffer, PAGE_BYTES, Page, Round, Span};
@@ -146,7 +147,7 @@ impl Builder {
                 WireRun { start: span.start.into(), len: len.into(), fill: fill as u8, zero: 0 };
             self.buffer.append(run.as_bytes());
         }
-        self.buffer.append(U32::new(self.runs.len() as u32).as_bytes());
+        self.buffer.append(U32::new(narrow(self.runs.len())).as_bytes());
         &mut self.buffer
     }
 
@@ -188,12 +189,12 @@ impl<'a> Pages<'a> {
         if pages_of(|_| true) > u64::from(MAX_PAGES) {
             return Err(invalid("it speaks of too many pages"));
         }
-        let delta_pages = pages_of(|run| run.fill == Fill::Delta) as usize;
+        let delta_pages = pages_of(|run| run.fill == Fill::Delta);
         // Limit the deltas: each costs the peer a few bytes, and us the hash of a whole page.
-        if delta_pages > MAX_DATA_PAGES as usize {
+        if delta_pages > u64::from(MAX_DATA_PAGES) {
             return Err(invalid("it has too many deltas"));
         }
-        let (data, deltas) = <[Delta]>::ref_from_suffix_with_elems(data, delta_pages)
+        let (data, deltas) = <[Delta]>::ref_from_suffix_with_elems(data, narrow(delta_pages))
             .map_err(|_| invalid("its deltas do not fit in it"))?;
         let block_bytes: u64 = deltas.iter().map(|delta| delta.block_bytes() as u64).sum();
         let page_bytes = pages_of(|run| run.fill == Fill::Data) * PAGE_BYTES as u64;

@@ -11,7 +11,7 @@ use crate::show::progress::Progress;
 pub enum Command {
     /// List migrations under way and lately ended
     List,
-    /// Tell a migration's story
+    /// Show a migration's rounds, downtime and statistics
     #[command(after_help = "Examples:
   decant migration show web
   decant migration show 3f0c9a71d2b45e68 --json")]

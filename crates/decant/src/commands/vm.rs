@@ -111,7 +111,7 @@ pub struct ParameterArgs {
     /// waits this long for a silent destination, but from 1 to 10 s [a new VM's: 50ms]
     #[arg(long, alias = "max-pause", value_name = "TIME", value_parser = units::parse_ms)]
     max_downtime: Option<u64>,
-    /// With `--postcopy never`, the most that a guest that outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
+    /// With `--postcopy never`, the auto-converge limit: the most that a guest whose dirty rate outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
     #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
     max_throttle: Option<u8>,
     /// The longest that the guest should wait on pages after the pause, or `none` for the shortest move [a new VM's: 100ms]
@@ -120,10 +120,10 @@ pub struct ParameterArgs {
     /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
     #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
     postcopy_timeout: Option<PostcopyTimeout>,
-    /// How many connections carry its pages [a new VM's: 16]
+    /// How many parallel connections carry its pages [a new VM's: 16]
     #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
-    /// A cap on its precopy, such as 10gbit; it is lifted at the pause
+    /// A bandwidth limit on its precopy, such as 10gbit; it is lifted at the pause
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     bandwidth: Option<u64>,
 }

@@ -52,7 +52,11 @@ fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
         hosts.iter().map(|host| mib(host) as f64 * f64::from(1 << 20)).sum()
     };
     scrape.gauge("decant_memory_used_bytes", "RAM taken on all hosts.", bytes(|it| it.used_mib));
-    scrape.gauge("decant_memory_capacity_bytes", "The limit on that.", bytes(|it| it.capacity_mib));
+    scrape.gauge(
+        "decant_memory_capacity_bytes",
+        "The RAM limits of all hosts together.",
+        bytes(|it| it.capacity_mib),
+    );
 }
 
 fn show_rollout(rollout: &Rollout, scrape: &Scrape) {
@@ -66,7 +70,7 @@ fn show_rollout(rollout: &Rollout, scrape: &Scrape) {
     let stages = rollout.hosts.iter().map(|host| word(&host.stage));
     scrape.count_by_kind(
         "decant_rollout_hosts",
-        "Its hosts.",
+        "The latest rollout's hosts.",
         ("stage", STAGES.map(String::from)),
         stages,
     );
