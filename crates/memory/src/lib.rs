@@ -17,6 +17,8 @@ mod cachestat;
 mod check;
 mod final_bits;
 mod hashers;
+#[cfg(target_arch = "x86_64")]
+mod inject;
 mod lock;
 mod mapping;
 mod pagemap;
@@ -42,6 +44,8 @@ pub use blocks::{BlockTracker, DirtyRun};
 pub use check::{check_host, check_kernel, check_memory_dir};
 pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
+#[cfg(target_arch = "x86_64")]
+pub use inject::{check_injection, find_userfaultfd, inject_userfaultfd};
 pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use ram::Ram;
@@ -85,6 +89,17 @@ pub enum Error {
         region: String,
         /// What is wrong with it.
         why: &'static str,
+    },
+    /// A userfaultfd could not be injected. The VMM runs on as before.
+    #[error(
+        "cannot inject a userfaultfd into the VMM, which is unharmed: could not {step}: {cause}; \
+         see docs/security.md for what injection needs"
+    )]
+    Injection {
+        /// What was tried.
+        step: &'static str,
+        /// Why it failed.
+        cause: io::Error,
     },
     /// The process whose memory was to be read is gone.
     #[error("the guest's memory is gone with its VMM, which has exited")]

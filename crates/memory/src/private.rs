@@ -61,8 +61,7 @@ impl PrivateRegion {
         }
         let PrivateMemory { process, pagemap, .. } = &*self.memory;
         let data = pagemap.scan(region::addresses(self.address, span), Query::DATA)?;
-        let first_byte = self.address..self.address + 1;
-        process.read(&[first_byte], &mut [0]).map_err(|_| Error::Exited)?;
+        process.read_at(self.address, &mut [0]).map_err(|_| Error::Exited)?;
         Ok(data.into_iter().map(|run| region::pages(self.address, run)).collect())
     }
 }

@@ -1,4 +1,4 @@
-//! Another process's memory, read with `process_vm_readv`.
+//! Another process's memory, read and written with `process_vm_readv` and `process_vm_writev`.
 
 use std::io;
 use std::ops::Range;
@@ -55,13 +55,33 @@ impl Process {
             let read = unsafe {
                 libc::process_vm_readv(self.pid, &local, 1, remote.as_ptr(), remote.len() as _, 0)
             };
-            match usize::try_from(read) {
-                Ok(read) if read == len => {}
-                Ok(_) => return Err(Errno::FAULT.into()),
-                Err(_) => return Err(io::Error::last_os_error()),
-            }
+            transferred(read, len)?;
         }
         self.check()
+    }
+
+    pub fn read_at(&self, address: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read(std::slice::from_ref(&(address..address + into.len() as u64)), into)
+    }
+
+    /// Unlike `/proc/PID/mem`, it respects guard pages. The caller must be tracing the process, so
+    /// that its pid cannot go to another.
+    pub fn write(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        let local = libc::iovec { iov_base: bytes.as_ptr() as *mut _, iov_len: bytes.len() };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        // SAFETY: the kernel only reads `bytes`. The other address is not ours.
+        transferred(
+            unsafe { libc::process_vm_writev(self.pid, &local, 1, &remote, 1, 0) },
+            bytes.len(),
+        )
+    }
+}
+
+fn transferred(result: isize, wanted: usize) -> io::Result<()> {
+    match usize::try_from(result) {
+        Ok(bytes) if bytes == wanted => Ok(()),
+        Ok(_) => Err(Errno::FAULT.into()),
+        Err(_) => Err(io::Error::last_os_error()),
     }
 }
 

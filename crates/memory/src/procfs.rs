@@ -21,9 +21,13 @@ impl FileId {
 /// The value of `key` in a descriptor's `fdinfo`.
 pub(crate) fn fdinfo(descriptor: BorrowedFd, key: &str) -> io::Result<String> {
     let info = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", descriptor.as_raw_fd()))?;
-    let value = info.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':'));
-    let value = value.ok_or_else(|| io::Error::other("the descriptor is of the wrong kind"))?;
-    Ok(value.trim().to_owned())
+    let value = field(&info, key).map(str::to_owned);
+    value.ok_or_else(|| io::Error::other("the descriptor is of the wrong kind"))
+}
+
+/// The value of `key` in a file of `key: value` lines.
+pub(crate) fn field<'a>(text: &'a str, key: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')).map(str::trim)
 }
 
 /// The mappings of a `process` (a pidfd), one a line, in order of address.
@@ -41,7 +45,7 @@ pub(crate) enum Origin {
 
 /// The area of `maps` in which `addresses` begin, provided that they are all anonymous memory, or
 /// all one mapping of one file from its start on. The kernel may have cut either into several areas.
-pub(crate) fn mapping_of(maps: &str, addresses: Range<u64>) -> Option<Area> {
+pub(crate) fn mapping_of(maps: &str, addresses: Range<u64>) -> Option<Area<'_>> {
     let first = areas(maps).find(|area| area.addresses.contains(&addresses.start))?;
     let mut next = addresses.start;
     for area in areas(maps) {
@@ -54,23 +58,27 @@ pub(crate) fn mapping_of(maps: &str, addresses: Range<u64>) -> Option<Area> {
     (next >= addresses.end).then_some(first)
 }
 
-pub(crate) fn areas(maps: &str) -> impl Iterator<Item = Area> {
+pub(crate) fn areas(maps: &str) -> impl Iterator<Item = Area<'_>> {
     maps.lines().filter_map(Area::parse)
 }
 
 /// A line of `maps`: `start-end rw-s offset major:minor inode path`.
-pub(crate) struct Area {
+pub(crate) struct Area<'a> {
     pub addresses: Range<u64>,
     pub origin: Origin,
+    pub is_code: bool,
+    /// Up to its first space.
+    pub path: &'a str,
     offset: u64,
 }
 
-impl Area {
-    fn parse(line: &str) -> Option<Self> {
+impl<'a> Area<'a> {
+    fn parse(line: &'a str) -> Option<Self> {
         let hex = |digits| u64::from_str_radix(digits, 16).ok();
         let mut fields = line.split_whitespace();
         let (start, end) = fields.next()?.split_once('-')?;
-        let is_shared = fields.next()?.ends_with('s');
+        let permissions = fields.next()?;
+        let (is_code, is_shared) = (permissions.contains('x'), permissions.ends_with('s'));
         let offset = hex(fields.next()?)?;
         let (major, minor) = fields.next()?.split_once(':')?;
         let device =
@@ -79,6 +87,7 @@ impl Area {
             (0, 0) => Origin::Anonymous,
             (device, inode) => Origin::File { id: FileId { device, inode }, is_shared },
         };
-        Some(Self { addresses: hex(start)?..hex(end)?, origin, offset })
+        let path = fields.next().unwrap_or_default();
+        Some(Self { addresses: hex(start)?..hex(end)?, origin, is_code, path, offset })
     }
 }

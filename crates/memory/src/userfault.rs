@@ -73,17 +73,24 @@ impl Userfault {
     }
 
     /// The descriptor's features, if anybody has asked for any yet.
-    fn features(&self) -> io::Result<Option<u32>> {
+    fn features(descriptor: BorrowedFd) -> io::Result<Option<u32>> {
         // `api:features:ioctls`
-        let api = procfs::fdinfo(self.as_fd(), "API")?;
+        let api = procfs::fdinfo(descriptor, "API")?;
         let features = api.split(':').nth(1).unwrap_or_default();
         let features = u32::from_str_radix(features, 16).map_err(io::Error::other)?;
         Ok((features != 0).then_some(features & !FEATURES_ARE_SET))
     }
 
+    /// QEMU's own postcopy asks for others.
+    pub(crate) fn has_our_features(descriptor: BorrowedFd) -> bool {
+        Self::features(descriptor).is_ok_and(|features| features == Some(FEATURES))
+    }
+
     pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Error> {
         // Asking twice would wipe the features, so ask only if nobody has.
-        match self.features().map_err(Error::trying("inspect the VMM's userfaultfd"))? {
+        match Self::features(self.as_fd())
+            .map_err(Error::trying("inspect the VMM's userfaultfd"))?
+        {
             None => self.enable().map_err(Error::trying("set up the VMM's userfaultfd"))?,
             Some(FEATURES) => {}
             Some(_) => return Err(Error::WrongFeatures),

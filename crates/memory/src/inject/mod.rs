@@ -1,0 +1,160 @@
+//! Gets a userfaultfd into a VMM that was started without one.
+//!
+//! A userfaultfd belongs to the address space that creates it, so the VMM has to make the call. One
+//! of its idle threads is borrowed for that with `ptrace`, for about a millisecond ([`tracee`]). An
+//! unprivileged process may not call `userfaultfd(2)`, so it is sent `/dev/userfaultfd`:
+//!
+//! ```text
+//! VMM:   socketpair ─────────────> recvmsg ─> ioctl(USERFAULTFD_IOC_NEW) ──────────────> close × 3
+//! agent:          pidfd_getfd, sendmsg                           pidfd_getfd, UFFDIO_API
+//! ```
+//!
+//! An agent that dies half way leaves up to four descriptors in the VMM, which nothing uses. Only a
+//! userfaultfd with decant's features counts as injected.
+
+mod ptrace;
+mod seccomp;
+mod sigframe;
+mod tracee;
+
+use std::fs::{self, File};
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Mutex;
+
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
+
+use self::tracee::Tracee;
+use crate::Error;
+use crate::process::Process;
+use crate::userfault::Userfault;
+
+const DEVICE: &str = "/dev/userfaultfd";
+
+/// `_IO(0xAA, 0)`
+const USERFAULTFD_IOC_NEW: u64 = 0xaa00;
+
+/// Checks what injection needs of this host, without touching any VMM.
+pub fn check_injection() -> Result<(), Error> {
+    let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
+    if scope.trim() == "3" {
+        return Err(refused("trace it")(io::Error::other("kernel.yama.ptrace_scope is 3")));
+    }
+    open_device().map(drop)
+}
+
+/// A copy of the userfaultfd that was injected into `process` (a pidfd), if any. It stops no thread.
+pub fn find_userfaultfd(process: BorrowedFd) -> Result<Option<OwnedFd>, Error> {
+    let find = || {
+        let process = Process::new(process)?;
+        let mut numbers = Vec::<RawFd>::new();
+        for entry in fs::read_dir(format!("/proc/{}/fd", process.pid()))? {
+            let entry = entry?;
+            match fs::read_link(entry.path()) {
+                Ok(target) if target.as_os_str() == "anon_inode:[userfaultfd]" => {
+                    numbers.extend(entry.file_name().to_string_lossy().parse::<RawFd>())
+                }
+                // It may have been closed meanwhile.
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        for number in numbers {
+            match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+                Ok(copy) if Userfault::has_our_features(copy.as_fd()) => return Ok(Some(copy)),
+                Ok(_) | Err(Errno::BADF) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        process.check().map(|()| None)
+    };
+    find().map_err(Error::trying("look for the VMM's userfaultfd"))
+}
+
+/// The same, but it injects one if there is none. If that fails, the VMM runs on as before.
+pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
+    // Two at once would inject two, and a later agent might find the wrong one.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
+    if let Some(found) = find_userfaultfd(process)? {
+        return Ok(found);
+    }
+    let (process, device) = (Process::new(process).map_err(refused("find it"))?, open_device()?);
+    tracee::borrow_thread(&process, |thread| {
+        let mut temporary = Vec::new();
+        let created = create(&process, thread, device.as_fd(), &mut temporary);
+        for number in temporary {
+            // If this fails, the VMM keeps a descriptor that nothing uses.
+            _ = thread.call(libc::SYS_close, [number]);
+        }
+        created
+    })
+}
+
+/// Adds each descriptor that the VMM gains to `temporary`, but a userfaultfd that is ready.
+fn create(
+    process: &Process,
+    thread: &mut Tracee,
+    device: BorrowedFd,
+    temporary: &mut Vec<u64>,
+) -> Result<OwnedFd, Error> {
+    let copy = |number| pidfd_getfd(process, number as RawFd, PidfdGetfdFlags::empty());
+
+    let [ours, theirs] = socketpair(thread).map_err(refused("have it create a socket"))?;
+    temporary.extend([ours, theirs]);
+    let sent = copy(ours).and_then(|socket| send(socket.as_fd(), device));
+    sent.map_err(refused("send it /dev/userfaultfd"))?;
+    let device = receive(thread, theirs).map_err(refused("have it receive /dev/userfaultfd"))?;
+    temporary.push(device);
+
+    let flags = (libc::O_CLOEXEC | libc::O_NONBLOCK) as u64;
+    let number = thread.call(libc::SYS_ioctl, [device, USERFAULTFD_IOC_NEW, flags]);
+    let number = number.map_err(refused("have it create a userfaultfd"))?;
+    let set_up = || {
+        let userfaultfd = copy(number)?;
+        Userfault::new(userfaultfd.try_clone()?)?.enable()?;
+        io::Result::Ok(userfaultfd)
+    };
+    set_up().inspect_err(|_| temporary.push(number)).map_err(refused("set up its userfaultfd"))
+}
+
+fn socketpair(thread: &mut Tracee) -> io::Result<[u64; 2]> {
+    let kind = (libc::SOCK_DGRAM | libc::SOCK_CLOEXEC) as u64;
+    thread.call(libc::SYS_socketpair, [libc::AF_UNIX as u64, kind, 0, thread.scratch()])?;
+    let [both] = thread.read_scratch()?;
+    Ok([both & 0xffff_ffff, both >> 32])
+}
+
+fn send(socket: BorrowedFd, descriptor: BorrowedFd) -> Result<(), Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, descriptors) = (SendAncillaryBuffer::new(&mut space), [descriptor]);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    sendmsg(socket, &[IoSlice::new(&[])], &mut control, flags).map(drop)
+}
+
+/// Has the thread receive one descriptor, in a datagram that is otherwise empty.
+fn receive(thread: &mut Tracee, socket: u64) -> io::Result<u64> {
+    // A `cmsghdr` with room for a descriptor, and then the `msghdr` that points to it.
+    const CONTROL_BYTES: u64 = 24;
+    const RIGHTS: u64 = libc::SOL_SOCKET as u64 | (libc::SCM_RIGHTS as u64) << 32;
+    thread.write_scratch(&[0, 0, 0, 0, 0, 0, 0, thread.scratch(), CONTROL_BYTES, 0])?;
+    let flags = (libc::MSG_DONTWAIT | libc::MSG_CMSG_CLOEXEC) as u64;
+    thread.call(libc::SYS_recvmsg, [socket, thread.scratch() + CONTROL_BYTES, flags])?;
+    match thread.read_scratch()? {
+        [_, RIGHTS, number] => Ok(number & 0xffff_ffff),
+        _ => Err(io::Error::other("it has too many open files, or a security module forbids it")),
+    }
+}
+
+fn open_device() -> Result<File, Error> {
+    File::open(DEVICE).map_err(refused("open /dev/userfaultfd"))
+}
+
+/// For `map_err`: says which step failed.
+fn refused<E: Into<io::Error>>(step: &'static str) -> impl FnOnce(E) -> Error {
+    move |cause| Error::Injection { step, cause: cause.into() }
+}
