@@ -54,7 +54,7 @@ microbench: rust
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,fake_agents fencing golden handshake hashers openapi revocation serve v1)
+		$(addprefix --test ,fake_agents fencing golden handshake hashers imports openapi revocation serve v1)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint deny sabotage

@@ -28,7 +28,7 @@ pub enum Error {
     /// It is too late to cancel.
     #[error(transparent)]
     TooLate(#[from] decant_core::TooLate),
-    /// It is for the other host to do.
+    /// The request can only be made of the source.
     #[error("only the source can start postcopy")]
     NotSource,
     /// The guest's memory failed.
@@ -49,16 +49,16 @@ pub enum Error {
     /// A connection failed when it could not be replaced.
     #[error("the connection to the other host failed: {0}")]
     Connection(#[from] net::Error),
-    /// Precopy cannot end.
+    /// Precopy does not converge, and postcopy is forbidden.
     #[error(
-        "precopy does not converge: after {rounds} rounds the pause would still be {pause:.0?}, of \
-         which the guest's size and the path take {fixed:.0?}; allow postcopy, a longer pause or more throttling"
+        "precopy does not converge: after {rounds} rounds the downtime would still be {downtime:.0?}, of \
+         which the guest's size and the path take {fixed:.0?}; allow postcopy, a longer downtime or more throttling"
     )]
     NotConverging {
         /// Rounds tried.
         rounds: u8,
         /// The shortest downtime that was forecast after any round.
-        pause: Duration,
+        downtime: Duration,
         /// The part of that downtime which does not depend on the guest's writes.
         fixed: Duration,
     },

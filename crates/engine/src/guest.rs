@@ -15,8 +15,9 @@ use crate::{Error, marker};
 pub struct Guest {
     /// The VMM process.
     pub vmm: Arc<dyn Vmm>,
-    /// Its RAM file. For a VMM with [regions](RamLayout::Regions) of its own, an empty file on a
-    /// tmpfs stands in, which must exist for as long as the copy does: it carries the latest step.
+    /// The guest's RAM file. For a VMM with [regions](RamLayout::Regions) of its own, an empty file
+    /// on a tmpfs stands in, which must exist for as long as the copy does: it carries the latest
+    /// step.
     pub ram: PathBuf,
 }
 
@@ -42,7 +43,7 @@ impl Guest {
         })
     }
 
-    /// What the other host's copy must match. Empty for a RAM file.
+    /// The RAM regions that the other host's copy must match. Empty for a RAM file.
     pub(crate) fn regions(&self) -> Vec<RegionSize> {
         let RamLayout::Regions(regions) = self.vmm.attachment().ram else { return Vec::new() };
         regions.iter().map(|it| RegionSize { name: it.name.clone(), bytes: it.bytes }).collect()

@@ -17,17 +17,17 @@ use crate::moves::Cancel;
 use crate::record::{self, Record};
 use crate::{Error, Guest, Move, net};
 
-/// How an engine works.
+/// An engine's configuration.
 pub struct Settings {
-    /// Where it takes streams.
+    /// The address on which migration connections are accepted.
     pub listen: SocketAddr,
-    /// Its certificate. `None` is plain TCP.
+    /// This host's certificate. `None` is plain TCP.
     pub identity: Option<Identity>,
-    /// A cap on the bytes a second that all its migrations send together.
+    /// A limit on the bytes a second that all this host's migrations send together.
     pub bandwidth: Option<u64>,
-    /// How it sends empty pages.
+    /// How pages of zeros are sent.
     pub zero_pages: ZeroPages,
-    /// A directory of its own on a tmpfs, where the handover's records outlive it.
+    /// A directory on a tmpfs, for the records from which a restarted agent recovers migrations.
     pub records: PathBuf,
     /// Called at every change of a migration's phase, milestones or local state. It must not wait.
     pub on_change: Arc<dyn Fn() + Send + Sync>,
@@ -65,8 +65,9 @@ impl Host {
         Ok(())
     }
 
-    /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then on
-    /// that could kill the VM, and would take nothing from a peer that has its memory already.
+    /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then
+    /// on, closing could kill the VM, and would protect nothing: the peer has the guest's memory
+    /// already.
     pub fn close_if_revoked(&self, connection: &net::Connection, this: &Move) {
         let Some(identity) = &self.settings.identity else { return };
         let this = this.clone();

@@ -8,7 +8,7 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 const ATTRIBUTE: &str = "trusted.decant.step";
 
-/// It takes no room on the tmpfs. If it fails, the record still stands.
+/// Sets the xattr, which takes no room on the tmpfs. If that fails, the record still stands.
 pub fn write(ram: &Path, Marker { epoch, step }: Marker) {
     let value = [&epoch.to_le_bytes()[..], &[step.byte()]].concat();
     if let Err(error) = setxattr(ram, ATTRIBUTE, &value, XattrFlags::empty()) {

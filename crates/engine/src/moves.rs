@@ -9,6 +9,7 @@ use decant_api::agent::Attempt;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, Stats};
 use decant_core::recovery::{Marker, Step};
 use decant_core::{LocalState, Status, TooLate};
+use decant_protocol::cast::{micros, narrow};
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
 use decant_protocol::handover::{destination, source};
@@ -37,7 +38,7 @@ struct Shared {
     files: Files,
     on_change: Arc<dyn Fn() + Send + Sync>,
     state: Mutex<State>,
-    /// Keeps two saves from sharing a draft, without making `state` wait for files.
+    /// Keeps two saves from sharing a temporary file, without making `state` wait for file I/O.
     saving: Mutex<()>,
     released: AtomicBool,
 }
@@ -54,12 +55,12 @@ struct State {
 }
 
 impl Move {
-    /// Its name.
+    /// The migration's ID.
     pub fn id(&self) -> MigrationId {
         self.0.attempt.id
     }
 
-    /// Its status.
+    /// The migration's status.
     pub fn migration(&self) -> Migration {
         self.0.state.lock().record.migration.clone()
     }
@@ -69,7 +70,7 @@ impl Move {
         self.0.state.lock().local
     }
 
-    /// Asks it to stop. If this succeeds, the VM will not be handed over.
+    /// Cancels the migration. If this succeeds, the VM will not be handed over.
     pub fn cancel(&self) -> Result<(), Error> {
         let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
         match machine {
@@ -148,14 +149,14 @@ impl Move {
 
     pub(crate) fn pages(&self) -> u32 {
         let bytes = self.0.state.lock().record.migration.stats.total_bytes;
-        (bytes / decant_protocol::PAGE_BYTES as u64) as u32
+        narrow(bytes / decant_protocol::PAGE_BYTES as u64)
     }
 
     pub(crate) fn regions(&self) -> Vec<decant_protocol::handshake::RegionSize> {
         self.0.state.lock().record.regions.clone()
     }
 
-    /// What its threads log under, at whatever level.
+    /// The tracing span that the migration's threads log under, at any log level.
     pub(crate) fn span(&self) -> tracing::Span {
         tracing::error_span!("migration", id = %self.id(), vm = self.0.attempt.vm.name)
     }
@@ -201,7 +202,7 @@ impl Move {
         update(&mut self.0.state.lock().record.migration.stats)
     }
 
-    /// Counts a frame. The figures of a migration that has ended are final.
+    /// Counts a frame. The statistics of a migration that has ended are final.
     pub(crate) fn count_sent(&self, bytes: usize) {
         let Migration { phase, stats, .. } = &mut self.0.state.lock().record.migration;
         if !phase.is_over() {
@@ -289,7 +290,7 @@ impl Move {
         }
     }
 
-    /// The source knows the outcome.
+    /// Records that the source knows the outcome.
     pub(crate) fn acknowledge(&self) {
         if !std::mem::replace(&mut self.0.state.lock().record.acknowledged, true) {
             self.save();
@@ -332,10 +333,9 @@ impl State {
 }
 
 fn apply(status: &Status, migration: &mut Migration) {
-    let micros = |time: Option<Duration>| time.map(|time| time.as_micros() as u64);
     migration.phase = status.phase;
-    migration.stats.downtime_us = micros(status.downtime).or(migration.stats.downtime_us);
-    migration.stats.postcopy_us = micros(status.postcopy);
+    migration.stats.downtime_us = status.downtime.map(micros).or(migration.stats.downtime_us);
+    migration.stats.postcopy_us = status.postcopy.map(micros);
     migration.stall_cause = status.stall.and_then(|stall| stall.cause);
     if status.stall.is_some() && migration.stalled_s.is_none() {
         let cause = migration.stall_cause.map(decant_api::word);
@@ -361,6 +361,6 @@ fn apply(status: &Status, migration: &mut Migration) {
 fn mark(migration: &mut Migration, milestone: Milestone) {
     if migration.timeline.iter().all(|mark| mark.milestone != milestone) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        migration.timeline.push(Mark { milestone, at_us: now.as_micros() as u64 });
+        migration.timeline.push(Mark { milestone, at_us: micros(now) });
     }
 }

@@ -4,6 +4,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use decant_protocol::cast::narrow;
+
 /// Busy-polling needs this many cores. With fewer, it takes a core from the threads that it waits
 /// for.
 const CORES_TO_SPARE: usize = 8;
@@ -30,7 +32,7 @@ impl BusyPoll {
     }
 
     pub fn on_waited(&self, wait: Duration) {
-        let wait_us = wait.min(*BUSY_POLL).as_micros() as u32;
+        let wait_us: u32 = narrow(wait.min(*BUSY_POLL).as_micros());
         self.mean_wait_us.store((7 * self.mean_wait_us.load(Relaxed) + wait_us) / 8, Relaxed);
     }
 }

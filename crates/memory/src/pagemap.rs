@@ -43,7 +43,7 @@ impl Query {
     /// count an empty entry as written, which is what a written page leaves when it is swapped out.
     pub const WRITTEN: Self = Self { all_of: sys::PAGE_IS_WRITTEN, ..Self::OF_TRACKED };
 
-    /// The same, and it protects them.
+    /// Dirty pages, which the scan also write-protects again.
     pub const TAKE_WRITTEN: Self =
         Self { flags: Self::WRITTEN.flags | sys::PM_SCAN_WP_MATCHING, ..Self::WRITTEN };
 
@@ -65,7 +65,7 @@ impl Pagemap {
         file.map(Self).map_err(Error::trying("open the guest's page map"))
     }
 
-    /// The stretches of `addresses` that match, in order.
+    /// The ranges of `addresses` that match, in order.
     pub fn scan(&self, addresses: Range<u64>, query: Query) -> Result<Vec<Range<u64>>, Error> {
         let mut runs = [sys::page_region { start: 0, end: 0, categories: 0 }; 256];
         let (mut found, mut rest) = (Vec::new(), addresses);

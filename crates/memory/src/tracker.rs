@@ -32,15 +32,16 @@ impl Tracker {
         Ok(Self { view, pagemap })
     }
 
-    /// Starts tracking `span`. This also splits a file's huge mappings, which a scan's own protection
-    /// would not: one written page would then show as 512. On hugetlbfs it does so in any case.
+    /// Starts tracking `span`, with `UFFDIO_WRITEPROTECT`. This also splits a file's huge mappings,
+    /// which a scan's own protection would not: one dirty page would then show as 512. On hugetlbfs
+    /// it does so in any case.
     ///
     /// Under KVM a vCPU that touches `span` waits for the whole call, about 5 ms a GiB.
     pub fn arm(&self, span: Span) -> Result<(), Error> {
         self.view.write_protect(span)
     }
 
-    /// The pages of `span` written since they were last protected, in order.
+    /// The dirty pages of `span`, in order: those written since they were last write-protected.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
         let written = self.scan(span, Query::WRITTEN)?;
         let discarded = self.discarded(span)?;

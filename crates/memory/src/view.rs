@@ -51,7 +51,7 @@ impl GuestView {
         Ok(Self { may_discard: false, ..Self::of_regions(process, userfaultfd, &[all], ram)? })
     }
 
-    /// The same for `ram` that [was made of](Ram::of_process) these `regions`.
+    /// Like [`Self::new`], for `ram` that [was made of](Ram::of_process) these `regions`.
     pub fn of_regions(
         process: BorrowedFd,
         userfaultfd: BorrowedFd,
@@ -148,7 +148,7 @@ impl GuestView {
             while !rest.is_empty() {
                 rest.start += match self.userfault.install(rest.clone(), wake) {
                     Ok(Installed::Bytes(bytes)) => bytes,
-                    // Whoever mapped it may not have woken its thread yet.
+                    // The thread that mapped this page may not have woken its waiter yet.
                     Ok(Installed::Present) if wake => {
                         let page = rest.start..rest.start + page_bytes;
                         self.userfault.wake(page).map_err(Error::trying("wake the guest"))?;
@@ -229,14 +229,14 @@ impl GuestView {
     /// `piece` is counted from the start of a region, which is at `address`.
     fn collapse_piece(&self, address: u64, piece: Span) -> Result<(), Errno> {
         let collapse = |span| self.collapse_range(region::addresses(address, span));
-        // Every call waits for a job on each core, so first try for the whole piece.
+        // Every call waits for a work item on each core, so first try the whole piece in one call.
         if piece.len() < CHUNK_PAGES || collapse(piece).is_ok() {
             return Ok(());
         }
         // The kernel may have stopped at the first chunk that it could not do.
         let chunks = piece.split(CHUNK_PAGES).filter(|chunk| chunk.len() == CHUNK_PAGES);
         let results = chunks.map(|chunk| {
-            // It asks for another try when it finds a page busy.
+            // Retry on `EAGAIN`, which the kernel returns when a page is busy.
             let mut tries = std::iter::repeat_with(|| collapse(chunk)).take(4);
             tries.find(|result| *result != Err(Errno::AGAIN)).unwrap_or(Err(Errno::AGAIN))
         });

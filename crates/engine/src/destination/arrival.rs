@@ -195,7 +195,8 @@ impl Arrival {
         }
     }
 
-    /// Answers a fault if its page is final. Its neighbours follow.
+    /// Resolves a page fault locally, if the page is final. The rest of its chunk is then published
+    /// in the background.
     pub fn answer(&self, page: Page) -> Result<(), decant_memory::Error> {
         if self.with_room(is_full, || self.stage.answer(page))? {
             self.waits.lock().end(page, Instant::now());
@@ -286,7 +287,8 @@ impl Arrival {
                     continue;
                 };
                 self.waits.lock().begin(last, Instant::now());
-                // Without a connection the thread waits, and faults again when there is one.
+                // With no session the faulting thread waits. A new session wakes it, and it faults
+                // again.
                 if fetches.iter().all(|&page| self.machine.fetch(page)) {
                     self.this.stats(|stats| stats.remote_faults += 1);
                 }

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use decant_api::Latency;
 use decant_protocol::Page;
+use decant_protocol::cast::micros;
 use hdrhistogram::Histogram;
 
 pub struct Waits {
@@ -26,7 +27,7 @@ impl Waits {
 
     pub fn end(&mut self, page: Page, now: Instant) {
         if let Some(since) = self.open.remove(&page) {
-            self.ended_us += now.duration_since(since).as_micros() as u64;
+            self.ended_us += micros(now.duration_since(since));
         }
     }
 
@@ -43,7 +44,7 @@ impl Waits {
     /// Ends the wait for each page that `has_come`.
     pub fn end_where(&mut self, has_come: impl Fn(Page) -> bool, now: Instant) {
         for (_, since) in self.open.extract_if(|&page, _| has_come(page)) {
-            self.ended_us += now.duration_since(since).as_micros() as u64;
+            self.ended_us += micros(now.duration_since(since));
         }
     }
 }

@@ -45,7 +45,7 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
             continue;
         }
         let (host, arrivals) = (host.clone(), arrivals.clone());
-        // A caller that finds the host out of threads is hung up on.
+        // If no thread can be started, the connection is dropped.
         _ = std::thread::Builder::new().name("receive".into()).spawn(move || {
             let greeted = Connection::answer(socket, host.settings.identity.as_ref());
             if let Err(error) = greeted

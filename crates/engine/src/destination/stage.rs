@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 pub trait Memory {
     /// Every page.
     fn all(&self) -> Span;
-    /// Allocates a chunk (`fallocate`), so that writing it cannot raise SIGBUS.
+    /// Allocates a chunk (`MADV_POPULATE_WRITE`), so that writing it cannot raise SIGBUS.
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
     /// Whether no page of `span` is allocated.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;

@@ -18,6 +18,8 @@
 
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::narrow;
+
 use super::estimator::{Estimator, Sample};
 
 /// The pacing rate while cruising, as a share of the capacity. Any higher, and bursts of frames
@@ -179,7 +181,8 @@ impl Controller {
     fn judge(&mut self, estimator: &mut Estimator) {
         let count = self.samples.len();
         let rate = self.samples.iter().map(|it| it.rate).sum::<f64>() / count as f64;
-        let rtt = self.samples.drain(..).map(|it| it.rtt).sum::<Duration>() / count as u32;
+        let rtt =
+            self.samples.drain(..).map(|it| it.rtt).sum::<Duration>() / narrow::<u32, _>(count);
         let is_low = estimator.capacity().is_some_and(|it| rate < LOW_SHARE * it);
         let is_in_vain = rtt > estimator.plain_rtt().mul_f64(RTT_SHARE);
         let is_failing = is_in_vain || is_low;

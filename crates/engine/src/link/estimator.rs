@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::narrow;
+
 /// A rate sample spans at least this time, `SAMPLE_RTTS` RTTs and `SAMPLE_ACKS` acknowledgements.
 /// Acknowledgements come in bursts, which would distort a shorter one.
 const SAMPLE_TIME: Duration = Duration::from_millis(10);
@@ -91,7 +93,8 @@ impl Estimator {
 
     /// The RTT while plain TCP fills the path.
     pub fn plain_rtt(&self) -> Duration {
-        self.history.iter().map(|(_, it)| it.rtt).sum::<Duration>() / self.samples().max(1) as u32
+        self.history.iter().map(|(_, it)| it.rtt).sum::<Duration>()
+            / narrow::<u32, _>(self.samples().max(1))
     }
 
     pub fn smoothed_rtt(&self) -> Duration {

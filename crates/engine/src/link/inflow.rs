@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::floor;
 use decant_protocol::message::{Advice, Demand, FairShare};
 
 use super::BRIEF;
@@ -73,7 +74,7 @@ impl Inflow {
                 || others().any(|it| it == Demand::ShortQueues),
             must_yield: others().any(|it| it == Demand::Handover),
             share: (!self.sources.is_empty()).then(|| FairShare {
-                rate: self.peak_rate as u64 / (self.sources.len() as u64 + 1),
+                rate: floor(self.peak_rate) / (self.sources.len() as u64 + 1),
                 is_full: self.rate >= FULL * self.peak_rate,
             }),
         };

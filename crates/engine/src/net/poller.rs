@@ -3,6 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use decant_protocol::cast::narrow;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
@@ -53,7 +54,7 @@ impl Poller {
         _ = epoll::wait(&self.epoll, spare_capacity(&mut events), timeout.as_ref());
         events.retain(|event| event.data.u64() != WAKE);
         events.into_iter().map(|epoll::Event { flags, data, .. }| Event {
-            token: data.u64() as u32,
+            token: narrow(data.u64()),
             is_readable: flags.intersects(EventFlags::IN | EventFlags::ERR | EventFlags::HUP),
             is_writable: flags.contains(EventFlags::OUT),
         })

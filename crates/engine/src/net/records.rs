@@ -8,6 +8,7 @@
 //! lock. It hands over its keys for kernel TLS, which does just what this does.
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use decant_protocol::cast::narrow;
 use decant_trust::CertError;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::{AlertDescription, ConnectionTrafficSecrets};
@@ -85,7 +86,7 @@ impl Key {
     /// Encrypts up to [`CONTENT_BYTES`] in place.
     pub fn seal(&mut self, contents: &mut [u8]) -> Result<Wrapping, Error> {
         assert!(contents.len() <= CONTENT_BYTES);
-        let [high, low] = ((contents.len() + TAIL_BYTES) as u16).to_be_bytes();
+        let [high, low] = u16::to_be_bytes(narrow(contents.len() + TAIL_BYTES));
         let (header, mut tail) = ([DATA, 3, 3, high, low], [0; TAIL_BYTES]);
         let nonce = self.next_nonce()?;
         self.key

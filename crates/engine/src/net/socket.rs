@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::narrow;
 use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -148,7 +149,7 @@ impl Socket {
 
     pub fn queues(&self) -> SocketQueues {
         let counts = getsockopt(&self.stream, MemInfo).unwrap_or_default();
-        let count = |index: i32| counts[index as usize] as usize;
+        let count = |index: i32| counts[narrow::<usize, _>(index)] as usize;
         SocketQueues {
             qdisc: count(libc::SK_MEMINFO_WMEM_ALLOC),
             unacknowledged: count(libc::SK_MEMINFO_WMEM_QUEUED),

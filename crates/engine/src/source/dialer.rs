@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_core::timeout;
+use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
@@ -42,7 +43,7 @@ pub struct Opening {
 impl Dialer {
     pub fn new(host: Arc<Host>, this: Move) -> Self {
         // It need only differ from the sessions of this attempt's earlier dialers.
-        let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let first = micros(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let address = this.address().expect("a source has its destination's address");
         Self {
             flow: host.link.flow(address.ip(), this.attempt().parameters.bandwidth),

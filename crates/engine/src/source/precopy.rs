@@ -9,6 +9,7 @@
 use std::time::{Duration, Instant};
 
 use decant_api::{BrownoutMiss, Postcopy};
+use decant_protocol::cast::{floor, micros, narrow};
 use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
@@ -215,14 +216,14 @@ impl Precopy<'_> {
         }
         self.this.stats(|stats| {
             stats.remaining_bytes = missing * PAGE_BYTES as u64;
-            stats.dirty_rate = self.policy.dirty_rate() as u64 * PAGE_BYTES as u64;
-            stats.brownout_forecast_us = self.policy.forecast().map(|it| it.as_micros() as u64);
+            stats.dirty_rate = floor(self.policy.dirty_rate()).saturating_mul(PAGE_BYTES as u64);
+            stats.brownout_forecast_us = self.policy.forecast().map(micros);
             stats.brownout_miss = self.policy.miss();
         });
         match decision {
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
-            Decision::GiveUp { pause, fixed } => {
-                return Err(Error::NotConverging { rounds: round.0, pause, fixed });
+            Decision::GiveUp { downtime, fixed } => {
+                return Err(Error::NotConverging { rounds: round.0, downtime, fixed });
             }
             Decision::Continue if round_over => {
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
@@ -250,7 +251,7 @@ impl Precopy<'_> {
         let pages = stale.count(chunk);
         let dirty = match self.outbox.dirty_log().is_armed(chunk) {
             true => pages,
-            false => (f64::from(pages) * self.sampler.dirty_share(chunk)).ceil() as u32,
+            false => narrow(floor((f64::from(pages) * self.sampler.dirty_share(chunk)).ceil())),
         };
         let heat =
             (dirty + 1).ilog2() + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
@@ -260,10 +261,8 @@ impl Precopy<'_> {
     fn end_round(&mut self) {
         let sent = self.outbox.sent_pages();
         let (began, before) = std::mem::replace(&mut self.round_began, (Instant::now(), sent));
-        let round = decant_api::Round {
-            pages: sent - before,
-            duration_us: began.elapsed().as_micros() as u64,
-        };
+        let round =
+            decant_api::Round { pages: sent - before, duration_us: micros(began.elapsed()) };
         self.this.stats(|stats| stats.rounds.push(round));
     }
 }

@@ -6,6 +6,7 @@
 
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::narrow;
 use decant_protocol::{PAGE_BYTES, Page, Span};
 
 use super::policy::Writes;
@@ -68,7 +69,7 @@ impl Sampler {
         let pages: u64 = data.iter().map(|span| u64::from(span.len())).sum();
         // An odd stride does not fall in step with the guest's own power-of-two alignments.
         let stride = pages.div_ceil(SAMPLES).max(MIN_STRIDE) | 1;
-        let sample = data.iter().flat_map(|span| span.pages()).step_by(stride as usize);
+        let sample = data.iter().flat_map(|span| span.pages()).step_by(narrow(stride));
         let mut samples: Vec<_> = sample
             .map(|page| Sample { page, copy: [0; PAGE_BYTES], changes: 0, bytes: 0 })
             .collect();

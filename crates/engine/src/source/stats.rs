@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::{BrownoutMiss, Postcopy};
 use decant_core::Status;
+use decant_protocol::cast::{floor, micros};
 
 use super::dialer::Dialer;
 use super::disk_barrier::Waits;
@@ -46,7 +47,7 @@ impl Publisher {
         let Some(status) = self.published.as_ref().filter(|it| !it.phase.is_over()) else { return };
         let Dialer { this, flow, .. } = &*self.dialer;
         let rate = self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now());
-        let path_rate = flow.rate().unwrap_or(0.0) as u64;
+        let path_rate = floor(flow.rate().unwrap_or(0.0));
         // Until the commit, precopy's scans know better what remains.
         let pending = outbox.filter(|_| status.is_committed).map(Outbox::pending_bytes);
         let disks = outbox.and_then(Outbox::disk_waits);
@@ -55,8 +56,8 @@ impl Publisher {
             stats.path_rate = path_rate;
             stats.remaining_bytes = pending.unwrap_or(stats.remaining_bytes);
             if let Some(Waits { longest, total, .. }) = disks {
-                stats.disk_wait_us = total.as_micros() as u64;
-                stats.longest_disk_wait_us = longest.as_micros() as u64;
+                stats.disk_wait_us = micros(total);
+                stats.longest_disk_wait_us = micros(longest);
             }
             stats.remaining_bytes
         }));

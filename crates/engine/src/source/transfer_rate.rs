@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::floor;
+
 /// Acknowledgements come in bursts, so a shorter sample could exceed the link's rate.
 const SAMPLE: Duration = Duration::from_secs(1);
 
@@ -25,7 +27,7 @@ impl TransferRate {
     /// rate so far, since many migrations end sooner.
     pub fn update(&mut self, acknowledged: u64, now: Instant) -> Option<u64> {
         let (elapsed, bytes) = (now - self.start.0, acknowledged - self.start.1);
-        let rate = (bytes as f64 / elapsed.as_secs_f64()) as u64;
+        let rate = floor(bytes as f64 / elapsed.as_secs_f64());
         if elapsed < SAMPLE {
             return self.is_first.then_some(rate);
         }

@@ -295,8 +295,8 @@ impl Fleet {
         for migration in ended {
             let record = self.moves.get_mut(migration.id).expect("it is open");
             record.outcome_pending = false;
-            // Ignore a failure that only one host reports: it could invent failures, to keep a VM
-            // from moving or to pause a rollout. Ignore redirects too.
+            // Ignore a move that rests on one host's word: that host could invent failures, to keep
+            // a VM from moving or to pause a rollout. Ignore redirects too.
             if !record.is_confirmed() || record.redirected && migration.phase == Phase::Cancelled {
                 continue;
             }

@@ -31,8 +31,8 @@ impl Fleet {
                 VmState::Failed if self.is_complete_elsewhere(copy) => false,
                 _ => return None,
             };
-            let release = Resolve { epoch: copy.epoch, resume };
-            Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), release)))
+            let resolve = Resolve { epoch: copy.epoch, resume };
+            Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), resolve)))
         });
         let orders: Vec<_> = (orphans.chain(redirected).chain(held))
             .filter(|(host, _)| self.is_reachable(host))

@@ -43,8 +43,8 @@ impl Client {
 
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
         let line = Line { process, path: directory.join(SOCKET), socket: Mutex::new(None) };
-        // Do not ask the VMM: it may be frozen, or blocked on a page fault that only an attached
-        // agent can serve.
+        // Do without the VMM's answer if need be: it may be frozen, or blocked on a page fault that
+        // only an attached agent can serve.
         let memory =
             line.attach(REATTACH_TIME).or_else(|_| line.process.inspect_or_disable(ram))?;
         Ok(Self { line, memory })

@@ -81,10 +81,10 @@ pub struct Writes {
 pub enum Decision {
     Continue,
     SwitchOver(String),
-    /// Precopy will not converge. `pause` is the shortest forecast downtime, and `fixed` the part
+    /// Precopy will not converge. `downtime` is the shortest forecast downtime, and `fixed` the part
     /// of it that no round can shorten.
     GiveUp {
-        pause: Duration,
+        downtime: Duration,
         fixed: Duration,
     },
 }

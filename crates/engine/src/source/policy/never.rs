@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use decant_api::Parameters;
+use decant_protocol::cast::{floor, narrow};
 use decant_protocol::{PAGE_BYTES, Round};
 
 use super::{Decision, PrecopyStats};
@@ -101,7 +102,7 @@ impl Never {
     }
 
     pub fn throttle_percent(&self) -> u8 {
-        (100.0 * (1.0 - self.speed)).round() as u8
+        narrow(floor((100.0 * (1.0 - self.speed)).round()))
     }
 
     pub fn forbid_throttling(&mut self) {
@@ -119,18 +120,19 @@ impl Never {
         }
         // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + LAST_SCAN_PEEKS * now.scan + now.rtt * 3 / 2;
-        let pause = fixed + self.sending_time(&round, now);
-        tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?pause, self.speed);
+        let downtime = fixed + self.sending_time(&round, now);
+        tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
-        let fits = pause <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
+        let fits =
+            downtime <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
             return Decision::SwitchOver(format!(
-                "the forecast downtime of {pause:.1?} met the goal"
+                "the forecast downtime of {downtime:.1?} met the goal"
             ));
         }
 
-        let has_gained = pause.mul_f64(1.05) < self.shortest;
-        self.shortest = self.shortest.min(pause);
+        let has_gained = downtime.mul_f64(1.05) < self.shortest;
+        self.shortest = self.shortest.min(downtime);
         let speed = self.speed;
         // A round that yielded the link or had a stalled stream says little about the guest.
         let is_fair = !(now.yielded || now.straggling);
@@ -140,7 +142,7 @@ impl Never {
         let is_fruitless = is_fair && self.speed >= speed;
         self.fruitless = if has_gained { 0 } else { self.fruitless + u32::from(is_fruitless) };
         if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
-            return Decision::GiveUp { pause: self.shortest, fixed };
+            return Decision::GiveUp { downtime: self.shortest, fixed };
         }
         Decision::Continue
     }
@@ -194,7 +196,7 @@ mod tests {
     struct Outcome {
         decision: Decision,
         /// In milliseconds.
-        pause: f64,
+        downtime: f64,
         /// The least share of its writes that the guest made in any round.
         worst: f64,
         peak_percent: u8,
@@ -202,7 +204,7 @@ mod tests {
 
     impl Outcome {
         fn keeps_to(&self, goal_ms: f64) -> bool {
-            matches!(self.decision, Decision::SwitchOver(_)) && self.pause <= goal_ms
+            matches!(self.decision, Decision::SwitchOver(_)) && self.downtime <= goal_ms
         }
     }
 
@@ -225,8 +227,8 @@ mod tests {
             let decision = policy.decide(&now);
             peak_percent = peak_percent.max(policy.throttle_percent());
             if decision != Decision::Continue {
-                let pause = 1e3 * (missing / link + (2 * scan + rtt * 3 / 2).as_secs_f64());
-                return Outcome { decision, pause, worst, peak_percent };
+                let downtime = 1e3 * (missing / link + (2 * scan + rtt * 3 / 2).as_secs_f64());
+                return Outcome { decision, downtime, worst, peak_percent };
             }
         }
         unreachable!()
