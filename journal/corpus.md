@@ -17,8 +17,8 @@ easier. Each cell is the corpus, then the prototype. Sizes are shares of the non
 | nginx | 826 / 792 | 0.813 / 0.793 | 0.843 / 0.825 |
 | pgbench | 1403 / 1492 | 0.084 / 0.079 | 0.153 / 0.153 |
 
-`build` is 6% easier under zstd and 3% under LZ4. It holds more, probably source text, since its search now runs to the end. The others are within 1% or harder.
-Three builds of each dump were within 0.007 of each other, but for `pgbench`, whose recipe changed in between (below).
+`build` is 6% easier under zstd and 3% under LZ4. It holds more, probably source text, since its search now runs to the end. The others are within about 1%, or harder.
+Repeated builds of each dump were within 0.007 of each other, but for `pgbench`, whose recipe changed in between (below).
 
 The orders are generated, and one shop's JSON fills three of the six. The guests are minutes old. A fleet with much encrypted or already compressed data
 is nearer to `nginx` than to the others.
@@ -31,8 +31,8 @@ Emulation needs no KVM, and gives the same dump everywhere. What is slow under i
 **A set amount of work, not a set time.** The prototype stopped its guests by the clock, so a slow machine got emptier ones.
 
 **A root for each dump.** One shared root would install the base system once, but then the lab could not build one dump without a JDK and Linux's source.
-Side by side, the six took 3 min 6 s and 26 CPU-minutes on 32 busy cores, and 14 GB of scratch space at the peak. `nginx` alone took 76 s, and `pgshop` 110 s, on a minimal Debian 13.
-Of that, 40 to 50 s is installing packages. We have not timed it on a small machine.
+Side by side, the six took 3 min 6 s and 26 CPU-minutes on 32 busy cores, and 14 GB of scratch space at the peak. Alone, `nginx` took 76 s and `pgshop` 110 s.
+Of that, about 40 s is installing packages. We have not timed it on a small machine.
 
 **How many transactions.** PostgreSQL is slow under emulation, and every benchmark on a fresh machine waits for `pgshop`. The load on the machine differed between these runs.
 
@@ -56,5 +56,5 @@ meant reads elsewhere in RAM, and so extra faults in postcopy; copying among the
   and the dump had 283 MiB in place of 1,230. Only the table above showed it. The line was not kept, and seven more runs printed nothing odd, so we do not know whether
   it was a warning or a crash under emulation. Now only the right line counts. A guest that fails is run once more, and its log is kept.
 - The two PostgreSQL recipes both listened on port 5432 in their chroots. The first build of all six passed only because they were 17 s apart.
-- A minimal Debian has no `mount`. Building in a fresh root found that.
+- A minimal Debian has no `mount`. Building `pgshop` in a fresh Debian 13 found that.
 - `mmdebstrap` passes a descriptor's number to `dash`, which knows only 0 to 9. So it fails if its caller holds three more open.
