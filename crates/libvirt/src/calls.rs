@@ -1,0 +1,198 @@
+//! The calls that decant makes, each named after libvirt's own.
+
+use serde_json::{Value, json};
+
+use crate::message::Procedure;
+use crate::xdr::{Decoder, Encoder, Malformed};
+use crate::{Connection, Domain, Error, JobStats, Parameter, State};
+
+const DEFINE_XML: Procedure = Procedure::remote(11);
+const DESTROY: Procedure = Procedure::remote(12);
+const GET_XML_DESC: Procedure = Procedure::remote(14);
+const GET_AUTOSTART: Procedure = Procedure::remote(15);
+const RESUME: Procedure = Procedure::remote(28);
+const SET_AUTOSTART: Procedure = Procedure::remote(29);
+const SUSPEND: Procedure = Procedure::remote(34);
+const IS_PERSISTENT: Procedure = Procedure::remote(151);
+const ABORT_JOB: Procedure = Procedure::remote(164);
+const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
+const GET_STATE: Procedure = Procedure::remote(212);
+const UNDEFINE_FLAGS: Procedure = Procedure::remote(231);
+const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
+const GET_JOB_STATS: Procedure = Procedure::remote(298);
+const BEGIN3: Procedure = Procedure::remote(302);
+const PREPARE3: Procedure = Procedure::remote(303);
+const PERFORM3: Procedure = Procedure::remote(305);
+const FINISH3: Procedure = Procedure::remote(306);
+const CONFIRM3: Procedure = Procedure::remote(307);
+const REGISTER_EVENT: Procedure = Procedure::remote(316);
+const MONITOR_COMMAND: Procedure = Procedure::qemu(1);
+
+/// Which of a domain's two descriptions to get, as it would go to another host.
+#[derive(Clone, Copy, Debug)]
+pub enum XmlView {
+    /// What runs now.
+    Live,
+    /// What the next start would run.
+    Definition,
+}
+
+/// What Begin gives, for the destination's Prepare.
+#[derive(Clone, Debug)]
+pub struct Begun {
+    /// libvirt's notes to its peer.
+    pub cookie: String,
+    /// The running domain.
+    pub xml: String,
+}
+
+impl Connection {
+    /// The domains that have a QEMU.
+    pub fn active_domains(&mut self) -> Result<Vec<Domain>, Error> {
+        const ACTIVE: u32 = 1;
+        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(ACTIVE))?;
+        Ok(Decoder::new(&reply).array(Domain::decode)?)
+    }
+
+    /// Asks for an event whenever a domain starts, stops, pauses or resumes, or its devices change.
+    pub fn subscribe(&mut self) -> Result<(), Error> {
+        const LIFECYCLE: u32 = 0;
+        const DEVICE_REMOVED: u32 = 15;
+        const DEVICE_ADDED: u32 = 19;
+        [LIFECYCLE, DEVICE_REMOVED, DEVICE_ADDED].into_iter().try_for_each(|event| {
+            self.call(REGISTER_EVENT, Encoder::default().u32(event).u32(0)).map(drop)
+        })
+    }
+
+    /// What libvirt knows of a domain's state. It does not ask QEMU.
+    pub fn state(&mut self, domain: &Domain) -> Result<State, Error> {
+        Ok(State::decode(&mut Decoder::new(&self.call(GET_STATE, domain.encode().u32(0))?))?)
+    }
+
+    /// A domain's XML, with its passwords.
+    pub fn xml(&mut self, domain: &Domain, view: XmlView) -> Result<String, Error> {
+        const SECURE_AND_MIGRATABLE: u32 = 1 | 8;
+        let inactive = if matches!(view, XmlView::Definition) { 2 } else { 0 };
+        let reply =
+            self.call(GET_XML_DESC, domain.encode().u32(SECURE_AND_MIGRATABLE | inactive))?;
+        Ok(Decoder::new(&reply).string()?)
+    }
+
+    /// Whether the domain has a definition, which outlives its QEMU.
+    pub fn is_persistent(&mut self, domain: &Domain) -> Result<bool, Error> {
+        Ok(Decoder::new(&self.call(IS_PERSISTENT, domain.encode())?).u32()? != 0)
+    }
+
+    /// Whether the domain starts when its host boots.
+    pub fn autostart(&mut self, domain: &Domain) -> Result<bool, Error> {
+        Ok(Decoder::new(&self.call(GET_AUTOSTART, domain.encode())?).u32()? != 0)
+    }
+
+    /// Changes that.
+    pub fn set_autostart(&mut self, domain: &Domain, is_on: bool) -> Result<(), Error> {
+        self.call(SET_AUTOSTART, domain.encode().u32(is_on.into())).map(drop)
+    }
+
+    /// Adds or replaces a definition.
+    pub fn define(&mut self, xml: &str) -> Result<(), Error> {
+        self.call(DEFINE_XML, Encoder::default().bytes(xml)).map(drop)
+    }
+
+    /// Removes a definition. Its NVRAM file stays, since another host may share it.
+    pub fn undefine(&mut self, domain: &Domain) -> Result<(), Error> {
+        const KEEP_NVRAM: u32 = 8;
+        self.call(UNDEFINE_FLAGS, domain.encode().u32(KEEP_NVRAM)).map(drop)
+    }
+
+    /// Pauses the guest. Unlike [`Self::resume`], it is allowed during an outgoing migration.
+    pub fn suspend(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(SUSPEND, domain.encode()).map(drop)
+    }
+
+    /// Takes the disks' locks and leases, and lets the guest run.
+    pub fn resume(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(RESUME, domain.encode()).map(drop)
+    }
+
+    /// Ends the domain's QEMU.
+    pub fn destroy(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(DESTROY, domain.encode()).map(drop)
+    }
+
+    /// Passes a command to QEMU's monitor. It waits while an incoming migration is open.
+    pub fn qmp(
+        &mut self,
+        domain: &Domain,
+        command: &str,
+        arguments: Value,
+    ) -> Result<Value, Error> {
+        let request = json!({ "execute": command, "arguments": arguments }).to_string();
+        let reply = self.call(MONITOR_COMMAND, domain.encode().bytes(request).u32(0))?;
+        let mut reply: Value = serde_json::from_slice(Decoder::new(&reply).bytes()?)
+            .map_err(|_| Malformed("QEMU's reply is not JSON"))?;
+        match reply.get_mut("return") {
+            Some(result) => Ok(result.take()),
+            None => Err(Error::Monitor(reply["error"]["desc"].as_str().unwrap_or("no").into())),
+        }
+    }
+
+    /// The domain's job under way, or with `completed` the last that ended, if there is one.
+    pub fn job(&mut self, domain: &Domain, completed: bool) -> Result<Option<JobStats>, Error> {
+        let reply = self.call(GET_JOB_STATS, domain.encode().u32(completed.into()))?;
+        let mut reply = Decoder::new(&reply);
+        let (kind, stats) = (reply.u32()?, Parameter::decode_all(&mut reply)?);
+        Ok((kind != 0).then(|| JobStats(stats.into_iter().collect())))
+    }
+
+    /// Cancels libvirt's own migration.
+    pub fn abort_job(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(ABORT_JOB, domain.encode()).map(drop)
+    }
+
+    /// Sets the downtime goal of libvirt's own migration.
+    pub fn set_max_downtime(&mut self, domain: &Domain, ms: u64) -> Result<(), Error> {
+        self.call(SET_MAX_DOWNTIME, domain.encode().u64(ms).u32(0)).map(drop)
+    }
+
+    /// On the source: checks that the domain can migrate. With `CHANGE_PROTECTION` it opens a job,
+    /// which keeps others from changing or resuming the domain until Confirm or this connection's end.
+    pub fn begin(&mut self, domain: &Domain, flags: u32) -> Result<Begun, Error> {
+        let reply = self.call(BEGIN3, domain.encode().u32(0).u32(flags))?;
+        let mut reply = Decoder::new(&reply);
+        Ok(Begun { cookie: reply.string()?, xml: reply.string()? })
+    }
+
+    /// On the destination: starts a QEMU that waits for a migration stream at `uri`.
+    pub fn prepare(&mut self, begun: &Begun, uri: &str, flags: u32) -> Result<(), Error> {
+        let parameters =
+            [("destination_xml", begun.xml.as_str().into()), ("migrate_uri", uri.into())];
+        let arguments = Parameter::encode_all(Encoder::default(), &parameters);
+        self.call(PREPARE3, arguments.bytes(&begun.cookie).u32(flags)).map(drop)
+    }
+
+    /// On the source, with `PEER2PEER`: has libvirt migrate the domain to the libvirtd at `uri`.
+    pub fn perform(
+        &mut self,
+        domain: &Domain,
+        uri: &str,
+        parameters: &[(&str, Parameter)],
+        flags: u32,
+    ) -> Result<(), Error> {
+        let arguments = Parameter::encode_all(domain.encode().u32(1).bytes(uri), parameters);
+        self.call(PERFORM3, arguments.bytes([]).u32(flags)).map(drop)
+    }
+
+    /// On the destination: makes the loaded QEMU an ordinary domain, and resumes it unless `PAUSED`.
+    pub fn finish(&mut self, domain: &Domain, flags: u32) -> Result<(), Error> {
+        let parameters = [("destination_name", domain.name.as_str().into())];
+        let arguments = Parameter::encode_all(Encoder::default(), &parameters);
+        self.call(FINISH3, arguments.bytes([]).u32(flags).u32(0)).map(drop)
+    }
+
+    /// On the source: ends the job, and with it QEMU. If `cancelled`, it resumes a guest that ran
+    /// at Begin instead. libvirt does not check whose job it is.
+    pub fn confirm(&mut self, domain: &Domain, flags: u32, cancelled: bool) -> Result<(), Error> {
+        let arguments = domain.encode().u32(0).bytes([]).u32(flags).u32(cancelled.into());
+        self.call(CONFIRM3, arguments).map(drop)
+    }
+}

@@ -1,0 +1,111 @@
+//! A client's connection to libvirtd, on which it makes one call at a time.
+
+use std::io;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::Error;
+use crate::message::{Message, Procedure};
+use crate::xdr::{Decoder, Encoder};
+
+const OPEN: Procedure = Procedure::remote(1);
+const AUTH_LIST: Procedure = Procedure::remote(66);
+const AUTH_POLKIT: Procedure = Procedure::remote(70);
+const POLKIT: u32 = 2;
+
+/// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// An open connection to `qemu:///system`.
+///
+/// libvirt ties a migration to the connection that began it. When that closes, a source's job ends,
+/// and a destination's waiting QEMU is destroyed.
+#[derive(Debug)]
+pub struct Connection {
+    socket: UnixStream,
+    serial: u32,
+    /// An event came while a reply was awaited.
+    has_event: bool,
+}
+
+impl Connection {
+    /// Connects to libvirtd's read-write socket, which admits root without a password.
+    pub fn open(socket: &Path) -> Result<Self, Error> {
+        let socket = UnixStream::connect(socket)
+            .map_err(|error| Error::Unreachable(socket.into(), error))?;
+        let mut this = Self { socket, serial: 0, has_event: false };
+        this.set_timeout(Some(DEFAULT_TIMEOUT))?;
+        let methods = this.call(AUTH_LIST, Encoder::default())?;
+        if Decoder::new(&methods).array(Decoder::u32)?.contains(&POLKIT) {
+            this.call(AUTH_POLKIT, Encoder::default())?;
+        }
+        this.call(OPEN, Encoder::default().u32(1).bytes("qemu:///system").u32(0))?;
+        Ok(this)
+    }
+
+    /// How long each later call may take. `None` is for ever.
+    pub fn set_timeout(&mut self, timeout: Option<Duration>) -> Result<(), Error> {
+        let set = self.socket.set_read_timeout(timeout);
+        set.and_then(|()| self.socket.set_write_timeout(timeout)).map_err(Error::Disconnected)
+    }
+
+    /// Whether libvirtd has gone, or a call has timed out.
+    pub fn is_closed(&self) -> bool {
+        self.poll(PollFlags::RDHUP, Duration::ZERO)
+    }
+
+    /// Waits for any event that was subscribed to, and says whether one has come since the last wait.
+    pub fn wait_for_event(&mut self, timeout: Duration) -> Result<bool, Error> {
+        if !self.has_event && self.poll(PollFlags::IN, timeout) {
+            self.receive()?;
+        }
+        Ok(std::mem::take(&mut self.has_event))
+    }
+
+    /// Makes a call, and returns the body of its reply.
+    pub fn call(&mut self, procedure: Procedure, arguments: Encoder) -> Result<Vec<u8>, Error> {
+        self.serial = self.serial.wrapping_add(1);
+        let (serial, body) = (self.serial, arguments.finish());
+        let call = Message { procedure, kind: Message::CALL, serial, status: 0, body };
+        call.write(&self.socket).map_err(|error| self.close(error))?;
+        loop {
+            let reply = self.receive()?;
+            if (reply.kind, reply.serial) == (Message::REPLY, serial) {
+                return if reply.status == 0 { Ok(reply.body) } else { Err(refusal(&reply.body)?) };
+            }
+        }
+    }
+
+    fn receive(&mut self) -> Result<Message, Error> {
+        let message = Message::read(&self.socket).map_err(|error| self.close(error))?;
+        self.has_event |= message.kind == Message::EVENT;
+        Ok(message)
+    }
+
+    /// After half a message, nothing more can be read or written.
+    fn close(&self, cause: io::Error) -> Error {
+        _ = self.socket.shutdown(Shutdown::Both);
+        Error::Disconnected(match cause.kind() {
+            io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
+            io::ErrorKind::UnexpectedEof => io::Error::other("libvirtd has exited"),
+            _ => cause,
+        })
+    }
+
+    fn poll(&self, flags: PollFlags, timeout: Duration) -> bool {
+        let timeout = Timespec::try_from(timeout).expect("a short time");
+        poll(&mut [PollFd::new(&self.socket, flags)], Some(&timeout)) == Ok(1)
+    }
+}
+
+/// Decodes the start of a `remote_error`.
+fn refusal(body: &[u8]) -> Result<Error, Error> {
+    let mut error = Decoder::new(body);
+    let (code, _module, has_message) = (error.i32()?, error.i32()?, error.u32()? != 0);
+    let message = if has_message { error.bytes()? } else { b"an unknown error" };
+    Ok(Error::Refused { code, message: String::from_utf8_lossy(message).into() })
+}

@@ -1,0 +1,56 @@
+//! libvirt's RPC, spoken on its Unix socket, and the domain XML that travels in it.
+//!
+//! The phases of a migration (Begin, Prepare, Perform, Finish, Confirm) are private in libvirt's C
+//! API, but they are the wire protocol between its versions. So decant links no libvirt library.
+//! Numbers and layouts are those of libvirt's `remote_protocol.x` and `virnetprotocol.x`.
+
+mod calls;
+mod connection;
+pub mod message;
+mod types;
+pub mod vetting;
+pub mod xdr;
+mod xml;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use crate::calls::{Begun, XmlView};
+pub use crate::connection::Connection;
+pub use crate::types::{Domain, JobStats, Parameter, PauseReason, State, Uuid, flags};
+pub use crate::xml::DomainXml;
+
+/// Why libvirt did not do as asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing listens on the socket.
+    #[error("cannot reach libvirtd at {0}: {1}")]
+    Unreachable(PathBuf, io::Error),
+    /// The connection broke or timed out, and is closed. The call may yet take effect.
+    #[error("the connection to libvirtd was lost: {0}")]
+    Disconnected(io::Error),
+    /// libvirt answered with an error.
+    #[error("libvirt says: {message}")]
+    Refused {
+        /// A `virErrorNumber`.
+        code: i32,
+        /// libvirt's own words.
+        message: String,
+    },
+    /// QEMU answered a monitor command with an error.
+    #[error("QEMU says: {0}")]
+    Monitor(String),
+    /// The answer cannot be decoded.
+    #[error("libvirtd's answer is malformed: {0}")]
+    Malformed(#[from] xdr::Malformed),
+    /// The XML cannot be parsed, or is no domain's.
+    #[error("the domain's XML is malformed: {0}")]
+    Xml(String),
+}
+
+impl Error {
+    /// Whether libvirt says that it has no such domain (`VIR_ERR_NO_DOMAIN`).
+    pub fn is_no_domain(&self) -> bool {
+        matches!(self, Self::Refused { code: 42, .. })
+    }
+}

@@ -1,0 +1,176 @@
+//! The values that libvirt's calls take and give.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::xdr::{Decoder, Encoder, Malformed};
+
+/// The flags of the migration calls (`virDomainMigrateFlags`).
+#[expect(missing_docs, reason = "they are libvirt's, without `VIR_MIGRATE_`")]
+pub mod flags {
+    pub const LIVE: u32 = 1;
+    pub const PEER2PEER: u32 = 1 << 1;
+    pub const PERSIST_DEST: u32 = 1 << 3;
+    pub const UNDEFINE_SOURCE: u32 = 1 << 4;
+    pub const PAUSED: u32 = 1 << 5;
+    pub const NON_SHARED_DISK: u32 = 1 << 6;
+    pub const CHANGE_PROTECTION: u32 = 1 << 8;
+    pub const UNSAFE: u32 = 1 << 9;
+    pub const AUTO_CONVERGE: u32 = 1 << 13;
+}
+
+/// What names a domain on every host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Uuid(pub [u8; 16]);
+
+impl fmt::Display for Uuid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().enumerate().try_for_each(|(index, byte)| {
+            write!(f, "{}{byte:02x}", if matches!(index, 4 | 6 | 8 | 10) { "-" } else { "" })
+        })
+    }
+}
+
+impl std::str::FromStr for Uuid {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let digits = text.replace('-', "");
+        let number = u128::from_str_radix(&digits, 16).ok().filter(|_| digits.len() == 32);
+        number.map(|it| Self(it.to_be_bytes())).ok_or(Malformed("it is no UUID"))
+    }
+}
+
+/// A handle on a domain. libvirtd finds the domain by its UUID alone, so a handle outlives its
+/// connection, and may come to mean a later QEMU.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Domain {
+    /// Unique on its host.
+    pub name: String,
+    /// Unique anywhere.
+    pub uuid: Uuid,
+}
+
+impl Domain {
+    /// Reads a `remote_nonnull_domain`.
+    pub fn decode(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
+        let (name, uuid, _id) = (from.string()?, Uuid(from.fixed()?), from.i32()?);
+        Ok(Self { name, uuid })
+    }
+
+    /// Starts the arguments of a call on this domain.
+    pub fn encode(&self) -> Encoder {
+        Encoder::default().bytes(&self.name).fixed(&self.uuid.0).u32(0)
+    }
+}
+
+/// What a domain is doing (`virDomainState`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Its vCPUs run.
+    Running,
+    /// They do not.
+    Paused(PauseReason),
+    /// The guest has powered itself off or crashed, and QEMU is still there.
+    Halted,
+    /// The guest has suspended itself to RAM.
+    Asleep,
+    /// It has no QEMU.
+    ShutOff {
+        /// Whether a migration took it elsewhere.
+        has_migrated: bool,
+    },
+}
+
+/// Why a domain is paused (`virDomainPausedReason`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PauseReason {
+    /// Someone asked, or a migration left it paused as it was asked to.
+    User,
+    /// It waits for an incoming migration, or was paused during an outgoing one.
+    Migration,
+    /// A disk request failed.
+    IoError,
+    /// QEMU is being started.
+    StartingUp,
+    /// libvirt failed to resume it.
+    ApiError,
+    /// Any other, by its number.
+    Other(i32),
+}
+
+impl State {
+    pub(crate) fn decode(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
+        Ok(match (from.i32()?, from.i32()?) {
+            (1 | 2, _) => Self::Running,
+            (3, 1) => Self::Paused(PauseReason::User),
+            (3, 2) => Self::Paused(PauseReason::Migration),
+            (3, 5) => Self::Paused(PauseReason::IoError),
+            (3, 11) => Self::Paused(PauseReason::StartingUp),
+            (3, 14) => Self::Paused(PauseReason::ApiError),
+            (3, reason) => Self::Paused(PauseReason::Other(reason)),
+            (5, reason) => Self::ShutOff { has_migrated: reason == 4 },
+            (7, _) => Self::Asleep,
+            _ => Self::Halted,
+        })
+    }
+}
+
+/// The value of a `virTypedParameter`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Parameter {
+    /// Any of the integers, or a boolean. It is encoded as an `unsigned long long`.
+    Number(u64),
+    /// A `double`.
+    Real(f64),
+    /// A string.
+    Text(String),
+}
+
+impl Parameter {
+    /// Reads an array of named parameters.
+    pub fn decode_all(from: &mut Decoder<'_>) -> Result<Vec<(String, Self)>, Malformed> {
+        from.array(|from| {
+            let name = from.string()?;
+            let value = match from.u32()? {
+                1 | 2 | 6 => Self::Number(from.u32()?.into()),
+                3 | 4 => Self::Number(from.u64()?),
+                5 => Self::Real(f64::from_bits(from.u64()?)),
+                7 => Self::Text(from.string()?),
+                _ => return Err(Malformed("a parameter is of no known type")),
+            };
+            Ok((name, value))
+        })
+    }
+
+    /// Appends an array of named parameters.
+    pub fn encode_all(to: Encoder, parameters: &[(&str, Self)]) -> Encoder {
+        parameters.iter().fold(to.u32(parameters.len() as u32), |to, (name, value)| match value {
+            Self::Number(number) => to.bytes(name).u32(4).u64(*number),
+            Self::Real(real) => to.bytes(name).u32(5).u64(real.to_bits()),
+            Self::Text(text) => to.bytes(name).u32(7).bytes(text),
+        })
+    }
+}
+
+impl From<&str> for Parameter {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+/// The statistics of a domain's job, by libvirt's names (`VIR_DOMAIN_JOB_*`).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct JobStats(pub(crate) BTreeMap<String, Parameter>);
+
+impl JobStats {
+    /// One of them, or 0.
+    pub fn get(&self, name: &str) -> u64 {
+        if let Some(Parameter::Number(number)) = self.0.get(name) { *number } else { 0 }
+    }
+
+    /// Whether the job is a migration from this host.
+    pub fn is_outgoing_migration(&self) -> bool {
+        self.get("operation") == 5
+    }
+}
