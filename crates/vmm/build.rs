@@ -1,11 +1,12 @@
-//! Builds the library that is preloaded into QEMU, and the throttle's tracer. The crate embeds
-//! both, so nothing is installed.
+//! Builds the libraries that are preloaded into QEMU, and the throttle's tracer. The crate embeds
+//! them, so nothing is installed.
 
 use std::path::PathBuf;
 use std::process::Command;
 
 fn main() {
     compile("src/qemu/preload.c", &["-shared", "-fPIC"], "preload.so");
+    compile("src/libvirt/align.c", &["-shared", "-fPIC"], "align.so");
     compile("src/throttle/tracer.c", &[], "tracer");
 }
 

@@ -2,25 +2,29 @@
 //!
 //! Lock order: a VM's lock ([`VmLocks`]), then the host's.
 
+mod domains;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, MemoryStats, Outgoing, Report, Resolve};
-use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
-use decant_engine::{Engine, Guest, Move};
+use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report, Resolve};
+use decant_api::{Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
+use decant_engine::{Engine, Guest};
 use decant_http::FenceGate;
 use decant_vmm::output::Trimmer;
-use decant_vmm::{Launcher, Plan, console};
+use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::config::Config;
+use crate::domains::Fallbacks;
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
 use crate::inventory::{CopyState, Entry, Inventory, RequestError, Resolution};
 use crate::metrics::Totals;
+use crate::moving::{Moving, from_engine, internal};
 use crate::sampler::{self, Sampler};
 use crate::vm_locks::VmLocks;
 
@@ -34,6 +38,9 @@ pub struct Agent {
     config: Config,
     host: Mutex<HostState>,
     engine: Arc<Engine>,
+    fallbacks: Option<Fallbacks>,
+    /// The latest offer of each domain, until its attempt begins. Lock it before the host.
+    offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
     vm_locks: VmLocks,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
@@ -42,12 +49,27 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(config: Config, host: HostState, changes: watch::Sender<()>) -> Self {
+    pub fn new(
+        config: Config,
+        host: HostState,
+        fallbacks: Option<Fallbacks>,
+        changes: watch::Sender<()>,
+    ) -> Self {
         let (engine, gate) = (host.engine.clone(), FenceGate::new(host.files.boot.clone()));
-        let (vm_locks, totals) =
-            (VmLocks::default(), Totals::new(&config.name, engine.moves()).into());
-        let (host, memory_stats) = (Mutex::new(host), Mutex::default());
-        Self { config, host, engine, vm_locks, memory_stats, totals, gate, changes }
+        let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
+        let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
+        Self {
+            config,
+            host,
+            engine,
+            fallbacks,
+            offers,
+            vm_locks,
+            memory_stats,
+            totals,
+            gate,
+            changes,
+        }
     }
 
     /// Refreshes the host's state and the metrics, even while no request comes.
@@ -100,10 +122,12 @@ impl Agent {
     }
 
     pub fn report(&self) -> Report {
-        let watermark = self.gate.watermark();
+        let mut watermark = self.gate.watermark();
         // Migrations are read next, so that no VM's state lags behind its migration's.
-        let migrations = self.engine.moves().iter().map(Move::migration).collect();
+        let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let host = self.fresh_host();
+        // A host that may have unlisted domains must not be taken for empty.
+        watermark.busy += usize::from(!host.knows_domains());
         Report {
             host: self.config.name.clone(),
             boot_id: host.files.boot.clone(),
@@ -113,7 +137,7 @@ impl Agent {
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),
             parameters_version: decant_api::Parameters::VERSION,
-            vmms: self.config.vmm.keys().cloned().collect(),
+            vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             migrations,
             memory_stats: self.memory_stats.lock().clone(),
@@ -153,7 +177,11 @@ impl Agent {
         Ok(running.show(&self.config.name))
     }
 
-    pub fn destroy(&self, name: &str) {
+    pub fn destroy(&self, name: &str) -> Result<(), Problem> {
+        let entry = self.fresh_host().inventory.entries.get(name).cloned();
+        if let Some(domain) = entry.filter(|it| it.kind == Kind::Libvirt && !it.has_failed()) {
+            self.destroy_domain(&domain.spec)?;
+        }
         let kill = || {
             let guest = self.fresh_host().guest(name);
             guest.inspect(|guest| guest.vmm.kill());
@@ -163,28 +191,38 @@ impl Agent {
         let _vm_lock = self.vm_locks.lock(name);
         kill();
         self.host.lock().discard(name);
+        Ok(())
     }
 
     pub fn resolve(&self, name: &str, resolve: Resolve) -> Result<(), Problem> {
         let _vm_lock = self.vm_locks.lock(name);
         let mut host = self.fresh_host();
-        let (action, guest) = (host.inventory.resolution_of(name, resolve)?, host.guest(name));
-        match (action, guest) {
-            (Resolution::Resume, Some(guest)) => {
-                let entry = host.inventory.entries[name].clone();
-                let moves = self.engine.moves();
-                if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
-                    held.release();
-                }
-                host.save(Entry { state: CopyState::Resuming, ..entry }).map_err(internal)?;
-                drop(host);
-                guest.vmm.resume().map_err(internal)?;
-                self.fresh_host().resumed(name);
+        let action = host.inventory.resolution_of(name, resolve)?;
+        if action == Resolution::DoneAlready {
+            return Ok(());
+        }
+        let (entry, guest) = (host.inventory.entries[name].clone(), host.guest(name));
+        let is_domain = entry.kind == Kind::Libvirt && !entry.has_failed();
+        if action == Resolution::Resume {
+            if guest.is_none() && !is_domain {
+                return Err(RequestError::NotHeld(name.into()).into());
             }
-            (Resolution::Resume, None) => return Err(RequestError::NotHeld(name.into()).into()),
+            let moves = self.engine.moves();
+            if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
+                held.release();
+            }
+            host.save(Entry { state: CopyState::Resuming, ..entry.clone() }).map_err(internal)?;
+        }
+        drop(host);
+        match guest {
+            _ if is_domain => self.resolve_domain(&entry, resolve.resume)?,
+            Some(guest) if resolve.resume => guest.vmm.resume().map_err(internal)?,
             // A held copy is paused, so it does no harm until it is killed in the background.
-            (Resolution::Discard, _) => host.discard(name),
-            (Resolution::DoneAlready, _) => {}
+            _ => {}
+        }
+        match resolve.resume {
+            true => self.fresh_host().resumed(name),
+            false => self.fresh_host().discard(name),
         }
         Ok(())
     }
@@ -192,14 +230,11 @@ impl Agent {
     pub fn incoming(&self, attempt: &Attempt) -> Result<Migration, Problem> {
         let name = &attempt.vm.name;
         let _vm_lock = self.vm_locks.lock(name);
-        self.check_host_name(&attempt.destination)?;
-        if let Some(migration) = self.repeated(attempt)? {
+        if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
-        if is_impossible(attempt.epoch, now_ms()) {
-            return Err(
-                RequestError::ImpossibleEpoch { vm: name.clone(), epoch: attempt.epoch }.into()
-            );
+        if attempt.vm.vmm == LIBVIRT {
+            return self.incoming_fallback(attempt);
         }
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
@@ -209,7 +244,7 @@ impl Agent {
         self.launch(host, launcher, entry.clone(), |guest| {
             self.fresh_host().save(entry).map_err(internal)?;
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
-            Ok(self.follow(name, moving))
+            Ok(self.follow(name, Arc::new(moving)))
         })
     }
 
@@ -220,12 +255,11 @@ impl Agent {
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
         }
-        let mut host = self.fresh_host();
-        let entry = host.inventory.admit_outgoing(attempt)?;
-        if let Some(reason) = host.stop_reason(name) {
-            return Err(RequestError::Paused { vm: name.clone(), reason }.into());
+        if attempt.vm.vmm == LIBVIRT {
+            return self.outgoing_domain(outgoing);
         }
-        host.check_attached(name)?;
+        let mut host = self.fresh_host();
+        let entry = Self::admit_outgoing(&host, attempt)?;
         let guest = host.guest(name).expect("a running VM has a VMM");
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
@@ -233,10 +267,30 @@ impl Agent {
             self.host.lock().observe(name, CopyState::Running);
             from_engine(error)
         })?;
-        Ok(self.follow(name, moving))
+        Ok(self.follow(name, Arc::new(moving)))
     }
 
-    fn follow(&self, name: &str, moving: Move) -> Migration {
+    /// Gives the migration of an attempt that was accepted before.
+    fn check_incoming(&self, attempt: &Attempt) -> Result<Option<Migration>, Problem> {
+        self.check_host_name(&attempt.destination)?;
+        let (vm, epoch) = (attempt.vm.name.clone(), attempt.epoch);
+        match self.repeated(attempt)? {
+            None if is_impossible(epoch, now_ms()) => {
+                Err(RequestError::ImpossibleEpoch { vm, epoch }.into())
+            }
+            repeated => Ok(repeated),
+        }
+    }
+
+    fn admit_outgoing(host: &HostState, attempt: &Attempt) -> Result<Entry, RequestError> {
+        let (entry, vm) = (host.inventory.admit_outgoing(attempt)?, attempt.vm.name.clone());
+        match host.stop_reason(&vm) {
+            Some(reason) => Err(RequestError::Paused { vm, reason }),
+            None => host.check_attached(&vm).map(|()| entry),
+        }
+    }
+
+    fn follow(&self, name: &str, moving: Arc<dyn Moving>) -> Migration {
         self.host.lock().follow(name, moving.clone());
         self.totals.lock().follow(moving.clone());
         moving.migration()
@@ -246,14 +300,14 @@ impl Agent {
     pub fn steer(
         &self,
         id: MigrationId,
-        order: impl FnOnce(&Move) -> Result<(), decant_engine::Error>,
+        order: impl FnOnce(&dyn Moving) -> Result<(), Problem>,
     ) -> Result<Migration, Problem> {
         let subject = self.host.lock().vm_migrated_by(id);
         let _vm_lock = subject.as_deref().map(|name| self.vm_locks.lock(name));
         let unknown =
             || Problem::new(ProblemKind::NotFound, format!("this host has no migration {id}"));
         let moving = self.find(id).ok_or_else(unknown)?;
-        order(&moving).map_err(from_engine)?;
+        order(&*moving)?;
         Ok(moving.migration())
     }
 
@@ -322,8 +376,11 @@ impl Agent {
 
     fn launcher(&self, spec: &VmSpec) -> Result<&Launcher, Problem> {
         let Config { name: host, vmm: vmms, .. } = &self.config;
-        let unknown = || format!("it has no VMM `{}`, only {:?}", spec.vmm, vmms.keys());
-        (vmms.get(&spec.vmm).ok_or_else(unknown))
+        let unknown = || match spec.vmm.as_str() {
+            LIBVIRT => "domains are started with `virsh start`".into(),
+            vmm => format!("it has no VMM `{vmm}`, only {:?}", vmms.names()),
+        };
+        (vmms.launchers.get(&spec.vmm).ok_or_else(unknown))
             .and_then(|launcher| launcher.check(&spec.settings).map(|()| launcher))
             .map_err(|cause| {
                 Problem::new(
@@ -343,7 +400,7 @@ impl Agent {
 
     /// Makes a retry idempotent: gives the migration of an attempt that was accepted before.
     fn repeated(&self, attempt: &Attempt) -> Result<Option<Migration>, Problem> {
-        let Some(known) = self.find(attempt.id).as_ref().map(Move::migration) else {
+        let Some(known) = self.find(attempt.id).map(|it| it.migration()) else {
             return Ok(None);
         };
         let Attempt { vm, epoch, source, destination, .. } = attempt;
@@ -354,8 +411,12 @@ impl Agent {
         if is_same { Ok(Some(known)) } else { Err(other()) }
     }
 
-    fn find(&self, id: MigrationId) -> Option<Move> {
-        self.engine.moves().into_iter().find(|moving| moving.id() == id)
+    fn find(&self, id: MigrationId) -> Option<Arc<dyn Moving>> {
+        self.moves().into_iter().find(|moving| moving.id() == id)
+    }
+
+    fn moves(&self) -> Vec<Arc<dyn Moving>> {
+        all_moves(&self.engine, self.fallbacks.as_ref())
     }
 
     /// Locks the host's state, and updates it with what the engine and the VMMs have done.
@@ -366,15 +427,7 @@ impl Agent {
     }
 }
 
-fn from_engine(error: decant_engine::Error) -> Problem {
-    use decant_engine::Error::{Duplicate, Ended, NotSource, Streams, TooLate};
-    match error {
-        Streams(_) | NotSource => Problem::new(ProblemKind::Invalid, error),
-        Duplicate(_) | TooLate(_) | Ended => Problem::new(ProblemKind::Conflict, error),
-        _ => internal(error),
-    }
-}
-
-fn internal(cause: impl ToString) -> Problem {
-    Problem::new(ProblemKind::Internal, cause)
+fn all_moves(engine: &Engine, fallbacks: Option<&Fallbacks>) -> Vec<Arc<dyn Moving>> {
+    let of_engine = engine.moves().into_iter().map(|it| Arc::new(it) as _);
+    of_engine.chain(fallbacks.into_iter().flat_map(Fallbacks::all).map(|it| it as _)).collect()
 }

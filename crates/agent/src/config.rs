@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use decant_api::Bandwidth;
+use decant_api::{Bandwidth, LIBVIRT};
 use decant_engine::ZeroPages;
 use decant_trust::{Identity, Principal};
 use decant_vmm::Launcher;
 use decant_vmm::cgroup::Cgroups;
+use decant_vmm::libvirt::Libvirt;
 use serde::Deserialize;
 
 use crate::Error;
@@ -43,9 +44,27 @@ pub struct Config {
     pub zero_pages: ZeroPages,
     /// The cgroup limits on each VMM's memory, tasks and CPU.
     pub cgroup: Option<Cgroups>,
-    /// The VMMs that the agent may launch.
+    /// The VMMs that the agent may use.
     #[serde(default)]
-    pub vmm: BTreeMap<String, Launcher>,
+    pub vmm: Vmms,
+}
+
+/// The `[vmm.NAME]` tables.
+#[derive(Debug, Default, Deserialize)]
+pub struct Vmms {
+    /// With this, the agent finds and moves libvirt's domains.
+    pub libvirt: Option<Libvirt>,
+    /// The VMMs that the agent may launch itself.
+    #[serde(flatten)]
+    pub launchers: BTreeMap<String, Launcher>,
+}
+
+impl Vmms {
+    /// The name of each table.
+    pub fn names(&self) -> Vec<String> {
+        let libvirt = self.libvirt.as_ref().map(|_| LIBVIRT.into());
+        self.launchers.keys().cloned().chain(libvirt).collect()
+    }
 }
 
 impl Config {
@@ -88,7 +107,10 @@ impl Config {
         if let Some(cgroups) = &config.cgroup {
             cgroups.validate().map_err(|cause| format!("[cgroup]: {cause}"))?;
         }
-        for (name, launcher) in &config.vmm {
+        if let Some(libvirt) = &config.vmm.libvirt {
+            libvirt.validate().map_err(|cause| format!("[vmm.libvirt]: {cause}"))?;
+        }
+        for (name, launcher) in &config.vmm.launchers {
             launcher.validate().map_err(|cause| format!("[vmm.{name}]: {cause}"))?;
         }
         Ok(config)
@@ -122,6 +144,12 @@ mod tests {
             ("plaintext = true\ncgroup.parent = '../decant'", "without `..`"),
             ("plaintext = true\ncgroup = { parent = '/d', overhead_mib = 0 }", "at least"),
             ("plaintext = true\n[vmm.x]\nkind = 'process'\ncommand = []", "[vmm.x]"),
+            ("plaintext = true\n[vmm.libvirt]\ninjct = true", "unknown field `injct`"),
+            ("plaintext = true\n[vmm.libvirt]\nfallback_uri = 'qemu+tls://b/system'", "{host}"),
+            (
+                "plaintext = true\n[vmm.libvirt]\ndirectories = ['/a/b']\nlocal_directories = ['/a']",
+                "overlap",
+            ),
         ] {
             let error = parse(mistake).unwrap_err();
             assert!(error.contains(hint), "{error}");

@@ -1,9 +1,9 @@
 //! The agent's files. They are on tmpfs: they outlive the agent but not the VMs, and need no fsync.
 //!
 //! ```text
-//! state_dir/   boot, epochs, engine/
+//! state_dir/   boot, epochs, engine/, fallback/
 //!              vms/ID/   entry, and the VMM's identity, sockets, log and list of cgroups
-//! memory_dir/  ID.ram, ID.ram.final
+//! memory_dir/  ID.ram (empty for a domain, whose RAM is libvirt's), ID.ram.final
 //! ```
 //!
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
@@ -51,6 +51,10 @@ impl Files {
 
     pub fn engine_records(&self) -> PathBuf {
         self.state_dir.join("engine")
+    }
+
+    pub fn fallback_records(&self) -> PathBuf {
+        self.state_dir.join("fallback")
     }
 
     pub fn epochs(&self) -> io::Result<Epochs> {
@@ -111,6 +115,11 @@ impl VmDir {
         unless_absent(fs::remove_file(self.path.join("entry")))
     }
 
+    /// Whether the engine had yet to finish bringing the guest's pages here.
+    pub fn is_incomplete(&self) -> bool {
+        self.ram.with_added_extension("final").exists()
+    }
+
     /// How much of the tmpfs the copy's sparse files take so far.
     pub fn allocated_mib(&self) -> u64 {
         let files = self.memory_files().into_iter().filter_map(|file| fs::metadata(file).ok());
@@ -150,6 +159,13 @@ pub fn is_full(directory: &Path) -> bool {
         .is_ok_and(|it| lacks(it.f_bavail, it.f_blocks) || lacks(it.f_favail, it.f_files))
 }
 
+/// The size of a tmpfs.
+pub fn size_mib(directory: &Path) -> io::Result<u64> {
+    let tmpfs = rustix::fs::statvfs(directory)?;
+    let is_unlimited = tmpfs.f_blocks == 0;
+    Ok(if is_unlimited { u64::MAX } else { (tmpfs.f_blocks * tmpfs.f_frsize) >> 20 })
+}
+
 pub fn unusable(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Directory { path: path.into(), cause }
 }
@@ -180,7 +196,7 @@ fn load_boot_id(state_dir: &Path) -> io::Result<String> {
     unless_absent(fs::remove_file(state_dir.join("epochs")))?;
     let vm_dirs = unless_absent(names_in(&state_dir.join("vms")))?;
     vm_dirs.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
-    for directory in ["vms", "engine"].map(|name| state_dir.join(name)) {
+    for directory in ["vms", "engine", "fallback"].map(|name| state_dir.join(name)) {
         unless_absent(fs::remove_dir_all(&directory))?;
         create_private(&directory)?;
     }
@@ -210,7 +226,7 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 }
 
 /// Replaces a file atomically, by `rename(2)`.
-fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     fs::write(&draft, serde_json::to_vec(value)?)?;
     fs::rename(draft, path)

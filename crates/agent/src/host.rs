@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
-use decant_engine::{Engine, Guest, LocalState, Move};
-use decant_vmm::{Process, Vmm, cgroup};
+use decant_engine::{Engine, Guest, LocalState};
+use decant_vmm::libvirt::{End, Mover};
+use decant_vmm::{Kind, Process, Vmm, cgroup};
 use tokio::sync::watch;
 
+use crate::domains::DomainMove;
 use crate::files::{Files, VmDir};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError, footprint_mib};
+use crate::moving::Moving;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -21,6 +24,8 @@ pub struct HostState {
     pub inventory: Inventory,
     pub engine: Arc<Engine>,
     pub files: Files,
+    /// False while libvirt may have domains that have no entry.
+    knows_domains: bool,
     /// The runtime of each of the inventory's entries, by VM name.
     runtimes: BTreeMap<String, VmRuntime>,
     /// Each thread that is freeing memory holds a clone.
@@ -31,10 +36,14 @@ pub struct HostState {
 /// The files, process and migration of one entry.
 struct VmRuntime {
     vm_dir: VmDir,
-    /// `None` before the VMM is launched, and after it has died.
+    /// `None` before the VMM is launched, after it has died, and for a domain at rest.
     vmm: Option<Arc<dyn Vmm>>,
-    /// `Some` while the engine is migrating this copy.
-    moving: Option<Move>,
+    /// `Some` while this copy is migrating.
+    moving: Option<Arc<dyn Moving>>,
+    /// `Some` while the engine moves a domain, or has left it held.
+    mover: Option<Arc<dyn Mover>>,
+    /// Why a domain at rest does not run.
+    stop_reason: Option<&'static str>,
 }
 
 impl HostState {
@@ -45,14 +54,23 @@ impl HostState {
         changes: watch::Sender<()>,
     ) -> Self {
         let (runtimes, freeing) = Default::default();
-        Self { inventory, engine: Arc::new(engine), files, runtimes, freeing, changes }
+        Self {
+            inventory,
+            engine: Arc::new(engine),
+            files,
+            knows_domains: true,
+            runtimes,
+            freeing,
+            changes,
+        }
     }
 
     /// Adds an entry, which takes up room from now on but is not yet saved.
     pub fn reserve(&mut self, entry: Entry, vm_dir: VmDir) {
         let name = entry.spec.name.clone();
         self.discard(&name);
-        self.runtimes.insert(name.clone(), VmRuntime { vm_dir, vmm: None, moving: None });
+        let (vmm, moving, mover, stop_reason) = Default::default();
+        self.runtimes.insert(name.clone(), VmRuntime { vm_dir, vmm, moving, mover, stop_reason });
         self.inventory.entries.insert(name, entry);
         self.changes.send_replace(());
     }
@@ -72,8 +90,43 @@ impl HostState {
         Ok(())
     }
 
+    /// Gives a domain a VMM for one move. One that has ended is kept only as proof that it never ran.
+    pub fn attach_mover(&mut self, name: &str, mover: Arc<dyn Mover>) {
+        let runtime = self.runtime(name);
+        runtime.vmm = (mover.is_alive() || mover.never_ran()).then(|| mover.clone() as _);
+        runtime.mover = Some(mover);
+    }
+
+    /// Leaves a domain to libvirt again.
+    pub fn detach_mover(&mut self, name: &str) {
+        let runtime = self.runtime(name);
+        if runtime.mover.take().is_some() {
+            runtime.vmm = None;
+        }
+    }
+
+    pub fn mover(&self, name: &str) -> Option<Arc<dyn Mover>> {
+        self.runtimes.get(name)?.mover.clone()
+    }
+
+    pub fn set_stop_reason(&mut self, name: &str, reason: Option<&'static str>) {
+        if std::mem::replace(&mut self.runtime(name).stop_reason, reason) != reason {
+            self.changes.send_replace(());
+        }
+    }
+
+    pub fn knows_domains(&self) -> bool {
+        self.knows_domains
+    }
+
+    pub fn set_knows_domains(&mut self, knows_domains: bool) {
+        if std::mem::replace(&mut self.knows_domains, knows_domains) != knows_domains {
+            self.changes.send_replace(());
+        }
+    }
+
     /// From now on the entry's state is taken from its migration.
-    pub fn follow(&mut self, name: &str, moving: Move) {
+    pub fn follow(&mut self, name: &str, moving: Arc<dyn Moving>) {
         self.runtime(name).moving = Some(moving);
         // Keep each copy's latest migration, by which a controller resolves the copy if it is held.
         let entries = self.inventory.entries.values();
@@ -111,6 +164,8 @@ impl HostState {
         }
         if entry.has_failed() {
             self.free_memory(name);
+        } else if entry.state == CopyState::Running {
+            self.detach_mover(name);
         }
         self.changes.send_replace(());
     }
@@ -118,7 +173,7 @@ impl HostState {
     /// Frees the memory of a copy that has died, in the background. Its entry and log stay.
     pub fn free_memory(&mut self, name: &str) {
         let runtime = self.runtime(name);
-        runtime.vmm = None;
+        (runtime.vmm, runtime.mover) = (None, None);
         let vm_dir = runtime.vm_dir.clone();
         self.free(move || vm_dir.free_memory());
     }
@@ -133,20 +188,26 @@ impl HostState {
 
     /// Drops an entry at once, and its VMM and files in the background.
     pub fn discard(&mut self, name: &str) {
-        let Some(VmRuntime { vm_dir, moving, .. }) = self.runtimes.remove(name) else { return };
+        let Some(VmRuntime { vm_dir, moving, mover, .. }) = self.runtimes.remove(name) else {
+            return;
+        };
         self.inventory.entries.remove(name);
         tracing::info!(vm = name, "a VM's copy is gone");
+        // A move concludes its own mover.
+        if let Some(mover) = mover.filter(|_| moving.is_none()) {
+            std::thread::spawn(move || DomainMove::conclude(&*mover, End::Dead));
+        }
         self.remove(vm_dir, moving);
         self.changes.send_replace(());
     }
 
     /// Deletes a copy's files in the background, once the engine has finished with them.
-    pub fn remove(&self, vm_dir: VmDir, moving: Option<Move>) {
+    pub fn remove(&self, vm_dir: VmDir, moving: Option<Arc<dyn Moving>>) {
         if let Err(error) = vm_dir.remove_entry() {
             tracing::warn!(home = ?vm_dir, %error, "cannot remove a VM's entry");
         }
         self.free(move || {
-            while moving.as_ref().and_then(state_of).is_some_and(|state| state.is_migrating()) {
+            while moving.as_deref().and_then(state_of).is_some_and(|state| state.is_migrating()) {
                 std::thread::sleep(Duration::from_millis(10));
             }
             vm_dir.free_memory()?;
@@ -158,7 +219,7 @@ impl HostState {
     pub fn refresh(&mut self) {
         let updates: Vec<_> = (self.runtimes.iter())
             .filter_map(|(name, runtime)| match (&runtime.moving, &runtime.vmm) {
-                (Some(moving), _) => Some((name.clone(), state_of(moving))),
+                (Some(moving), _) => Some((name.clone(), state_of(&**moving))),
                 (None, Some(vmm)) if !vmm.is_alive() && !self.is_being_set_up(name) => {
                     Some((name.clone(), Some(exited(&runtime.vm_dir))))
                 }
@@ -200,7 +261,8 @@ impl HostState {
 
     /// Why a VM's VMM has stopped the guest, if it has.
     pub fn stop_reason(&self, name: &str) -> Option<String> {
-        self.runtimes.get(name)?.vmm.as_ref()?.stop_reason()
+        let runtime = self.runtimes.get(name)?;
+        runtime.vmm.as_ref().map_or(runtime.stop_reason.map(String::from), |vmm| vmm.stop_reason())
     }
 
     /// Fails if the agent could not attach to a VM's memory.
@@ -220,7 +282,8 @@ impl HostState {
     /// The name and RAM file of each guest that has all its pages here.
     pub fn running_guests(&self) -> Vec<(String, PathBuf)> {
         let running = (self.inventory.entries.iter())
-            .filter(|(_, entry)| matches!(entry.state, CopyState::Running | CopyState::Leaving));
+            .filter(|(_, entry)| matches!(entry.state, CopyState::Running | CopyState::Leaving))
+            .filter(|(_, entry)| entry.kind != Kind::Libvirt);
         running.map(|(name, _)| (name.clone(), self.runtimes[name].vm_dir.ram.clone())).collect()
     }
 
@@ -232,7 +295,8 @@ impl HostState {
 
     /// What the tmpfs can spare once every RAM file on it is fully grown.
     pub fn space_mib(&self) -> io::Result<u64> {
-        let living = self.inventory.entries.iter().filter(|(_, entry)| !entry.has_failed());
+        let living = self.inventory.entries.iter();
+        let living = living.filter(|(_, entry)| !entry.has_failed() && entry.kind != Kind::Libvirt);
         let growth = living.map(|(name, entry)| {
             let allocated = self.runtimes[name].vm_dir.allocated_mib();
             footprint_mib(entry.spec.memory_mib).saturating_sub(allocated)
@@ -302,7 +366,7 @@ pub fn exited(vm_dir: &VmDir) -> CopyState {
 }
 
 /// A copy's state according to its migration. `None` means that the VM lives elsewhere.
-fn state_of(moving: &Move) -> Option<CopyState> {
+fn state_of(moving: &dyn Moving) -> Option<CopyState> {
     let reason =
         || moving.migration().failure.map_or_else(|| "its move failed".into(), |f| f.message);
     match moving.local_state() {

@@ -6,11 +6,14 @@
 
 mod commands;
 mod config;
+mod discovery;
+mod domains;
 mod epochs;
 mod files;
 mod host;
 mod inventory;
 mod metrics;
+mod moving;
 mod recovery;
 mod routes;
 mod sampler;
@@ -27,7 +30,8 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::commands::Agent;
-pub use crate::config::Config;
+pub use crate::config::{Config, Vmms};
+use crate::domains::Fallbacks;
 use crate::files::Files;
 
 /// Why an agent cannot start.
@@ -73,6 +77,11 @@ pub enum Error {
         /// The underlying error.
         cause: decant_vmm::Error,
     },
+    /// A domain is being moved, and the configuration no longer says how to reach libvirt.
+    #[error(
+        "the domain `{0}` is being moved; put the `[vmm.libvirt]` table back until that has ended"
+    )]
+    NoLibvirt(String),
     /// The host's certificates cannot be used.
     #[error(transparent)]
     Trust(#[from] decant_trust::Error),
@@ -119,14 +128,22 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         records: files.engine_records(),
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
-    let host = recovery::recover(&config, files, engine, changes.clone())?;
+    let fallbacks = config.vmm.libvirt.clone().map(|libvirt| {
+        let records = files.fallback_records();
+        Fallbacks::recover(libvirt, &records, changes.clone()).map_err(files::unusable(&records))
+    });
+    let fallbacks = fallbacks.transpose()?;
+    let host = recovery::recover(&config, files, engine, fallbacks.as_ref(), changes.clone())?;
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
-    let agent = Arc::new(Agent::new(config, host, changes));
+    let agent = Arc::new(Agent::new(config, host, fallbacks, changes));
     tokio::spawn(agent.clone().keep_refreshing());
-    for task in [Agent::keep_sampling, Agent::keep_trimming] {
-        let agent = Arc::downgrade(&agent);
-        std::thread::spawn(move || task(&agent));
+    for task in [Agent::keep_sampling, Agent::keep_trimming, Agent::keep_surveying] {
+        let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
+        std::thread::spawn(move || {
+            let _in_runtime = runtime.enter();
+            task(&agent)
+        });
     }
     agent.resume_resolved().await;
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await

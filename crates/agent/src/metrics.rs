@@ -1,17 +1,20 @@
 //! The host's metrics, which are all worked out from what it reports anyway.
 
+use std::sync::Arc;
+
 use decant_api::agent::Report;
 use decant_api::overview::MigrationSummary;
 use decant_api::{BrownoutMiss, Migration, Phase, Stats, VmState, word};
-use decant_engine::Move;
 use decant_http::Scrape;
 use prometheus::{Histogram, IntCounter, IntCounterVec, exponential_buckets, histogram_opts, opts};
+
+use crate::moving::Moving;
 
 /// Running totals since this agent started.
 pub struct Totals {
     host: String,
     /// Migrations whose end is not counted yet, with what has been counted of each.
-    followed: Vec<(Move, Stats)>,
+    followed: Vec<(Arc<dyn Moving>, Stats)>,
     ended: IntCounterVec,
     sent_bytes: IntCounter,
     delta_pages: IntCounter,
@@ -28,7 +31,7 @@ pub struct Totals {
 
 impl Totals {
     /// `recovered` are migrations that an earlier agent began. Their past is not counted again.
-    pub fn new(host: &str, recovered: Vec<Move>) -> Self {
+    pub fn new(host: &str, recovered: Vec<Arc<dyn Moving>>) -> Self {
         let counter = |name, help| IntCounter::new(name, help).expect("the name is valid");
         let histogram = |name, help, least, count| {
             let buckets = exponential_buckets(least, 2.0, count).expect("the buckets rise");
@@ -52,7 +55,7 @@ impl Totals {
         for cause in BrownoutMiss::ALL {
             brownout_misses.with_label_values(&[word(cause)]);
         }
-        let unfinished = |moving: Move| {
+        let unfinished = |moving: Arc<dyn Moving>| {
             let Migration { phase, stats, .. } = moving.migration();
             (!phase.is_over()).then_some((moving, stats))
         };
@@ -105,7 +108,7 @@ impl Totals {
     }
 
     /// Counts a new migration from its start.
-    pub fn follow(&mut self, moving: Move) {
+    pub fn follow(&mut self, moving: Arc<dyn Moving>) {
         self.followed.push((moving, Stats::default()));
     }
 

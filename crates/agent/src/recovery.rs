@@ -4,17 +4,21 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use decant_engine::{Engine, Guest, LocalState, Move};
-use decant_vmm::Process;
+use decant_vmm::libvirt::{Libvirt, Mover};
+use decant_vmm::{Kind, Process};
 use tokio::sync::watch;
 
 use crate::Error;
 use crate::config::Config;
+use crate::domains::{DomainMove, Fallbacks};
 use crate::epochs::now_ms;
 use crate::files::{Files, VmDir, unusable};
 use crate::host::{HostState, exited};
 use crate::inventory::{CopyState, Entry, Inventory};
+use crate::moving::Moving;
 
 const RECORD_LOST: &str = "the record of its move was lost";
 
@@ -24,6 +28,7 @@ pub fn recover(
     config: &Config,
     files: Files,
     engine: Engine,
+    fallbacks: Option<&Fallbacks>,
     changes: watch::Sender<()>,
 ) -> Result<HostState, Error> {
     let vm_dirs = files.vm_dirs().map_err(unusable(&config.state_dir))?;
@@ -31,15 +36,32 @@ pub fn recover(
     epochs.forget_implausible(now_ms());
     let inventory =
         Inventory { capacity_mib: config.capacity_mib, entries: BTreeMap::new(), epochs };
-    let mut host = HostState::new(inventory, engine, files, changes);
+    let mut host = HostState::new(inventory, engine, files, changes.clone());
+    let libvirt = config.vmm.libvirt.as_ref();
+    host.set_knows_domains(libvirt.is_none());
+    let fallbacks = fallbacks.map(Fallbacks::all).unwrap_or_default();
+    let fallback_of = |entry: &Entry| fallbacks.iter().find(|it| Some(it.id()) == entry.attempt);
     for vm_dir in &vm_dirs {
-        check_accounted_for(vm_dir)?;
+        check_accounted_for(vm_dir, libvirt)?;
     }
     let mut entries = Vec::new();
     for vm_dir in vm_dirs {
         match vm_dir.entry().map_err(unusable(&vm_dir.path))? {
+            Some(entry) if entry.kind == Kind::Libvirt && libvirt.is_none() => {
+                if !matches!(entry.state, CopyState::Running | CopyState::Failed(_)) {
+                    return Err(Error::NoLibvirt(entry.spec.name));
+                }
+                host.remove(vm_dir, None)
+            }
             Some(entry) => {
-                reattach(&mut host, &entry, &vm_dir)?;
+                host.reserve(entry.clone(), vm_dir.clone());
+                if entry.kind != Kind::Libvirt {
+                    reattach(&mut host, &entry, &vm_dir)?;
+                } else if fallback_of(&entry).is_none()
+                    && let Some(mover) = find_mover(libvirt, &vm_dir)?
+                {
+                    host.attach_mover(&entry.spec.name, mover);
+                }
                 entries.push((update_stale_entry(&mut host, entry), vm_dir));
             }
             None => host.remove(vm_dir, None),
@@ -48,7 +70,23 @@ pub fn recover(
     let moves = host.engine.recover(|id| host.guest(&host.vm_migrated_by(id)?))?;
     for (entry, vm_dir) in entries {
         let moving = moves.iter().find(|moving| Some(moving.id()) == entry.attempt);
-        finish_step(&mut host, &entry, &vm_dir, moving);
+        let name = &entry.spec.name;
+        match (fallback_of(&entry), moving, host.mover(name)) {
+            (Some(fallback), ..) if entry.state.is_migrating() => {
+                host.follow(name, fallback.clone())
+            }
+            (_, Some(moving), Some(mover)) if entry.state.is_migrating() => {
+                let is_source = entry.state == CopyState::Leaving;
+                host.follow(
+                    name,
+                    DomainMove::follow(moving.clone(), mover, is_source, changes.clone()),
+                )
+            }
+            _ if entry.kind == Kind::Libvirt && is_at_rest(&entry, host.mover(name).is_some()) => {
+                host.detach_mover(name)
+            }
+            _ => finish_step(&mut host, &entry, &vm_dir, moving),
+        }
     }
     host.engine.open();
     Ok(host)
@@ -56,7 +94,6 @@ pub fn recover(
 
 fn reattach(host: &mut HostState, entry: &Entry, vm_dir: &VmDir) -> Result<(), Error> {
     let name = &entry.spec.name;
-    host.reserve(entry.clone(), vm_dir.clone());
     match entry.kind.reattach(&vm_dir.path, &vm_dir.ram) {
         Ok(vmm) => {
             if let Some(cause) = vmm.why_unmovable() {
@@ -66,6 +103,20 @@ fn reattach(host: &mut HostState, entry: &Entry, vm_dir: &VmDir) -> Result<(), E
         }
         Err(decant_vmm::Error::Exited) => Ok(()),
         Err(cause) => Err(Error::Reattach { vm: name.clone(), cause }),
+    }
+}
+
+fn find_mover(libvirt: Option<&Libvirt>, vm_dir: &VmDir) -> Result<Option<Arc<dyn Mover>>, Error> {
+    let found = libvirt.map_or(Ok(None), |libvirt| libvirt.recover(&vm_dir.ram));
+    found.map_err(|cause| Error::Reattach { vm: vm_dir.ram.display().to_string(), cause })
+}
+
+/// Whether a domain's entry can be left to [discovery](crate::discovery).
+fn is_at_rest(entry: &Entry, has_mover: bool) -> bool {
+    match entry.state {
+        CopyState::Running | CopyState::Booting => true,
+        CopyState::Held(_) | CopyState::Resuming => !has_mover,
+        _ => false,
     }
 }
 
@@ -84,7 +135,9 @@ fn update_stale_entry(host: &mut HostState, entry: Entry) -> Entry {
 fn finish_step(host: &mut HostState, entry: &Entry, vm_dir: &VmDir, moving: Option<&Move>) {
     let name = &entry.spec.name;
     match (&entry.state, moving, host.guest(name)) {
-        (state, Some(moving), _) if state.is_migrating() => host.follow(name, moving.clone()),
+        (state, Some(moving), _) if state.is_migrating() => {
+            host.follow(name, Arc::new(moving.clone()))
+        }
         (CopyState::Failed(_), ..) => host.free_memory(name),
         (state, None, Some(guest))
             if state.is_migrating() && guest.latest_epoch() == Some(entry.epoch) =>
@@ -94,6 +147,9 @@ fn finish_step(host: &mut HostState, entry: &Entry, vm_dir: &VmDir, moving: Opti
         // The attempt was saved, but the engine never heard of it.
         (CopyState::Incoming, None, _) => host.discard(name),
         (CopyState::Leaving, None, Some(_)) => host.observe(name, CopyState::Running),
+        (CopyState::Leaving, None, None) if entry.kind == Kind::Libvirt => {
+            host.observe(name, CopyState::Running)
+        }
         (CopyState::Postcopy, None, Some(guest)) => {
             guest.vmm.kill();
             host.observe(name, CopyState::Failed(RECORD_LOST.into()));
@@ -116,7 +172,15 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
 
 /// If `state_dir` was emptied or rolled back under a running VM, the agent must not report an
 /// empty host, so it refuses to start.
-fn check_accounted_for(vm_dir: &VmDir) -> Result<(), Error> {
+fn check_accounted_for(vm_dir: &VmDir, libvirt: Option<&Libvirt>) -> Result<(), Error> {
+    // Any other domain is found again. This one would be taken for whole, and lacks pages.
+    if vm_dir.is_incomplete()
+        && !vm_dir.path.exists()
+        && let Some(mover) = find_mover(libvirt, vm_dir)?.filter(|mover| mover.is_alive())
+    {
+        let pid = mover.attachment().pid.to_string();
+        return Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() });
+    }
     if Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some() {
         return Ok(());
     }

@@ -9,11 +9,10 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Attempt, Delta, FEATURES_HEADER, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve,
-    Watermark,
+    Attempt, Delta, FEATURES_HEADER, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE,
+    QUEUED_FEATURE, Report, Resolve, Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
-use decant_engine::Move;
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
     Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
@@ -41,6 +40,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::RESOLVE_VM, resolve)
         .on(route::CONSOLE, console)
         .on(route::INCOMING, incoming)
+        .on(route::OFFER, offer)
+        .on(route::INCOMING_DOMAIN, incoming_domain)
         .on(route::OUTGOING, outgoing)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
@@ -162,11 +163,7 @@ async fn start(access: CommandAccess, Json(spec): Json<VmSpec>) -> Reply<Vm> {
 }
 
 async fn destroy(access: CommandAccess, Path(name): Path<String>) -> Result<(), ErrorResponse> {
-    let destroy = move |agent: &Agent| {
-        agent.destroy(&name);
-        Ok(())
-    };
-    access.run(destroy).await.map(drop)
+    access.run(move |agent| agent.destroy(&name)).await.map(drop)
 }
 
 async fn resolve(
@@ -181,14 +178,25 @@ async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<
     access.run(move |agent| agent.incoming(&attempt)).await
 }
 
+async fn offer(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Offer> {
+    access.run(move |agent| agent.offer(&attempt)).await
+}
+
+async fn incoming_domain(
+    access: CommandAccess,
+    Json(it): Json<IncomingDomain>,
+) -> Reply<Migration> {
+    access.run(move |agent| agent.incoming_domain(&it)).await
+}
+
 async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
     access.run(move |agent| agent.outgoing(&outgoing)).await
 }
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    access.run(move |agent| agent.steer(id, Move::cancel)).await
+    access.run(move |agent| agent.steer(id, |it| it.cancel())).await
 }
 
 async fn postcopy(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    access.run(move |agent| agent.steer(id, Move::start_postcopy)).await
+    access.run(move |agent| agent.steer(id, |it| it.start_postcopy())).await
 }

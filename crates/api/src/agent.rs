@@ -185,6 +185,7 @@ impl Attempt {
             source: self.source.clone(),
             destination: self.destination.clone(),
             parameters: self.parameters,
+            engine: self.vm.engine().unwrap_or_default(),
             phase: Phase::Setup,
             failure: None,
             resume_error: None,
@@ -196,6 +197,32 @@ impl Attempt {
             channels: Default::default(),
         }
     }
+}
+
+/// A libvirt domain, as its source describes it for one attempt. It may hold passwords.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Offer {
+    /// The running domain, as libvirt's Begin gave it.
+    pub xml: String,
+    /// Begin's notes to the destination's libvirt.
+    pub cookie: String,
+    /// The domain's definition, unless it is transient.
+    pub definition: Option<String>,
+    /// Whether it starts when its host boots.
+    pub autostart: bool,
+    /// QEMU's names for the blocks of guest RAM, sorted.
+    pub regions: Vec<String>,
+    /// The bytes in each of its other blocks, by name: ROMs, flash, video memory and ACPI tables.
+    pub small_blocks: BTreeMap<String, u64>,
+}
+
+/// Tells the destination to prepare for a domain that decant's engine will move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IncomingDomain {
+    /// The attempt.
+    pub attempt: Attempt,
+    /// What its source offered.
+    pub offer: Offer,
 }
 
 /// Tells the source to start.

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Parameters, VmSpec};
+use crate::{MigrationEngine, Parameters, VmSpec};
 
 /// A host, as the controller sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -81,6 +81,26 @@ pub struct ProposedMove {
     pub source: String,
     /// The host that the VM goes to.
     pub destination: String,
+    /// What would carry its memory.
+    #[serde(default)]
+    pub engine: MigrationEngine,
+    /// Why that is not decant's engine.
+    #[serde(default)]
+    pub why: Option<String>,
+}
+
+impl ProposedMove {
+    /// The move of a VM that can be moved.
+    pub fn new(vm: &VmSpec, source: &str, destination: &str) -> Self {
+        Self {
+            vm: vm.name.clone(),
+            memory_mib: vm.memory_mib,
+            source: source.into(),
+            destination: destination.into(),
+            engine: vm.engine().unwrap_or_default(),
+            why: vm.why_not_decant(),
+        }
+    }
 }
 
 /// Why a VM cannot leave.

@@ -3,6 +3,7 @@
 pub mod agent;
 mod bandwidth;
 pub mod controller;
+mod domain;
 pub mod events;
 mod migration;
 pub mod overview;
@@ -14,6 +15,7 @@ pub mod v1;
 mod vm;
 
 pub use bandwidth::Bandwidth;
+pub use domain::{DomainSettings, LIBVIRT, MigrationEngine};
 pub use migration::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome,
 };

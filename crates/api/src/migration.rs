@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
+use crate::MigrationEngine;
+
 /// Names one attempt, on both hosts and in the controller. Written as 16 hexadecimal digits.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
@@ -147,6 +149,9 @@ pub struct Migration {
     /// The migration's parameters.
     #[serde(alias = "goals")]
     pub parameters: Parameters,
+    /// What carries the memory.
+    #[serde(default)]
+    pub engine: MigrationEngine,
     /// How far the migration has come.
     pub phase: Phase,
     /// Why the migration is `failed` or `cancelled`.

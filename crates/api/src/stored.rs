@@ -17,8 +17,9 @@ use crate::agent::Attempt;
 use crate::migration::{is_default_brownout, is_default_throttle};
 use crate::rollout::{Policy, State};
 use crate::{
-    BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationId, Milestone,
-    Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome, VmSpec, VmState,
+    BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
+    MigrationId, Milestone, Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome,
+    VmSpec, VmState,
 };
 
 /// A value that has an on-disk format.
@@ -86,6 +87,7 @@ storable! {
     Postcopy => StoredPostcopy,
     Attempt => StoredAttempt,
     Migration => StoredMigration,
+    MigrationEngine => StoredEngine,
     Phase => StoredPhase,
     Failure => StoredFailure,
     FailureKind => StoredFailureKind,
@@ -193,6 +195,8 @@ struct StoredMigration {
     destination: String,
     #[serde(rename = "goals", with = "self")]
     parameters: Parameters,
+    #[serde(default, with = "self", skip_serializing_if = "is_decant")]
+    engine: MigrationEngine,
     #[serde(with = "self")]
     phase: Phase,
     #[serde(default, with = "self")]
@@ -211,6 +215,13 @@ struct StoredMigration {
     stream_addresses: Vec<SocketAddr>,
     #[serde(default, with = "self")]
     channels: Channels,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "MigrationEngine", rename_all = "kebab-case")]
+enum StoredEngine {
+    Decant,
+    Libvirt,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -396,6 +407,10 @@ fn store_stats<S: Serializer>(stats: &Stats, to: S) -> Result<S::Ok, S::Error> {
         fences: u64,
     }
     WithFences { stats, fences: 0 }.serialize(to)
+}
+
+fn is_decant(engine: &MigrationEngine) -> bool {
+    *engine == MigrationEngine::Decant
 }
 
 fn default_throttle() -> u8 {

@@ -19,9 +19,9 @@ use crate::{Caller, ErrorResponse};
 
 /// The log target of the trail's lines.
 pub const AUDIT: &str = "audit";
-/// Fields that are left out of the log. A ticket lets its holder take a VM, and settings may hold
-/// anything.
-const SECRETS: [&str; 2] = ["ticket", "settings"];
+/// Fields that are left out of the log. A ticket lets its holder take a VM, and settings or a
+/// domain's XML may hold anything.
+const SECRETS: [&str; 3] = ["ticket", "settings", "offer"];
 const MAX_CHARS: usize = 1000;
 /// Hosts and monitors may change nothing. Only this many of each one's tries are recorded in a
 /// period, so that it can neither fill a disk nor push operators' commands out of the events.

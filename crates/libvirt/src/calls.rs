@@ -183,10 +183,11 @@ impl Connection {
     }
 
     /// On the destination: makes the loaded QEMU an ordinary domain, and resumes it unless `PAUSED`.
-    pub fn finish(&mut self, domain: &Domain, flags: u32) -> Result<(), Error> {
+    /// If `cancelled`, it ends QEMU instead, and fails with QEMU's last words.
+    pub fn finish(&mut self, domain: &Domain, flags: u32, cancelled: bool) -> Result<(), Error> {
         let parameters = [("destination_name", domain.name.as_str().into())];
         let arguments = Parameter::encode_all(Encoder::default(), &parameters);
-        self.call(FINISH3, arguments.bytes([]).u32(flags).u32(0)).map(drop)
+        self.call(FINISH3, arguments.bytes([]).u32(flags).u32(cancelled.into())).map(drop)
     }
 
     /// On the source: ends the job, and with it QEMU. If `cancelled`, it resumes a guest that ran

@@ -31,6 +31,8 @@ pub enum Kind {
     Process,
     /// QEMU's monitor.
     Qemu,
+    /// None: it is a [domain](crate::libvirt), which libvirt launched.
+    Libvirt,
 }
 
 /// What to launch, and where.
@@ -96,6 +98,7 @@ impl Kind {
         match self {
             Self::Process => Ok(Arc::new(Client::reattach(process, directory, ram)?)),
             Self::Qemu => Ok(Arc::new(Qemu::reattach(process, directory, ram)?)),
+            Self::Libvirt => Err(Error::failed("be found", "decant does not launch domains")),
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod attach;
 pub mod cgroup;
 pub mod console;
 mod launcher;
+pub mod libvirt;
 pub mod output;
 mod process;
 mod qemu;
@@ -90,6 +91,17 @@ pub trait Vmm: Send + Sync {
 
     /// Whether the guest has ever run in this process.
     fn has_run(&self) -> Result<bool, Error>;
+
+    /// Whether the process has ended, and provably never ran the guest. It is binding, and never blocks.
+    fn never_ran(&self) -> bool {
+        false
+    }
+
+    /// Whether someone else has let the guest run since `save`. Its pages must then not be sent.
+    /// It never blocks.
+    fn has_run_since_pause(&self) -> bool {
+        false
+    }
 
     /// Waits for the DMA to guest RAM that is now in flight, which dirty tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;

@@ -80,23 +80,33 @@ impl Process {
 
     /// The process that was launched in `directory`, if it still exists, if only as a zombie.
     pub fn find(directory: &Path) -> io::Result<Option<Self>> {
-        let find = || {
-            let recorded = fs::read_to_string(directory.join(IDENTITY))?;
-            let pid = recorded.split(' ').next().and_then(|pid| pid.parse::<u32>().ok());
-            let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
-            // Open the pidfd first and compare the identity after: a match then proves which
-            // process the pidfd holds.
-            let process = Self::open(pid.ok_or(Errno::SRCH)?, directory)?;
-            io::Result::Ok((identity(process.pid)? == recorded).then_some(process))
-        };
-        match find() {
-            // `INVAL` means that the pid has gone to a thread.
-            Err(error) => match Errno::from_io_error(&error) {
-                Some(Errno::NOENT | Errno::SRCH | Errno::INVAL) => Ok(None),
-                _ => Err(error),
-            },
-            found => found,
+        match fs::read_to_string(directory.join(IDENTITY)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            recorded => {
+                let found = Self::with_identity(&recorded?)?;
+                Ok(found.map(|process| Self { directory: directory.into(), ..process }))
+            }
         }
+    }
+
+    /// The process with that [identity](Self::identity), if it still exists.
+    pub(crate) fn with_identity(recorded: &str) -> io::Result<Option<Self>> {
+        let pid = recorded.split(' ').next().and_then(|pid| pid.parse().ok());
+        // Open first and compare after: a match then proves whom the pidfd holds.
+        let Some(process) = pid.map(Self::adopt).transpose()?.flatten() else { return Ok(None) };
+        let identity = unless_gone(process.identity())?;
+        Ok((identity.as_deref() == Some(recorded)).then_some(process))
+    }
+
+    /// Whichever process has that pid now. It has no directory, and so no last words.
+    pub(crate) fn adopt(pid: u32) -> io::Result<Option<Self>> {
+        let Some(pid) = pid.try_into().ok().and_then(Pid::from_raw) else { return Ok(None) };
+        unless_gone(Self::open(pid, Path::new("")))
+    }
+
+    /// Names the process for good, unlike its pid.
+    pub(crate) fn identity(&self) -> io::Result<String> {
+        identity(self.pid)
     }
 
     fn open(pid: Pid, directory: &Path) -> io::Result<Self> {
@@ -255,6 +265,14 @@ impl Process {
 impl AsFd for Process {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.pidfd.as_fd()
+    }
+}
+
+/// `None` if the process is gone. `INVAL` means that its pid has gone to a thread.
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result.as_ref().map_err(Errno::from_io_error) {
+        Err(Some(Errno::NOENT | Errno::SRCH | Errno::INVAL)) => Ok(None),
+        _ => result.map(Some),
     }
 }
 

@@ -40,6 +40,11 @@ impl Socket {
         self.deadline = Some(Instant::now() + time);
     }
 
+    /// The pid of the process at the other end.
+    pub fn peer(&self) -> io::Result<i32> {
+        Ok(rustix::net::sockopt::socket_peercred(&self.stream)?.pid.as_raw_nonzero().get())
+    }
+
     /// The last descriptor that arrived.
     pub fn take_descriptor(&mut self) -> Option<OwnedFd> {
         self.descriptor.take()

@@ -95,7 +95,9 @@ pub enum RequestError {
     NotHeld(String),
     #[error("the VM needs {needed} MiB, and {free} MiB of this host's capacity are free")]
     NoCapacity { needed: u64, free: u64 },
-    #[error("the VM needs {needed} MiB in this host's `memory_dir`, which can spare {free} MiB")]
+    #[error(
+        "the VM needs {needed} MiB in this host's tmpfs for guests' RAM, which can spare {free} MiB"
+    )]
     NoSpace { needed: u64, free: u64 },
 }
 
@@ -137,7 +139,7 @@ impl Inventory {
                 return Ok(None);
             }
             Some(_) => return Err(RequestError::Taken(spec.name.clone())),
-            None => self.check_fit(spec, space_mib)?,
+            None => self.check_fit(spec, kind, space_mib)?,
         }
         // Other hosts may remember an earlier VM of this name, and would find low epochs stale.
         let epoch = now_ms.max(self.epochs.of(&spec.name));
@@ -160,7 +162,7 @@ impl Inventory {
         let name = &attempt.vm.name;
         self.check_fresh(attempt)?;
         match self.entries.get(name).map(|entry| &entry.state) {
-            None | Some(CopyState::Failed(_)) => self.check_fit(&attempt.vm, space_mib)?,
+            None | Some(CopyState::Failed(_)) => self.check_fit(&attempt.vm, kind, space_mib)?,
             Some(state) if state.is_migrating() => return Err(RequestError::Busy(name.clone())),
             Some(_) => return Err(RequestError::Taken(name.clone())),
         }
@@ -201,6 +203,13 @@ impl Inventory {
         }
     }
 
+    /// The RAM of libvirt's domains.
+    pub fn domains_mib(&self) -> u64 {
+        let living =
+            self.entries.values().filter(|it| it.kind == Kind::Libvirt && !it.has_failed());
+        living.map(|entry| entry.spec.memory_mib).sum()
+    }
+
     fn check_fresh(&self, attempt: &Attempt) -> Result<(), RequestError> {
         let vm = attempt.vm.name.clone();
         let here = self.entries.get(&vm).map_or(0, |entry| entry.epoch);
@@ -211,9 +220,12 @@ impl Inventory {
         Ok(())
     }
 
-    fn check_fit(&self, spec: &VmSpec, space_mib: u64) -> Result<(), RequestError> {
+    fn check_fit(&self, spec: &VmSpec, kind: Kind, space_mib: u64) -> Result<(), RequestError> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-        if !(1..=MAX_NAME_BYTES).contains(&spec.name.len()) || !spec.name.bytes().all(allowed) {
+        let is_plain =
+            (1..=MAX_NAME_BYTES).contains(&spec.name.len()) && spec.name.bytes().all(allowed);
+        // A domain's name is libvirt's business.
+        if !is_plain && kind != Kind::Libvirt {
             return Err(RequestError::BadName(spec.name.clone()));
         }
         let living = self.entries.values().filter(|entry| !entry.has_failed());

@@ -31,8 +31,10 @@ pub async fn agent(path: &Path) -> Vec<Finding> {
         cgroups(&config).of("cgroup"),
         certificate(config.identity(), config.certs.as_deref()).of("agent's certs"),
     ];
-    findings.extend(config.vmm.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
-    if config.vmm.is_empty() {
+    findings
+        .extend(config.vmm.launchers.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
+    findings.extend(config.vmm.libvirt.iter().flat_map(super::libvirt::check));
+    if config.vmm.names().is_empty() {
         findings.push(failed("no VM can run here; add a `[vmm.NAME]` table").of("vmm"));
     }
     findings.push(service("decant-agent", config.listen).await);

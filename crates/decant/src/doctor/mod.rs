@@ -1,6 +1,7 @@
 //! `decant doctor`: what would go wrong, and how to mend it. It changes nothing.
 
 mod fleet;
+mod libvirt;
 mod machine;
 
 use std::fmt::Display;

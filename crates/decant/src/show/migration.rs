@@ -1,8 +1,8 @@
 //! Formats migrations for people.
 
 use decant_api::{
-    BrownoutMiss, FailureKind, Latency, Migration, Milestone, Phase, Postcopy, StallCause, Vm,
-    VmOutcome, VmState,
+    BrownoutMiss, FailureKind, Latency, Migration, MigrationEngine, Milestone, Phase, Postcopy,
+    StallCause, Vm, VmOutcome, VmState,
 };
 
 use super::{table, word};
@@ -21,10 +21,11 @@ pub fn list(migrations: &[Migration]) -> String {
             bytes(migration.stats.sent_bytes),
             duration_us(migration).map_or("-".into(), micros),
             migration.stats.downtime_us.map_or("-".into(), micros),
+            word(migration.engine),
         ]
     };
     table(
-        ["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "DOWNTIME"],
+        ["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "DOWNTIME", "ENGINE"],
         migrations.iter().map(row),
     )
 }
@@ -33,6 +34,9 @@ pub fn list(migrations: &[Migration]) -> String {
 pub fn headline(migration: &Migration) -> String {
     let Migration { vm, source, destination, phase, stats, .. } = migration;
     let mut line = format!("{vm}: {source} -> {destination} {}", word(phase));
+    if migration.engine == MigrationEngine::Libvirt {
+        line += " (by libvirt's own migration)";
+    }
     if let Some(failure) = &migration.failure {
         let vm_outcome = match failure.vm_outcome {
             VmOutcome::Stayed => format!("the VM stays on {source}"),
@@ -65,6 +69,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
     let stats = &migration.stats;
     let mut facts = vec![
         ("id", format!("{}, epoch {}", migration.id, migration.epoch)),
+        ("engine", word(migration.engine)),
         ("memory", bytes(stats.total_bytes)),
         ("sent", format!("{}, and {} zero pages", bytes(stats.sent_bytes), stats.zero_pages)),
         (

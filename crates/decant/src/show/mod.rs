@@ -7,6 +7,7 @@ pub mod rollout;
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
+use decant_api::MigrationEngine;
 use decant_api::controller::{Blocker, Host, ProposedMove};
 pub use decant_api::word;
 use serde::Serialize;
@@ -50,9 +51,21 @@ pub fn table<const N: usize>(
 
 pub fn planned(moves: &[ProposedMove]) -> String {
     let row = |it: &ProposedMove| {
-        [it.vm.clone(), units::mib(it.memory_mib), it.source.clone(), it.destination.clone()]
+        let engine = engine(it.engine, it.why.as_deref());
+        [
+            it.vm.clone(),
+            units::mib(it.memory_mib),
+            it.source.clone(),
+            it.destination.clone(),
+            engine,
+        ]
     };
-    table(["VM", "MEMORY", "FROM", "TO"], moves.iter().map(row))
+    table(["VM", "MEMORY", "FROM", "TO", "ENGINE"], moves.iter().map(row))
+}
+
+/// Which engine would move a VM, and why if that is not decant's.
+pub fn engine(engine: MigrationEngine, why: Option<&str>) -> String {
+    why.map_or_else(|| word(engine), |why| format!("{}, because {why}", word(engine)))
 }
 
 pub fn blockers(blockers: &[Blocker], separator: &str) -> String {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome};
+use decant_api::agent::{Attempt, IncomingDomain, Outgoing};
+use decant_api::{Failure, FailureKind, MigrationEngine, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -63,9 +63,8 @@ impl Leader {
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
-        let offer = self.ask(&attempt.destination, async |agent| agent.incoming(attempt).await);
-        if let Err(error) = offer.await {
-            self.update(|fleet| fleet.charge_refusal(&attempt.destination, &error.to_string()));
+        if let Err((host, error)) = self.prepare_destination(attempt).await {
+            self.update(|fleet| fleet.charge_refusal(host, &error.to_string()));
             return Err((error, VmOutcome::Stayed));
         }
 
@@ -73,9 +72,24 @@ impl Leader {
         let Err(error) = start.await else { return Ok(()) };
         self.update(|fleet| fleet.charge_refusal(&attempt.source, &error.to_string()));
         let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
-        let certain =
-            cancel.await.is_ok() || !matches!(error, Error::Unanswered { sent: true, .. });
+        // A destination cannot keep libvirt's own migration from happening.
+        let is_renounced = cancel.await.is_ok_and(|it| it.engine == MigrationEngine::Decant);
+        let certain = is_renounced || !matches!(error, Error::Unanswered { sent: true, .. });
         Err((error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt }))
+    }
+
+    /// For a domain, the destination needs the source's offer. A failure names the host that failed.
+    async fn prepare_destination<'a>(&self, attempt: &'a Attempt) -> Result<(), (&'a str, Error)> {
+        let Attempt { vm, source, destination, .. } = attempt;
+        let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
+            let offer = self.ask(source, async |agent| agent.offer(attempt).await).await;
+            let offer = offer.map_err(|error| (source.as_str(), error))?;
+            let incoming = IncomingDomain { attempt: attempt.clone(), offer };
+            self.ask(destination, async |agent| agent.incoming_domain(&incoming).await).await
+        } else {
+            self.ask(destination, async |agent| agent.incoming(attempt).await).await
+        };
+        prepared.map(drop).map_err(|error| (destination.as_str(), error))
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, HashSet};
 use decant_api::VmSpec;
 use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 
+pub use blockers::why_refused;
 use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
@@ -91,11 +92,10 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
         Mobility::Movable => assignment.iter().all(|it| it.vm.spec.name != vm.spec.name),
         mobility => mobility.is_stuck(),
     };
-    let named = |assignment: &&Assignment| ProposedMove {
-        vm: assignment.vm.spec.name.clone(),
-        memory_mib: assignment.vm.spec.memory_mib,
-        source: snapshot.hosts[assignment.source].name.into(),
-        destination: snapshot.hosts[assignment.destination].name.into(),
+    let named = |assignment: &&Assignment| {
+        let [source, destination] =
+            [assignment.source, assignment.destination].map(|it| snapshot.hosts[it].name);
+        ProposedMove::new(assignment.vm.spec, source, destination)
     };
     DrainPlan {
         moves: assignment.iter().map(named).collect(),
@@ -280,7 +280,7 @@ impl<'a> CapacityTable<'a> {
         let may_progress = |vm: &Vm| match vm.mobility {
             Mobility::Leaving | Mobility::Arriving => true,
             Mobility::Movable => vm.failed_moves.iter().any(soon) || is_being_cleared(vm),
-            Mobility::Held | Mobility::Paused => false,
+            Mobility::Held | Mobility::Paused | Mobility::Refused => false,
         };
         let stalled = |index: &&usize| {
             let host = &self.snapshot.hosts[**index];

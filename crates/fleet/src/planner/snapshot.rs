@@ -179,12 +179,14 @@ pub enum Mobility {
     Held,
     /// The VMM has stopped the guest.
     Paused,
+    /// It is a domain that no engine may move.
+    Refused,
 }
 
 impl Mobility {
     /// Whether the copy cannot be moved until something outside the plan changes.
     pub(super) fn is_stuck(self) -> bool {
-        matches!(self, Self::Held | Self::Paused)
+        matches!(self, Self::Held | Self::Paused | Self::Refused)
     }
 }
 

@@ -95,6 +95,7 @@ impl HostRecord {
                 _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => {
                     Mobility::Arriving
                 }
+                VmState::Running if vm.spec.engine().is_none() => Mobility::Refused,
                 VmState::Running if !self.departing.contains(&vm.spec.name) => Mobility::Movable,
                 VmState::Running | VmState::Leaving => Mobility::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,

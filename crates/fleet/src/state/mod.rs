@@ -106,6 +106,9 @@ impl Fleet {
             return;
         }
         let name = delta.report.host.clone();
+        self.deregister_shut_off(&delta.report, |vm| {
+            delta.report.vms.iter().all(|it| it.spec.name != vm)
+        });
         let host = self.host_mut(&name);
         let listed = delta.report.migrations.iter().map(|view| view.id).collect();
         delta.migrations_gone = host.listed.difference(&listed).copied().collect();
@@ -126,6 +129,7 @@ impl Fleet {
     /// Takes in what has changed on a host since its last report or delta.
     pub fn handle_delta(&mut self, mut delta: Delta) {
         if self.accept(&mut delta, false) {
+            self.deregister_shut_off(&delta.report, |vm| delta.vms_gone.iter().any(|it| it == vm));
             self.apply(delta);
         }
     }

@@ -5,7 +5,8 @@
 
 use std::collections::HashSet;
 
-use decant_api::{Vm, VmSpec, VmState};
+use decant_api::agent::Report;
+use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
 
 use super::validation::MAX_VMS;
 use super::views::rank;
@@ -38,6 +39,26 @@ impl Fleet {
             self.charge(&copy.host, 1, &[name, vmm, copy.reason.as_deref().unwrap_or_default()]);
             self.changes.record(Change::Vm(name.clone(), Some(entry.clone().into())));
             self.registry.insert(name.clone(), entry);
+        }
+    }
+
+    /// Forgets the domains that were at rest on a host, and that its new `report` no longer lists.
+    /// Others may shut a domain off or move it, and that is no loss. A reboot of its host is.
+    pub(super) fn deregister_shut_off(&mut self, report: &Report, is_gone: impl Fn(&str) -> bool) {
+        let host = &self.hosts[&report.host];
+        let last = host.report.as_ref().filter(|last| last.boot_id == report.boot_id);
+        let is_shut_off = |Vm { spec, state, .. }: &&Vm| {
+            spec.vmm == LIBVIRT
+                && matches!(state, VmState::Running | VmState::Paused)
+                && is_gone(&spec.name)
+                && !host.departing.contains(&spec.name)
+                && self.registry.get(&spec.name).is_some_and(|vm| vm.host == report.host)
+        };
+        let copies = last.into_iter().flat_map(|last| &last.vms);
+        let names: Vec<_> = copies.filter(is_shut_off).map(|vm| vm.spec.name.clone()).collect();
+        for name in names {
+            self.charge(&report.host, 1, &[&name]);
+            self.deregister(&name);
         }
     }
 

@@ -49,7 +49,10 @@ impl Fleet {
 
     /// The newer copies of the same VM that have all its pages.
     fn successors<'a>(&'a self, copy: &'a Vm) -> impl Iterator<Item = &'a Vm> {
-        self.copies_of(&copy.spec.name).filter(|other| match other.state {
+        // Nothing keeps two hosts from having different domains of one name.
+        let uuid = |vm: &Vm| vm.spec.domain().map(|domain| domain.uuid);
+        self.copies_of(&copy.spec.name).filter(move |other| match other.state {
+            _ if uuid(other) != uuid(copy) => false,
             VmState::Running | VmState::Paused => other.epoch >= copy.epoch,
             VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
             _ => false,

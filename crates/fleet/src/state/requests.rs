@@ -30,6 +30,8 @@ pub enum Error {
     Moving(String),
     #[error("VM `{0}` is not running; see `decant vm list`")]
     NotRunning(String),
+    #[error("VM `{vm}` cannot be moved: {reason}")]
+    Refused { vm: String, reason: String },
     #[error("VM `{0}` has no held copy, so there is nothing to release")]
     NotHeld(String),
     #[error(
@@ -176,12 +178,12 @@ impl Fleet {
             }
             Mobility::Leaving | Mobility::Arriving => Err(Error::Moving(vm.into())),
             Mobility::Held | Mobility::Paused => Err(Error::NotRunning(vm.into())),
-            Mobility::Movable => Ok(ProposedMove {
-                vm: vm.into(),
-                memory_mib: spec.memory_mib,
-                source: source.clone(),
-                destination: self.choose(spec, Some(source), wanted)?,
-            }),
+            Mobility::Refused => {
+                Err(Error::Refused { vm: vm.into(), reason: planner::why_refused(spec) })
+            }
+            Mobility::Movable => {
+                Ok(ProposedMove::new(spec, source, &self.choose(spec, Some(source), wanted)?))
+            }
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Delta, FencingToken, Outgoing, Report, Resolve, Watermark};
+use decant_api::agent::{
+    Attempt, Delta, FencingToken, IncomingDomain, Offer, Outgoing, Report, Resolve, Watermark,
+};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 
@@ -50,6 +52,11 @@ routes! {
 
     /// Expect a VM
     INCOMING = POST "/v2/incoming", fn incoming(; takes Attempt) gives Migration;
+    /// Describe a libvirt domain for its destination
+    OFFER = POST "/v2/offer", fn offer(; takes Attempt) gives Offer;
+    /// Expect a libvirt domain that decant's engine will move
+    INCOMING_DOMAIN = POST "/v2/incoming-domain",
+        fn incoming_domain(; takes IncomingDomain) gives Migration;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
     /// Cancel before the commit

@@ -105,6 +105,7 @@ impl Story {
 
 fn migration(phase: Phase) -> Migration {
     Migration {
+        engine: Default::default(),
         id: MigrationId(1),
         vm: "vm".into(),
         epoch: 1,

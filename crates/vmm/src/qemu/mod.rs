@@ -29,6 +29,7 @@ use self::command::Command;
 pub use self::description::Installation;
 use self::files::Files;
 pub use self::qmp::Monitor;
+pub(crate) use self::qmp::vcpu_threads;
 use self::status::Status;
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};

@@ -112,10 +112,7 @@ impl Monitor {
 
     /// The ids of the threads that run the guest. Under emulation one thread may run all vCPUs.
     pub(super) fn vcpu_threads(&mut self) -> io::Result<Vec<i32>> {
-        let vcpus = self.call("query-cpus-fast", json!({}))?;
-        let id = |vcpu: &Value| i32::try_from(vcpu["thread-id"].as_i64()?).ok();
-        let ids: BTreeSet<_> = vcpus.as_array().into_iter().flatten().filter_map(id).collect();
-        Ok(ids.into_iter().collect())
+        Ok(vcpu_threads(&self.call("query-cpus-fast", json!({}))?))
     }
 
     /// Whether QEMU's own migration is under way.
@@ -138,6 +135,13 @@ impl Monitor {
             }
         }
     }
+}
+
+/// The thread ids in a reply to `query-cpus-fast`.
+pub(crate) fn vcpu_threads(vcpus: &Value) -> Vec<i32> {
+    let id = |vcpu: &Value| i32::try_from(vcpu["thread-id"].as_i64()?).ok();
+    let ids: BTreeSet<_> = vcpus.as_array().into_iter().flatten().filter_map(id).collect();
+    ids.into_iter().collect()
 }
 
 fn is_over(status: &str) -> bool {

@@ -1,0 +1,214 @@
+//! The commands, as they are for libvirt's domains.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing};
+use decant_api::{Migration, MigrationEngine, Problem, ProblemKind, VmSpec};
+use decant_engine::{Guest, Move};
+use decant_libvirt::flags;
+use decant_vmm::Kind;
+use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey};
+
+use super::Agent;
+use crate::discovery::Baseline;
+use crate::domains::{DomainMove, Fallbacks, handle_of};
+use crate::inventory::{CopyState, Entry, RequestError};
+use crate::moving::{from_engine, internal};
+
+/// Events bring most changes at once. This finds the rest, and a libvirtd that is back.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Agent {
+    /// Follows the host's domains for as long as the agent exists.
+    pub fn keep_surveying(this: &Weak<Self>) {
+        let (mut survey, mut trouble) = (None, None);
+        while let Some(agent) = this.upgrade() {
+            let Some(libvirt) = &agent.config.vmm.libvirt else { return };
+            let outcome = agent.survey(libvirt, &mut survey);
+            agent.host.lock().set_knows_domains(outcome.is_ok());
+            if outcome.as_ref().err() != trouble.as_ref() {
+                trouble = outcome.err();
+                trouble
+                    .iter()
+                    .for_each(|cause| tracing::warn!(cause, "this host cannot be drained"));
+            }
+            drop(agent);
+            match &mut survey {
+                Some(survey) => drop(survey.wait(SURVEY_INTERVAL)),
+                None => std::thread::sleep(SURVEY_INTERVAL / 5),
+            }
+        }
+    }
+
+    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<(), String> {
+        let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
+        let mut survey = survey.map_err(|error| error.to_string())?;
+        let baseline = Baseline::take(&self.fresh_host());
+        let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
+        *kept = Some(survey);
+        baseline.reconcile(&mut self.fresh_host(), &found)
+    }
+
+    /// Describes a domain for the destination of `attempt`, and remembers what was said.
+    pub fn offer(&self, attempt: &Attempt) -> Result<Offer, Problem> {
+        let name = &attempt.vm.name;
+        let _vm_lock = self.vm_locks.lock(name);
+        self.check_host_name(&attempt.source)?;
+        Self::admit_outgoing(&self.fresh_host(), attempt)?;
+        let offer =
+            Departure::offer(self.libvirt()?, &handle_of(&attempt.vm)?).map_err(internal)?;
+        let mut offers = self.offers.lock();
+        offers.retain(|name, _| self.host.lock().inventory.entries.contains_key(name));
+        offers.insert(name.clone(), (attempt.id, offer.clone()));
+        Ok(offer)
+    }
+
+    /// Prepares for a domain that decant's engine will bring.
+    pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
+        let IncomingDomain { attempt, offer } = incoming;
+        let VmSpec { name, memory_mib, .. } = &attempt.vm;
+        let _vm_lock = self.vm_locks.lock(name);
+        if let Some(migration) = self.check_incoming(attempt)? {
+            return Ok(migration);
+        }
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
+        libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+        let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
+        self.receive_domain(attempt, size_mib, |file| {
+            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, file);
+            let arrival: Arc<dyn Mover> = arrival.map_err(internal)?;
+            self.host.lock().attach_mover(name, arrival.clone());
+            let guest = Guest { vmm: arrival.clone(), ram: file.into() };
+            let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
+            Ok(self.follow_domain(name, moving, arrival, false))
+        })
+    }
+
+    /// Keeps room for a domain that libvirt itself will bring. The caller has the VM's lock.
+    pub(super) fn incoming_fallback(&self, attempt: &Attempt) -> Result<Migration, Problem> {
+        if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
+            return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
+        }
+        let fallbacks = self.fallbacks()?;
+        self.receive_domain(attempt, u64::MAX, |_| {
+            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt)?))
+        })
+    }
+
+    /// Admits and saves the entry, and hands its file to `start`. A failure leaves nothing.
+    /// `size_mib` is what the domains' RAM may take in all.
+    fn receive_domain(
+        &self,
+        attempt: &Attempt,
+        size_mib: u64,
+        start: impl FnOnce(&std::path::Path) -> Result<Migration, Problem>,
+    ) -> Result<Migration, Problem> {
+        let mut host = self.fresh_host();
+        let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
+        let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib)?;
+        host.note(attempt).map_err(internal)?;
+        let vm_dir = host.files.new_vm_dir();
+        host.reserve(entry.clone(), vm_dir.clone());
+        let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
+        drop(host);
+        let started = saved.and_then(|()| start(&vm_dir.ram));
+        started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
+    }
+
+    /// Sends a domain away by the engine that its settings name. The caller has the VM's lock.
+    pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
+        let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
+        let departure = match attempt.vm.engine() {
+            Some(MigrationEngine::Decant) => Some(self.begin_departure(attempt)?),
+            Some(MigrationEngine::Libvirt) => None,
+            None => {
+                let why = attempt.vm.why_not_decant().unwrap_or_default();
+                return Err(Problem::new(ProblemKind::Invalid, why));
+            }
+        };
+        let mut host = self.fresh_host();
+        let entry = Self::admit_outgoing(&host, attempt)?;
+        host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
+        departure.iter().for_each(|guest| host.attach_mover(name, guest.0.clone()));
+        drop(host);
+        let started = match departure {
+            Some((mover, guest)) => {
+                (self.engine.send(outgoing.clone(), guest).map_err(from_engine))
+                    .map(|moving| self.follow_domain(name, moving, mover, true))
+            }
+            None => (self.fallbacks().and_then(|fallbacks| fallbacks.send(outgoing)))
+                .map(|moving| self.follow(name, moving)),
+        };
+        started.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))
+    }
+
+    /// Dropping the result undoes it.
+    fn begin_departure(&self, attempt: &Attempt) -> Result<(Arc<dyn Mover>, Guest), Problem> {
+        let name = &attempt.vm.name;
+        let file = {
+            let host = self.fresh_host();
+            Self::admit_outgoing(&host, attempt)?;
+            host.vm_dir(name).expect("an entry has a directory").ram.clone()
+        };
+        let offer = self.offers.lock().remove(name).filter(|(id, _)| *id == attempt.id);
+        let forgotten =
+            || Problem::new(ProblemKind::Conflict, "this agent made no offer for the move");
+        let (_, offer) = offer.ok_or_else(forgotten)?;
+        let departure = Departure::begin(self.libvirt()?, &offer, &file).map_err(internal)?;
+        Ok((departure.clone(), Guest { vmm: departure, ram: file }))
+    }
+
+    fn follow_domain(
+        &self,
+        name: &str,
+        moving: Move,
+        mover: Arc<dyn Mover>,
+        is_source: bool,
+    ) -> Migration {
+        self.follow(name, DomainMove::follow(moving, mover, is_source, self.changes.clone()))
+    }
+
+    /// Resumes or ends a held domain. Its definition stays, since it may be the only one.
+    pub(super) fn resolve_domain(&self, entry: &Entry, resume: bool) -> Result<(), Problem> {
+        let mover = self.host.lock().mover(&entry.spec.name);
+        if let Some(mover) = mover {
+            return mover.conclude(if resume { End::Runs } else { End::Dead }).map_err(internal);
+        }
+        // libvirt's own migration left it paused.
+        let (domain, job) = (handle_of(&entry.spec)?, flags::CHANGE_PROTECTION | flags::UNSAFE);
+        let mut connection = self.libvirt()?.connect().map_err(internal)?;
+        let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
+            (decant_libvirt::State::Paused(_), true) => connection.resume(&domain),
+            (decant_libvirt::State::Paused(_), false) => {
+                connection.begin(&domain, job).and_then(|_| connection.confirm(&domain, job, false))
+            }
+            (_, true) => Ok(()),
+            (_, false) => return Err(RequestError::NotHeld(domain.name).into()),
+        };
+        outcome.map_err(internal)
+    }
+
+    /// As `virsh destroy`.
+    pub(super) fn destroy_domain(&self, spec: &VmSpec) -> Result<(), Problem> {
+        let (domain, mut connection) =
+            (handle_of(spec)?, self.libvirt()?.connect().map_err(internal)?);
+        let Err(error) = connection.destroy(&domain) else { return Ok(()) };
+        match connection.active_domains() {
+            Ok(active) if !active.contains(&domain) => Ok(()),
+            _ => Err(internal(error)),
+        }
+    }
+
+    fn libvirt(&self) -> Result<&Libvirt, Problem> {
+        self.config.vmm.libvirt.as_ref().ok_or_else(no_libvirt)
+    }
+
+    fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
+        self.fallbacks.as_ref().ok_or_else(no_libvirt)
+    }
+}
+
+fn no_libvirt() -> Problem {
+    Problem::new(ProblemKind::Invalid, "this host's agent has no `[vmm.libvirt]` table")
+}

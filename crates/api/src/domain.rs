@@ -1,0 +1,56 @@
+//! libvirt's domains, which are VMs like any other but for how they are found and moved.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::VmSpec;
+
+/// The [`VmSpec::vmm`] of every domain.
+pub const LIBVIRT: &str = "libvirt";
+
+/// What carries a VM's memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum MigrationEngine {
+    /// decant's own.
+    #[default]
+    Decant,
+    /// libvirt's own migration, which is QEMU's.
+    Libvirt,
+}
+
+/// The [`VmSpec::settings`] of a domain, as its agent found them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DomainSettings {
+    /// libvirt's UUID for it.
+    pub uuid: String,
+    /// What would move it. With `None` it cannot be moved.
+    pub engine: Option<MigrationEngine>,
+    /// Why that is not decant's engine.
+    pub why: Option<String>,
+}
+
+impl DomainSettings {
+    /// The domain as a VM.
+    pub fn into_spec(self, name: &str, memory_mib: u64) -> VmSpec {
+        let settings = serde_json::to_value(self).expect("they are plain data");
+        VmSpec { settings, ..VmSpec::new(name, memory_mib, LIBVIRT) }
+    }
+}
+
+impl VmSpec {
+    /// Its settings, if it is a domain.
+    pub fn domain(&self) -> Option<DomainSettings> {
+        (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
+    }
+
+    /// What would move it, if anything can.
+    pub fn engine(&self) -> Option<MigrationEngine> {
+        self.domain().map_or(Some(MigrationEngine::Decant), |domain| domain.engine)
+    }
+
+    /// Why decant's engine would not move it, fit for a terminal.
+    pub fn why_not_decant(&self) -> Option<String> {
+        Some(self.domain()?.why?.chars().filter(|it| !it.is_control()).take(1000).collect())
+    }
+}

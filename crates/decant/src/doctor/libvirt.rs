@@ -1,0 +1,48 @@
+//! The checks of this machine's libvirt, and how each of its domains would be moved.
+
+use decant_api::MigrationEngine;
+use decant_vmm::libvirt::{Activity, Found, Libvirt, Survey};
+
+use super::{Finding, Outcome, failed, ok, warning};
+use crate::show;
+
+pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
+    let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
+    match Survey::open(libvirt).and_then(|mut survey| survey.scan(|_| false)) {
+        Ok(found) => {
+            findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
+            findings.extend(found.iter().map(|it| domain(it).of(format!("domain {}", it.name))));
+        }
+        Err(error) => {
+            findings.push(failed(format!("{error}; start it, or set `socket`")).of("libvirtd"))
+        }
+    }
+    findings
+}
+
+fn engine(libvirt: &Libvirt) -> Outcome {
+    if let Some(dir) = libvirt.directories.iter().find(|dir| !dir.is_dir()) {
+        return failed(format!("{} does not exist; mount the VMs' storage there", dir.display()));
+    }
+    match libvirt.check_destination() {
+        Ok(()) => ok("decant's engine can move domains in and out"),
+        Err(cause) if libvirt.inject || libvirt.fallback_uri.is_none() => failed(cause),
+        Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
+    }
+}
+
+fn domain(Found { settings, activity, .. }: &Found) -> Outcome {
+    let why = settings.why.as_deref();
+    match (activity, settings.engine) {
+        (Activity::Stopped(reason), _) => {
+            warning(format!("it cannot move until it runs: {reason}"))
+        }
+        (Activity::Starting | Activity::Incoming, _) => ok("it has not started yet"),
+        (_, Some(MigrationEngine::Decant)) => ok("it would be moved by decant"),
+        (_, Some(engine)) => warning(format!("it would be moved by {}", show::engine(engine, why))),
+        (_, None) => failed(format!(
+            "it would block a drain: {}; mend that, or set `fallback_uri`",
+            why.unwrap_or_default()
+        )),
+    }
+}

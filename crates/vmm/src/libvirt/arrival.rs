@@ -1,0 +1,283 @@
+//! The destination's end of a domain's move.
+//!
+//! Until Finish, libvirt destroys the waiting QEMU if the agent or libvirtd dies. That must not cost
+//! the VM, even after the commit. So Finish leaves the guest paused, and only then is it recorded that
+//! the guest may run: a QEMU that has ended with no such record has [never run](Vmm::never_ran).
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::Offer;
+use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, flags};
+use parking_lot::Mutex;
+
+use super::record::{Copy, Record, Side};
+use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
+use crate::socket::Socket;
+use crate::{Attachment, Error, Process, Throttle, Vmm};
+
+/// Loading may wait for pages.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long libvirt is given to notice that a QEMU has ended.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A domain that is coming to this host.
+pub struct Arrival {
+    copy: Copy,
+    /// The connection that made the Prepare call, until Finish.
+    job: Mutex<Option<Connection>>,
+    /// Where QEMU waits for the rest of the stream.
+    stream: Mutex<Option<Socket>>,
+}
+
+impl Arrival {
+    /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`.
+    pub fn prepare(
+        libvirt: &Libvirt,
+        (domain, memory_mib): (&Domain, u64),
+        offer: &Offer,
+        file: &Path,
+    ) -> Result<Arc<Self>, Error> {
+        let failed = |error: &dyn ToString| Error::failed("be prepared", error.to_string());
+        let (xml, head) =
+            accept(libvirt, domain, memory_mib, offer).map_err(|reason| failed(&reason))?;
+        super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
+        let start = || {
+            let mut job = libvirt.connect()?;
+            let was_defined = match job.is_persistent(domain) {
+                Err(error) if error.is_no_domain() => false,
+                answer => answer?,
+            };
+            let uri = format!("unix://{}", socket_path(domain).display());
+            job.prepare(&Begun { xml, cookie: offer.cookie.clone() }, &uri, flags::LIVE)?;
+            Ok::<_, decant_libvirt::Error>((job, was_defined))
+        };
+        let (mut job, was_defined) = start().map_err(|error| failed(&error))?;
+        let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
+        let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
+        let maps = maps.map_err(|_| Error::Exited)?;
+        let find = |name: &String| {
+            layout::find_region(&maps, name)
+                .ok_or_else(|| failed(&format!("no file holds `{name}`")))
+        };
+        let adds_definition = offer.definition.is_some() && !was_defined;
+        let record = Record {
+            name: domain.name.clone(),
+            uuid: domain.uuid.to_string(),
+            process: process.identity().map_err(|_| Error::Exited)?,
+            regions: offer.regions.iter().map(find).collect::<Result<_, _>>()?,
+            autostart: offer.autostart,
+            side: Side::Destination { adds_definition, may_have_run: false },
+        };
+        let copy = Copy::create(libvirt, file, record)?;
+        let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
+        // Now, so that the source never removes the only definition.
+        if let Some(definition) = &offer.definition {
+            job.define(definition).map_err(|error| failed(&error))?;
+        }
+        Ok(Arc::new(Self { copy, job: Some(job).into(), stream: Some(stream).into() }))
+    }
+
+    pub(super) fn recover(
+        libvirt: &Libvirt,
+        file: &Path,
+        record: Record,
+    ) -> Result<Arc<Self>, Error> {
+        Ok(Arc::new(Self {
+            copy: Copy::open(libvirt, file, record)?,
+            job: None.into(),
+            stream: None.into(),
+        }))
+    }
+
+    /// Makes the loaded QEMU an ordinary, paused domain, or else ends it so that the source can resume.
+    fn finish(&self, job: Option<Connection>) -> Result<Connection, Error> {
+        let domain = &self.copy.domain;
+        let finish = || {
+            let mut connection = match job {
+                Some(mut job) => {
+                    job.finish(domain, flags::LIVE | flags::PAUSED, false).map(|()| job)?
+                }
+                None => self.copy.libvirt.connect()?,
+            };
+            let state = connection.state(domain)?;
+            Ok::<_, decant_libvirt::Error>((connection, state))
+        };
+        match finish() {
+            Ok((connection, State::Paused(PauseReason::User) | State::Running)) => Ok(connection),
+            outcome => {
+                let error = outcome.err().map(tracing::field::display);
+                tracing::warn!(vm = domain.name, error, "libvirt did not finish the migration");
+                self.copy.kill();
+                Err(Error::Exited)
+            }
+        }
+    }
+
+    /// Whether the move adds the definition, and whether the guest may have run.
+    fn progress(&self) -> (bool, bool) {
+        let Side::Destination { adds_definition, may_have_run } = self.copy.side() else {
+            unreachable!("it is a destination")
+        };
+        (adds_definition, may_have_run)
+    }
+
+    fn set_may_have_run(&self, may_have_run: bool) -> Result<(), Error> {
+        self.copy.set_side(Side::Destination { adds_definition: self.progress().0, may_have_run })
+    }
+
+    /// Until libvirt has cleaned up, it would refuse the next attempt.
+    fn await_cleanup(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        self.copy.ask("be ended", |connection, domain| {
+            while connection.active_domains()?.contains(domain) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Vmm for Arrival {
+    fn attachment(&self) -> Attachment<'_> {
+        self.copy.attachment()
+    }
+
+    fn pause(&self) -> Result<(), Error> {
+        Err(Error::failed("pause", "it is a destination"))
+    }
+
+    fn save(&self) -> Result<Vec<u8>, Error> {
+        Err(Error::failed("save its state", "it is a destination"))
+    }
+
+    fn load(&self, state: &[u8]) -> Result<(), Error> {
+        let load = || {
+            let mut socket = self.stream.lock().take().ok_or(io::ErrorKind::NotConnected)?;
+            socket.allow(LOAD_TIMEOUT);
+            socket.write_all(state)?;
+            match stream::has_loaded(socket)? {
+                true => Ok(()),
+                false => Err(io::Error::other("QEMU refused it")),
+            }
+        };
+        load().map_err(|error| {
+            // Only QEMU's log says which device disagreed, and libvirt quotes that.
+            let job = self.job.lock().take();
+            let words =
+                job.and_then(|mut it| it.finish(&self.copy.domain, flags::LIVE, true).err());
+            let words = words.map_or(String::new(), |words| format!("; {words}"));
+            Error::failed("load the state", format!("{error}{words}"))
+        })
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        let failed = |error| self.copy.blame("resume", error);
+        let (mut job, domain, (_, was_asked)) =
+            (self.job.lock(), &self.copy.domain, self.progress());
+        self.copy.process()?;
+        let mut connection = match was_asked {
+            true => self.copy.libvirt.connect().map_err(failed)?,
+            false => self.finish(job.take())?,
+        };
+        self.set_may_have_run(true)?;
+        self.copy.process()?;
+        let Err(error) = connection.resume(domain) else { return Ok(()) };
+        match connection.state(domain) {
+            Ok(State::Running | State::Asleep | State::Halted) => Ok(()),
+            // A disk is locked, most likely. If that lasts, the source can still have the VM back.
+            Ok(State::Paused(PauseReason::User)) if !was_asked && self.is_alive() => {
+                self.set_may_have_run(false).and(Err(failed(error)))
+            }
+            _ => Err(failed(error)),
+        }
+    }
+
+    fn has_run(&self) -> Result<bool, Error> {
+        Ok(self.progress().1)
+    }
+
+    fn never_ran(&self) -> bool {
+        !self.is_alive() && !self.progress().1
+    }
+
+    fn await_device_writes(&self) -> Result<(), Error> {
+        Err(Error::failed("wait for its disks", "it is a destination"))
+    }
+
+    fn throttle(&self, _: u8) -> Result<Throttle, Error> {
+        Err(Error::failed("be throttled", "it is a destination"))
+    }
+
+    fn kill(&self) {
+        self.copy.kill();
+    }
+
+    fn is_alive(&self) -> bool {
+        self.copy.is_alive()
+    }
+}
+
+impl Mover for Arrival {
+    fn conclude(&self, end: End) -> Result<(), Error> {
+        _ = fs::remove_file(socket_path(&self.copy.domain));
+        if end == End::Runs {
+            return self.copy.ask("be started at boot", |connection, domain| {
+                // QEMU did that at the load, but the guest may have been resumed much later.
+                self.copy.announce(connection);
+                match self.copy.autostart
+                    && connection.is_persistent(domain).unwrap_or(self.is_alive())
+                {
+                    true => connection.set_autostart(domain, true),
+                    false => Ok(()),
+                }
+            });
+        }
+        self.copy.kill();
+        self.job.lock().take();
+        self.await_cleanup()?;
+        if self.progress() == (true, false) { self.copy.undefine() } else { Ok(()) }
+    }
+}
+
+/// Vets an offer, and gives the XML to start QEMU with, and the head of its stream.
+fn accept(
+    libvirt: &Libvirt,
+    domain: &Domain,
+    memory_mib: u64,
+    offer: &Offer,
+) -> Result<(String, Vec<u8>), String> {
+    libvirt.check_destination()?;
+    let vet = |text| {
+        let xml = DomainXml::parse(text).map_err(|error| error.to_string())?;
+        libvirt.policy().vet(&xml)?;
+        let is_announced = xml.domain().is_ok_and(|it| it == *domain);
+        if is_announced { Ok(xml) } else { Err("the XML describes another domain".to_owned()) }
+    };
+    offer.definition.as_deref().map(vet).transpose()?;
+    let xml = vet(&offer.xml)?;
+    if xml.memory_mib().ok() != Some(memory_mib) {
+        return Err("its memory has changed in size".into());
+    }
+    let head = stream::head(xml.machine().map_err(|it| it.to_string())?, &offer.small_blocks);
+    Ok((xml.with_shared_memory(ALIGN_LIBRARY), head.ok_or("its ROMs are too big")?))
+}
+
+fn open_stream(domain: &Domain, qemu: &Process, head: &[u8]) -> io::Result<Socket> {
+    let mut socket = Socket::connect(&socket_path(domain))?;
+    // Every domain's QEMU has the same user, and could have replaced the socket.
+    if socket.peer()? != qemu.pid() {
+        return Err(io::Error::other("another process listens on its socket"));
+    }
+    socket.allow(LOAD_TIMEOUT);
+    socket.write_all(head).map(|()| socket)
+}
+
+/// Where QEMU listens for the stream.
+fn socket_path(domain: &Domain) -> PathBuf {
+    Path::new(QEMU_DIR).join(format!("decant-{}.sock", domain.uuid))
+}

@@ -1,0 +1,408 @@
+//! The source's end of a domain's move.
+//!
+//! Begin opens a job in libvirt, which keeps others from changing, resuming or migrating the domain.
+//! With no Perform, libvirt never resumes it either. The job ends with its connection, so it is
+//! opened again whenever libvirtd or the agent has been away during the pause.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use decant_api::agent::Offer;
+use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
+use decant_memory::BlockTracker;
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::{Value, json};
+
+use super::layout::Layout;
+use super::record::{Copy, Pause, Record, Side};
+use super::stream::{self, Sizes, SmallPages};
+use super::{End, Libvirt, Mover, QEMU_DIR, find_qemu, read_status};
+use crate::attach::message::MAX_STATE_BYTES;
+use crate::{Attachment, Error, Process, Region, Throttle, Vmm};
+
+const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
+
+/// How often a paused source checks that it still has its job.
+const GUARD_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How long `kill` waits for another call to finish with the job.
+const KILL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// A domain that is leaving this host.
+pub struct Departure {
+    copy: Copy,
+    /// The connection that has the job. A closed one has none.
+    job: Mutex<Option<Connection>>,
+    /// For calls during precopy, which may wait for a disk and must not hold up the job's.
+    monitor: Mutex<Option<Connection>>,
+    /// `None` once the devices are saved, and in a later agent.
+    unsaved: Mutex<Option<Unsaved>>,
+    has_disks: bool,
+}
+
+/// What goes into the stream besides the devices.
+struct Unsaved {
+    blocks: Vec<Region>,
+    offered: Sizes,
+    sizes: Sizes,
+    tracker: BlockTracker,
+    pages: SmallPages,
+}
+
+impl Departure {
+    /// What a destination needs in order to prepare for the domain. Nothing here changes.
+    pub fn offer(libvirt: &Libvirt, domain: &Domain) -> Result<Offer, Error> {
+        let ask = || {
+            let mut connection = libvirt.connect()?;
+            let begun = connection.begin(domain, flags::LIVE)?;
+            let is_persistent = connection.is_persistent(domain)?;
+            let definition = is_persistent.then(|| connection.xml(domain, XmlView::Definition));
+            let Layout { regions, sizes, .. } = Layout::query(&mut connection, domain)?;
+            Ok::<_, decant_libvirt::Error>(Offer {
+                xml: begun.xml,
+                cookie: begun.cookie,
+                definition: definition.transpose()?,
+                autostart: is_persistent && connection.autostart(domain)?,
+                regions: regions.into_iter().map(|region| region.name).collect(),
+                small_blocks: sizes,
+            })
+        };
+        ask().map_err(|error| Error::failed("begin its migration", error))
+    }
+
+    /// Opens the job for the domain that was offered, unless it has changed since.
+    pub fn begin(libvirt: &Libvirt, offer: &Offer, file: &Path) -> Result<Arc<Self>, Error> {
+        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
+        let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
+        let domain = xml.domain().map_err(|error| failed(&error))?;
+        let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
+        let open = || {
+            let mut job = libvirt.connect()?;
+            let now = job.begin(&domain, JOB)?.xml;
+            let is_persistent = job.is_persistent(&domain)?;
+            let definition = is_persistent.then(|| job.xml(&domain, XmlView::Definition));
+            let is_same = xml.is_same_machine(&DomainXml::parse(&now)?)
+                && definition.transpose()? == offer.definition;
+            let refusal = match is_same {
+                true => libvirt.refusal(&mut job, &domain, &process)?,
+                false => Some("it was changed while its destination was being prepared".into()),
+            };
+            let layout = Layout::query(&mut job, &domain)?;
+            Ok::<_, decant_libvirt::Error>((job, refusal, layout))
+        };
+        let (mut job, refusal, layout) = open().map_err(|error| failed(&error))?;
+        if let Some(reason) = refusal {
+            return Err(failed(&reason));
+        }
+        let record = Record {
+            name: domain.name,
+            uuid: domain.uuid.to_string(),
+            process: process.identity().map_err(|_| Error::Exited)?,
+            regions: layout.regions,
+            autostart: offer.autostart,
+            side: Side::Source(Pause::None),
+        };
+        let copy = Copy::create(libvirt, file, record)?;
+        let unsaved = Unsaved::track(&copy, &mut job, layout.small_blocks, offer)
+            .map_err(|error| copy.blame("be tracked", error))?;
+        Self::start(copy, Some(job), Some(unsaved), xml.has_disks())
+    }
+
+    pub(super) fn recover(
+        libvirt: &Libvirt,
+        file: &Path,
+        record: Record,
+    ) -> Result<Arc<Self>, Error> {
+        let copy = Copy::open(libvirt, file, record)?;
+        // The engine is about to serve pages, and libvirtd may be away. Its status file can tell.
+        let is_still_paused = match read_status(&copy.domain) {
+            Ok(status) => status.contains("<domstatus state='paused' reason='migration'"),
+            Err(_) if !copy.is_alive() => true,
+            Err(error) => return Err(copy.blame("be found", error)),
+        };
+        if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
+            copy.set_side(Side::Source(Pause::Broken))?;
+        }
+        Self::start(copy, None, None, true)
+    }
+
+    fn start(
+        copy: Copy,
+        job: Option<Connection>,
+        unsaved: Option<Unsaved>,
+        has_disks: bool,
+    ) -> Result<Arc<Self>, Error> {
+        let (job, monitor, unsaved) = (job.into(), None.into(), unsaved.into());
+        let this = Arc::new(Self { copy, job, monitor, unsaved, has_disks });
+        let guarded = Arc::downgrade(&this);
+        let thread = std::thread::Builder::new().name("guard-domain".into());
+        thread
+            .spawn(move || Self::guard(&guarded))
+            .map_err(|it| Error::failed("be guarded", it))?;
+        Ok(this)
+    }
+
+    /// Keeps a guest that may be running elsewhere from being resumed here.
+    fn guard(this: &Weak<Self>) {
+        while let Some(this) = this.upgrade().filter(|this| this.copy.is_alive()) {
+            // Whoever has the lock either has the job, or is ending it.
+            if let Some(mut job) = this.job.try_lock()
+                && this.may_run_elsewhere()
+                && job.as_ref().is_none_or(Connection::is_closed)
+                && this.stop_again(&mut job).is_err()
+            {
+                *job = None;
+            }
+            drop(this);
+            std::thread::sleep(GUARD_INTERVAL);
+        }
+    }
+
+    /// Takes the job back, and pauses a guest that someone has resumed meanwhile.
+    fn stop_again(&self, job: &mut Option<Connection>) -> Result<(), Error> {
+        let failed = |error| Error::failed("stay paused", error);
+        let job = self.ensure_job(job)?;
+        if job.state(&self.copy.domain).map_err(failed)? != State::Paused(PauseReason::Migration) {
+            tracing::error!(
+                vm = self.copy.domain.name,
+                "someone resumed a guest that was handed over"
+            );
+            self.set_pause(Pause::Broken)?;
+            job.suspend(&self.copy.domain).map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    /// Begin waits for any earlier call on the domain, so one that timed out cannot take effect later.
+    fn ensure_job<'a>(&self, job: &'a mut Option<Connection>) -> Result<&'a mut Connection, Error> {
+        self.copy.process()?;
+        if job.as_ref().is_none_or(Connection::is_closed) {
+            let begin = || {
+                let mut connection = self.copy.libvirt.connect()?;
+                // Its disks were checked at the start.
+                connection.begin(&self.copy.domain, JOB | flags::UNSAFE).map(|_| connection)
+            };
+            let connection = begin().map_err(|error| self.copy.blame("be locked", error))?;
+            self.copy.process()?;
+            *job = Some(connection);
+        }
+        Ok(job.as_mut().expect("it was just opened"))
+    }
+
+    /// Confirm, unlike `virsh destroy` or a signal, does not hand the shared disks back to root.
+    fn confirm(&self, mut job: MutexGuard<'_, Option<Connection>>) -> Result<(), Error> {
+        let confirmed = self.ensure_job(&mut job).and_then(|job| {
+            job.confirm(&self.copy.domain, JOB, false).map_err(|it| self.copy.blame("be ended", it))
+        });
+        *job = None;
+        confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })
+    }
+
+    fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
+        let mut kept = self.monitor.lock();
+        let call = || {
+            let mut monitor = kept.take().map_or_else(|| self.copy.libvirt.connect(), Ok)?;
+            let reply = monitor.qmp(&self.copy.domain, command, arguments)?;
+            *kept = Some(monitor);
+            Ok::<_, decant_libvirt::Error>(reply)
+        };
+        call().map_err(|error| self.copy.blame(action, error))
+    }
+
+    fn pause_reached(&self) -> Pause {
+        let Side::Source(pause) = self.copy.side() else { unreachable!("it is a source") };
+        pause
+    }
+
+    fn may_run_elsewhere(&self) -> bool {
+        matches!(self.pause_reached(), Pause::Saved | Pause::Broken)
+    }
+
+    fn set_pause(&self, pause: Pause) -> Result<(), Error> {
+        self.copy.set_side(Side::Source(pause))
+    }
+}
+
+impl Unsaved {
+    fn track(
+        copy: &Copy,
+        job: &mut Connection,
+        blocks: Vec<Region>,
+        offer: &Offer,
+    ) -> io::Result<Self> {
+        let Attachment { process, userfaultfd, .. } = copy.attachment();
+        let mut tracker =
+            BlockTracker::new(process, userfaultfd, &blocks).map_err(io::Error::other)?;
+        let mut pages = SmallPages::default();
+        pages.update(tracker.take_dirty().map_err(io::Error::other)?);
+        // Only now, so that any later change of size comes with a write that is tracked.
+        let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        Ok(Self { blocks, offered: offer.small_blocks.clone(), sizes, tracker, pages })
+    }
+
+    /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
+    /// gives up the disks' locks.
+    fn save(&mut self, job: &mut Connection, copy: &Copy, qemu: &Process) -> io::Result<Vec<u8>> {
+        let path = private_directory(qemu)?.join("decant-devices");
+        let arguments = json!({ "filename": path, "live": true });
+        job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;
+        let devices = take_file(&path, qemu)?;
+        let dirty = self.tracker.take_dirty().map_err(io::Error::other)?;
+        // The blocks that can change in size are the firmware's files.
+        if dirty.iter().any(|run| self.blocks[run.block].name.starts_with("/rom@")) {
+            self.sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        }
+        if !self.sizes.keys().eq(self.blocks.iter().map(|block| &block.name)) {
+            return Err(io::Error::other("its RAM blocks changed during the move"));
+        }
+        self.pages.update(dirty);
+        let stream = stream::tail(&self.offered, &self.sizes, &self.pages, &devices);
+        stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
+    }
+}
+
+impl Vmm for Departure {
+    fn attachment(&self) -> Attachment<'_> {
+        self.copy.attachment()
+    }
+
+    /// Only the first job will do: without it, anything may have changed in the domain.
+    fn pause(&self) -> Result<(), Error> {
+        let failed = |error: &dyn ToString| self.copy.blame("pause", error.to_string());
+        let mut job = self.job.lock();
+        let job = job.as_mut().filter(|job| !job.is_closed());
+        let job = job.ok_or_else(|| failed(&"libvirtd was restarted during the move"))?;
+        self.copy.process()?;
+        self.set_pause(Pause::Asked)?;
+        let domain = &self.copy.domain;
+        match job.suspend(domain).and_then(|()| job.state(domain)).map_err(|it| failed(&it))? {
+            State::Paused(PauseReason::Migration) => Ok(()),
+            _ => Err(failed(&"its guest had stopped already; `virsh domstate --reason` says why")),
+        }
+    }
+
+    fn save(&self) -> Result<Vec<u8>, Error> {
+        const ACTION: &str = "save its devices";
+        let (mut job, mut unsaved) = (self.job.lock(), self.unsaved.lock());
+        let (Some(job), Some(unsaved)) = (job.as_mut(), unsaved.as_mut()) else {
+            return Err(Error::failed(ACTION, "its move has ended"));
+        };
+        let stream = unsaved.save(job, &self.copy, self.copy.process()?);
+        let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
+        if self.copy.autostart {
+            // Or a reboot of this host would start a second copy.
+            job.set_autostart(&self.copy.domain, false)
+                .map_err(|it| self.copy.blame(ACTION, it))?;
+        }
+        self.set_pause(Pause::Saved)?;
+        Ok(stream)
+    }
+
+    fn load(&self, _: &[u8]) -> Result<(), Error> {
+        Err(Error::failed("load a state", "it is a source"))
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        let mut job = self.job.lock();
+        if self.pause_reached() == Pause::None {
+            *job = None;
+            return self.copy.process().map(drop);
+        }
+        self.ensure_job(&mut job)?;
+        self.set_pause(Pause::Asked)?;
+        let (mut job, domain) = (job.take().expect("it was just opened"), &self.copy.domain);
+        let mut resume = || {
+            job.confirm(domain, JOB, true)?;
+            // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
+            if let State::Paused(PauseReason::Migration | PauseReason::ApiError) =
+                job.state(domain)?
+            {
+                job.resume(domain)?;
+            }
+            if self.copy.autostart && job.is_persistent(domain)? {
+                job.set_autostart(domain, true)?;
+            }
+            Ok::<_, decant_libvirt::Error>(())
+        };
+        resume().map_err(|error| self.copy.blame("resume", error))?;
+        // The destination announced the guest's addresses as soon as it had loaded the state.
+        self.copy.announce(&mut job);
+        self.set_pause(Pause::None)
+    }
+
+    fn has_run(&self) -> Result<bool, Error> {
+        Ok(true)
+    }
+
+    fn has_run_since_pause(&self) -> bool {
+        self.pause_reached() == Pause::Broken
+    }
+
+    /// QEMU has no command to drain its disks, but does so before any transaction.
+    fn await_device_writes(&self) -> Result<(), Error> {
+        self.qmp("wait for its disks", "transaction", json!({ "actions": [] })).map(drop)
+    }
+
+    fn has_untracked_writes(&self) -> bool {
+        self.has_disks
+    }
+
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        let vcpus = self.qmp("be throttled", "query-cpus-fast", json!({}))?;
+        Throttle::start(self.copy.process()?, crate::qemu::vcpu_threads(&vcpus), percent)
+    }
+
+    /// While libvirtd is away, a guest that was handed over stays paused until [`Mover::conclude`].
+    fn kill(&self) {
+        match self.may_run_elsewhere() {
+            true => drop(self.job.try_lock_for(KILL_PATIENCE).map(|job| self.confirm(job))),
+            false => self.copy.kill(),
+        }
+    }
+
+    fn is_alive(&self) -> bool {
+        self.copy.is_alive()
+    }
+}
+
+impl Mover for Departure {
+    fn conclude(&self, end: End) -> Result<(), Error> {
+        self.unsaved.lock().take();
+        match end {
+            End::Runs => self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) }),
+            End::Gone => self.confirm(self.job.lock()).and_then(|()| self.copy.undefine()),
+            End::Dead => self.confirm(self.job.lock()),
+        }
+    }
+}
+
+/// The directory that libvirt made for this QEMU alone, and gave it as its home.
+fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
+    let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
+    let environment = String::from_utf8_lossy(&environment);
+    let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
+    let is_libvirts =
+        |home: &&Path| home.parent() == Some(QEMU_DIR.as_ref()) && home.file_name().is_some();
+    home.filter(is_libvirts)
+        .map(Into::into)
+        .ok_or_else(|| io::Error::other("QEMU has no directory"))
+}
+
+/// Reads and removes a file that QEMU wrote. A guest that has taken QEMU over could have put a link
+/// or a pipe there.
+fn take_file(path: &Path, qemu: &Process) -> io::Result<Vec<u8>> {
+    let file =
+        File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?;
+    let (found, user) = (file.metadata()?, fs::metadata(format!("/proc/{}", qemu.pid()))?.uid());
+    if !found.is_file() || found.uid() != user {
+        return Err(io::Error::other(format!("{} is not QEMU's own file", path.display())));
+    }
+    let mut bytes = Vec::new();
+    // Enough for the engine to see that it is too much.
+    file.take(MAX_STATE_BYTES as u64).read_to_end(&mut bytes)?;
+    fs::remove_file(path).map(|()| bytes)
+}

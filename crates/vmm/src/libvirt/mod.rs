@@ -1,0 +1,205 @@
+//! The adapter for domains that libvirt runs.
+//!
+//! decant plays libvirt's migration client, and replaces only Perform:
+//!
+//! ```text
+//! source       Begin ─ precopy ─ Suspend, save devices ─ commit ─ postcopy ─ Confirm, undefine
+//! destination     Prepare, define ──────────────── load ───── Finish (paused), Resume
+//! ```
+//!
+//! A domain at rest is libvirt's alone, and [`Survey`] only looks at it. For each move a
+//! [`Departure`] or an [`Arrival`] stands in as its [`Vmm`].
+
+mod arrival;
+mod departure;
+mod layout;
+mod record;
+mod stream;
+mod survey;
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::net::IpAddr;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use decant_libvirt::vetting::Policy;
+use decant_libvirt::{Connection, Domain};
+use serde::Deserialize;
+
+pub use self::arrival::Arrival;
+pub use self::departure::Departure;
+use self::record::{Record, Side};
+pub use self::survey::{Activity, Found, Survey};
+use crate::{Error, Process, Vmm};
+
+/// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
+const STATUS_DIR: &str = "/run/libvirt/qemu";
+/// Holds a directory for each QEMU, and is where a QEMU may make a socket.
+const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
+/// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.
+const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
+
+/// The `[vmm.libvirt]` table of an agent's configuration.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Libvirt {
+    /// Whether the agent may put a userfaultfd into a running QEMU, which the engine needs.
+    pub inject: bool,
+    /// Storage that every host sees at the same path.
+    pub directories: Vec<PathBuf>,
+    /// libvirtd's read-write socket.
+    pub socket: PathBuf,
+    /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
+    pub memory_backing_dir: PathBuf,
+    /// The QEMU binaries that an arriving domain may name.
+    pub emulators: Vec<PathBuf>,
+    /// Allows libvirt's own migration for what the engine cannot move: the destination's libvirtd.
+    pub fallback_uri: Option<String>,
+    /// Where that migration sends the guest's memory.
+    pub fallback_migrate_uri: String,
+    /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
+    pub local_directories: Vec<PathBuf>,
+}
+
+impl Default for Libvirt {
+    fn default() -> Self {
+        Self {
+            inject: false,
+            directories: Vec::new(),
+            socket: "/run/libvirt/libvirt-sock".into(),
+            memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
+            emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
+            fallback_uri: None,
+            fallback_migrate_uri: "tcp://{address}".into(),
+            local_directories: Vec::new(),
+        }
+    }
+}
+
+/// One end of a domain's move.
+pub trait Mover: Vmm {
+    /// Hands the domain back to libvirt once the engine has finished with it. This fails while
+    /// libvirtd is away, and must then be repeated.
+    fn conclude(&self, end: End) -> Result<(), Error>;
+}
+
+/// What a move has left of this host's copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// It is the VM.
+    Runs,
+    /// The VM is on the other host, so its definition goes too.
+    Gone,
+    /// It is ended, but keeps its definition, which may be the only one.
+    Dead,
+}
+
+impl Libvirt {
+    /// Whether the table makes sense.
+    pub fn validate(&self) -> Result<(), String> {
+        let lists = [&self.directories, &self.emulators, &self.local_directories];
+        let mut paths = lists.into_iter().flatten().chain([&self.socket, &self.memory_backing_dir]);
+        if let Some(path) = paths.find(|path| path.is_relative()) {
+            return Err(format!("{} must be an absolute path", path.display()));
+        }
+        // Copying a disk that is shared would write it onto itself.
+        let overlap = |a: &PathBuf, b: &PathBuf| a.starts_with(b) || b.starts_with(a);
+        let is_shared = |local| self.directories.iter().any(|shared| overlap(shared, local));
+        if self.local_directories.iter().any(is_shared) {
+            return Err("`local_directories` and `directories` must not overlap".into());
+        }
+        let mut uris = self.fallback_uri.iter().chain([&self.fallback_migrate_uri]);
+        match uris.find(|uri| !uri.contains("{host}") && !uri.contains("{address}")) {
+            Some(uri) => {
+                Err(format!("`{uri}` must name the destination, by {{host}} or {{address}}"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A new connection to libvirtd.
+    pub fn connect(&self) -> Result<Connection, decant_libvirt::Error> {
+        Connection::open(&self.socket)
+    }
+
+    /// Whether the engine can bring domains here, as far as can be told without one.
+    pub fn check_destination(&self) -> Result<(), String> {
+        self.check_injection()?;
+        decant_memory::check_memory_dir(&self.memory_backing_dir)
+            .map_err(|error| format!("`memory_backing_dir` will not do: {error}"))
+    }
+
+    /// `fallback_uri` and `fallback_migrate_uri` for one destination, if the fallback is allowed.
+    pub fn fallback_uris(&self, host: &str, address: IpAddr) -> Option<[String; 2]> {
+        let address = if address.is_ipv6() { format!("[{address}]") } else { address.to_string() };
+        let fill = |uri: &String| uri.replace("{host}", host).replace("{address}", &address);
+        Some([self.fallback_uri.as_ref()?, &self.fallback_migrate_uri].map(fill))
+    }
+
+    /// The mover that an earlier agent made for the copy whose stand-in for a RAM file is `file`.
+    /// Its QEMU may have ended since.
+    pub fn recover(&self, file: &Path) -> Result<Option<Arc<dyn Mover>>, Error> {
+        let record = Record::load(file).map_err(|error| Error::failed("be found", error))?;
+        let recover = |record: Record| match record.side {
+            Side::Source(_) => Departure::recover(self, file, record).map(|it| it as _),
+            Side::Destination { .. } => Arrival::recover(self, file, record).map(|it| it as _),
+        };
+        record.map(recover).transpose()
+    }
+
+    fn check_injection(&self) -> Result<(), String> {
+        if !self.inject {
+            return Err("`inject = true` is not set in [vmm.libvirt]".into());
+        }
+        decant_memory::check_injection().map_err(|error| error.to_string())
+    }
+
+    fn policy(&self) -> Policy<'_> {
+        let Self { directories, emulators, .. } = self;
+        Policy { directories, emulators, library: ALIGN_LIBRARY }
+    }
+}
+
+/// A domain's QEMU, if it has one.
+fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
+    let find = || {
+        let pid = fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.pid", domain.name)))?;
+        let Some(process) = pid.trim().parse().ok().map(Process::adopt).transpose()?.flatten()
+        else {
+            return Ok(None);
+        };
+        // The file may be stale, and its pid reused.
+        let arguments = fs::read(format!("/proc/{}/cmdline", process.pid()))?;
+        let wanted = format!("\0-uuid\0{}\0", domain.uuid);
+        let is_its_qemu = String::from_utf8_lossy(&arguments).contains(&wanted);
+        io::Result::Ok(Some(process).filter(|process| is_its_qemu && process.is_alive()))
+    };
+    match find() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found,
+    }
+}
+
+/// What libvirtd has saved of a running domain, for its own restart.
+fn read_status(domain: &Domain) -> io::Result<String> {
+    fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))
+}
+
+/// Replaces the file by `rename(2)`, since QEMUs may be mapping the old one.
+fn install_align_library() -> io::Result<()> {
+    const CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/align.so"));
+    let path = Path::new(ALIGN_LIBRARY);
+    if fs::read(path).is_ok_and(|installed| installed == CODE) {
+        return Ok(());
+    }
+    let directory = path.parent().expect("it has a directory");
+    DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
+    let draft = path.with_extension(format!("{:x}", rand::random::<u64>()));
+    fs::write(&draft, CODE)?;
+    for readable in [directory, &draft] {
+        fs::set_permissions(readable, fs::Permissions::from_mode(0o755))?;
+    }
+    fs::rename(draft, path)
+}

@@ -1,0 +1,197 @@
+//! Finds the host's domains, and works out how each would be moved.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use decant_api::{DomainSettings, MigrationEngine};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView};
+use serde_json::json;
+
+use super::layout::Layout;
+use super::{Libvirt, STATUS_DIR, find_qemu, read_status};
+use crate::{Process, is_tested_qemu};
+
+/// One QEMU that does not answer must not hide the other domains for long.
+const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A refusal may have a cause that passes, so it is looked into again after this long.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
+
+/// A domain that has a QEMU.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Found {
+    /// Its name.
+    pub name: String,
+    /// The size of its RAM.
+    pub memory_mib: u64,
+    /// Its UUID, and how it would be moved.
+    pub settings: DomainSettings,
+    /// What it is doing.
+    pub activity: Activity,
+}
+
+/// What a domain is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// libvirt is starting it.
+    Starting,
+    /// A migration that is not decant's is bringing it here.
+    Incoming,
+    /// It runs.
+    Running,
+    /// It does not, for this reason.
+    Stopped(&'static str),
+}
+
+/// A view of libvirt's domains. After an error, make a new one.
+pub struct Survey {
+    libvirt: Libvirt,
+    connection: Connection,
+    verdicts: BTreeMap<Uuid, Verdict>,
+}
+
+/// Whether the engine can move a domain. QEMU is asked only when something has changed.
+struct Verdict {
+    /// The QEMU that it is of.
+    process: String,
+    /// The domain's XML and definition.
+    texts: (String, Option<String>),
+    refusal: Option<String>,
+    at: Instant,
+}
+
+impl Survey {
+    /// Connects to libvirtd.
+    pub fn open(libvirt: &Libvirt) -> Result<Self, Error> {
+        let mut connection = libvirt.connect()?;
+        connection.subscribe()?;
+        Ok(Self { libvirt: libvirt.clone(), connection, verdicts: BTreeMap::new() })
+    }
+
+    /// Returns when a domain may have changed, or after `timeout`.
+    pub fn wait(&mut self, timeout: Duration) -> Result<(), Error> {
+        self.connection.wait_for_event(timeout).map(drop)
+    }
+
+    /// Every domain that has a QEMU, but for those that are `skipped` by name.
+    pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
+        let domains = self.connection.active_domains()?;
+        self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
+        let mut found = Vec::new();
+        for domain in domains.iter().filter(|domain| !skipped(&domain.name)) {
+            match self.look_at(domain) {
+                Err(error) if error.is_no_domain() => {}
+                outcome => found.extend(outcome?),
+            }
+        }
+        Ok(found)
+    }
+
+    fn look_at(&mut self, domain: &Domain) -> Result<Option<Found>, Error> {
+        let activity = match self.connection.state(domain)? {
+            State::ShutOff { .. } => return Ok(None),
+            State::Running => Activity::Running,
+            State::Paused(PauseReason::StartingUp) => Activity::Starting,
+            State::Paused(PauseReason::Migration) if is_incoming(domain) => Activity::Incoming,
+            State::Paused(PauseReason::Migration) => {
+                Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
+            }
+            State::Paused(PauseReason::IoError) => Activity::Stopped("a disk request has failed"),
+            State::Paused(_) => Activity::Stopped("it is paused in libvirt; see `virsh resume`"),
+            State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
+            State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
+        };
+        let xml = self.connection.xml(domain, XmlView::Live)?;
+        let memory_mib = DomainXml::parse(&xml)?.memory_mib()?;
+        let (engine, why) = match self.judge(domain, xml, &activity) {
+            Ok(None) => (Some(MigrationEngine::Decant), None),
+            Ok(why) => (self.libvirt.fallback_uri.as_ref().map(|_| MigrationEngine::Libvirt), why),
+            Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        };
+        let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
+        Ok(Some(Found { name: domain.name.clone(), memory_mib, settings, activity }))
+    }
+
+    /// What keeps the engine from moving a domain, if that can be told.
+    fn judge(
+        &mut self,
+        domain: &Domain,
+        xml: String,
+        activity: &Activity,
+    ) -> Result<Option<String>, Box<dyn std::error::Error>> {
+        let qemu = find_qemu(domain)?.ok_or(format!("{STATUS_DIR} does not lead to its QEMU"))?;
+        let (process, texts) = (qemu.identity()?, (xml, definition(&mut self.connection, domain)?));
+        let last = self.verdicts.get(&domain.uuid).filter(|last| last.process == process);
+        let is_current = |last: &&Verdict| {
+            last.texts == texts && (last.refusal.is_none() || last.at.elapsed() < REFUSAL_LIFETIME)
+        };
+        if let Some(last) = last.filter(is_current) {
+            return Ok(last.refusal.clone());
+        }
+        let inspect = || {
+            // libvirt keeps the monitor of a domain that is starting or arriving to itself.
+            if matches!(activity, Activity::Starting | Activity::Incoming) {
+                return Err("it has not started yet".into());
+            }
+            let mut connection = self.libvirt.connect()?;
+            connection.set_timeout(Some(MONITOR_TIMEOUT))?;
+            Ok(self.libvirt.refusal(&mut connection, domain, &qemu)?)
+        };
+        // A move asks again when it begins, so an old verdict does no harm.
+        let refusal = match inspect() {
+            Ok(refusal) => refusal,
+            Err(error) => return last.map(|last| last.refusal.clone()).ok_or(error),
+        };
+        let verdict = Verdict { process, texts, refusal: refusal.clone(), at: Instant::now() };
+        self.verdicts.insert(domain.uuid, verdict);
+        Ok(refusal)
+    }
+}
+
+impl Libvirt {
+    /// What keeps the engine from moving a domain away, if anything does.
+    pub(super) fn refusal(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        qemu: &Process,
+    ) -> Result<Option<String>, Error> {
+        let vet = |xml: &str| Ok::<_, Error>(self.policy().vet(&DomainXml::parse(xml)?).err());
+        let of_definition = definition(connection, domain)?.as_deref().map(vet).transpose()?;
+        let refusal = (self.check_injection().err())
+            .or(vet(&connection.xml(domain, XmlView::Live)?)?)
+            .or(of_definition.flatten().map(|reason| format!("in its definition, {reason}")))
+            .or(uses_vhost_net(qemu).then(|| "vhost-net is untested with decant's engine".into()));
+        if refusal.is_some() {
+            return Ok(refusal);
+        }
+        let version = connection.qmp(domain, "query-version", json!({}))?;
+        let [major, minor] = ["major", "minor"].map(|it| version["qemu"][it].as_u64().unwrap_or(0));
+        if !is_tested_qemu((major, minor)) {
+            return Ok(Some(format!("QEMU {major}.{minor} is untested with decant's engine")));
+        }
+        let regions = Layout::query(connection, domain)?.regions;
+        Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
+    }
+}
+
+/// Neither its state nor its job's statistics say which way a domain is migrating.
+fn is_incoming(domain: &Domain) -> bool {
+    read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
+}
+
+fn definition(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
+    let is_persistent = connection.is_persistent(domain)?;
+    is_persistent.then(|| connection.xml(domain, XmlView::Definition)).transpose()
+}
+
+/// libvirt uses it wherever the host has it, and the XML does not say.
+fn uses_vhost_net(qemu: &Process) -> bool {
+    let mut descriptors = fs::read_dir(format!("/proc/{}/fd", qemu.pid())).into_iter().flatten();
+    descriptors.any(|it| {
+        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
+    })
+}
