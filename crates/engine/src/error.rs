@@ -40,6 +40,9 @@ pub enum Error {
     /// A recovered source could not open its guest's memory.
     #[error("this host cannot read the guest's pages; see its log")]
     NoPages,
+    /// The paused guest's pages no longer go with its saved state.
+    #[error("someone resumed the guest on the source during the handover")]
+    RanSincePause,
     /// The migration ended while a thread was working for it.
     #[error("the migration has ended")]
     Ended,

@@ -30,7 +30,10 @@ pub enum Input {
     /// [`Action::ResumeGuest`] is done.
     Resumed,
     /// [`Action::KillGuest`] is done.
-    Killed,
+    Killed {
+        /// Whether the VMM can prove that it never ran the guest.
+        never_ran: bool,
+    },
     /// [`Action::RestoreGuest`] is done.
     Restored,
     /// [`Action::RevealPages`] is done.
@@ -131,10 +134,10 @@ impl Handover {
     pub fn handle(&mut self, input: Input) {
         match input {
             Input::Probed(found) => self.take_step(Event::Restarted(found)),
-            Input::Killed => self.vmm = Vmm::Absent,
+            Input::Killed { never_ran } => self.on_killed(never_ran),
             Input::Restored => self.vmm = Vmm::Done,
             // Until the VMM has answered, this host cannot promise that the guest never ran.
-            _ if self.step.is_over() || self.vmm == Vmm::Probing => {}
+            _ if self.step.is_over() || matches!(self.vmm, Vmm::Probing | Vmm::Killing) => {}
 
             // A guest that has all its pages no longer needs the source, whatever becomes of that.
             Input::Heard(..) if self.is_independent() => {}
@@ -193,9 +196,25 @@ impl Handover {
 
     /// Takes an event which, if it ends the attempt, does so for `cause`.
     fn end_for(&mut self, event: Event, cause: Cause) {
-        if self.step.on(event).0 != self.step {
-            self.cause = cause;
-            self.take_step(event);
+        let next = self.step.on(event).0;
+        if next == self.step {
+            return;
+        }
+        self.cause = cause;
+        match (next, self.vmm) {
+            // `Lost` kills the source's copy too, so it waits until this one is known to have run.
+            (Step::Lost, Vmm::Resuming | Vmm::Running) => {
+                self.call(Vmm::Killing, Action::KillGuest)
+            }
+            _ => self.take_step(event),
+        }
+    }
+
+    /// libvirt destroys a waiting QEMU when libvirtd or the agent dies, even after the commit.
+    fn on_killed(&mut self, never_ran: bool) {
+        self.vmm = Vmm::Absent;
+        if self.step == Step::Running {
+            self.take_step(if never_ran { Event::NeverRan } else { Event::Failed });
         }
     }
 

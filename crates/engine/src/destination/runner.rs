@@ -114,7 +114,7 @@ impl Runner {
             }
             Action::KillGuest => self.call_vmm("kill", |guest| {
                 guest.vmm.kill();
-                Ok(Input::Killed)
+                Ok(Input::Killed { never_ran: guest.vmm.never_ran() })
             }),
             Action::RestoreGuest => {
                 let threads = std::mem::take(&mut self.threads);

@@ -1,6 +1,7 @@
 //! Reads the pages of the source's guest RAM. It is thread-safe.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use decant_memory::Ram;
@@ -9,12 +10,14 @@ use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{PAGE_BYTES, Page, PageSet, Span};
 use decant_sabotage::Sabotage;
+use decant_vmm::Vmm;
 
 use super::deltas::Encoder;
 use crate::{Error, Guest};
 
 pub struct Reader {
     ram: Ram,
+    vmm: Arc<dyn Vmm>,
     elide_zeros: bool,
     /// Whether pages are copied straight from the agent's mapping. That fills holes, so it will not
     /// do if none are looked for, or if a balloon may punch more. Private memory has no such mapping.
@@ -30,7 +33,7 @@ impl Reader {
     pub fn new(guest: &Guest, zero_pages: ZeroPages) -> Result<Self, Error> {
         let elide_zeros = zero_pages == ZeroPages::Markers;
         let is_mapped = elide_zeros && guest.regions().is_empty();
-        Ok(Self { ram: guest.open_ram()?, elide_zeros, is_mapped })
+        Ok(Self { ram: guest.open_ram()?, vmm: guest.vmm.clone(), elide_zeros, is_mapped })
     }
 
     pub fn all(&self) -> Span {
@@ -124,6 +127,9 @@ impl Reader {
 
     /// Fails if what has been read so far may be wrong.
     pub fn check(&self) -> Result<(), Error> {
+        if self.vmm.has_run_since_pause() {
+            return Err(Error::RanSincePause);
+        }
         Ok(self.ram.check()?)
     }
 }

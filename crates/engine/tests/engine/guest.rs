@@ -49,6 +49,10 @@ pub struct Puppet {
     pub on_resume: Mutex<Option<Hook>>,
     /// While this is set, it cannot resume.
     pub disk_locked: AtomicBool,
+    /// Whether it can prove, once dead, that it never ran, as a libvirt domain can.
+    pub keeps_proof: AtomicBool,
+    /// Whether someone else has resumed it since its pause.
+    pub was_resumed: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
     pub on_protect: Mutex<Option<Hook>>,
 }
@@ -92,6 +96,8 @@ impl Puppet {
             on_load: None.into(),
             on_resume: None.into(),
             disk_locked: false.into(),
+            keeps_proof: false.into(),
+            was_resumed: false.into(),
             on_protect: None.into(),
         })
     }
@@ -234,6 +240,14 @@ impl Vmm for Puppet {
 
     fn has_run(&self) -> Result<bool, Error> {
         Ok(self.has_run.load(SeqCst))
+    }
+
+    fn never_ran(&self) -> bool {
+        self.keeps_proof.load(SeqCst) && !self.is_alive() && !self.has_run.load(SeqCst)
+    }
+
+    fn has_run_since_pause(&self) -> bool {
+        self.was_resumed.load(SeqCst)
     }
 
     fn await_device_writes(&self) -> Result<(), Error> {

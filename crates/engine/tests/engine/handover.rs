@@ -130,6 +130,46 @@ fn a_guest_that_cannot_resume_after_the_commit_says_why_until_it_can() {
 }
 
 #[test]
+fn a_destination_that_dies_after_the_commit_costs_the_vm_unless_it_provably_never_ran() {
+    for (keeps_proof, outcome) in [(true, VmOutcome::Stayed), (false, VmOutcome::Lost)] {
+        let pair = Pair::new(Postcopy::Auto);
+        pair.new.keeps_proof.store(keeps_proof, SeqCst);
+        *pair.new.on_resume.lock() = Some(Box::new(|guest| {
+            guest.kill();
+            Err(Error::Exited)
+        }));
+        let moves = pair.start(|_| Fate::Pass);
+        until("the source ends", || moves.out.local_state() != LocalState::Leaving);
+        let outcomes =
+            [&moves.out, &moves.into].map(|it| it.migration().failure.unwrap().vm_outcome);
+        assert_eq!((outcomes, pair.old.is_running()), ([outcome; 2], keeps_proof));
+    }
+}
+
+#[test]
+fn no_page_is_sent_of_a_source_that_someone_has_resumed_after_the_commit() {
+    let (mut pair, healed) = (with_a_missing_page(Postcopy::Force), Flag::default());
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
+    let (cut, old, leaked) = (cut_at(is_commit, &healed), pair.old.clone(), Flag::default());
+    let is_leaked = leaked.clone();
+    let moves = pair.start(move |frame| {
+        if frame.copy_of(PAGE) == Some(2) {
+            leaked.raise();
+        }
+        if is_commit(frame) && !old.was_resumed.swap(true, SeqCst) {
+            old.write(PAGE, 2);
+            // The session is cut, so that a page that was read before now cannot arrive.
+            let fate = cut(frame);
+            healed.raise();
+            return fate;
+        }
+        cut(frame)
+    });
+    until("the destination ends", || moves.into.migration().phase.is_over());
+    assert!(!is_leaked.is_raised() && !pair.new.is_alive());
+}
+
+#[test]
 fn a_guest_that_stayed_can_be_moved_again_with_every_write() {
     let mut pair = with_a_missing_page(Postcopy::Auto);
     let is_state = |frame: &Frame| matches!(frame.message(), Some(ToDestination::State(_)));

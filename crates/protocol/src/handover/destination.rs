@@ -47,6 +47,8 @@ pub enum Event {
     Cancel,
     /// The guest's process ended, its memory failed, or the source has been silent for too long.
     Failed,
+    /// The guest's process has ended, and there is proof that it never ran the guest.
+    NeverRan,
     /// A new agent has read the record.
     Restarted(Found),
 }
@@ -86,6 +88,7 @@ impl Step {
             (Receiving | Loaded, Event::Restarted(Found::Waiting)) => (Renounced, Some(Kill)),
             (Receiving | Loaded, Event::Restarted(_)) => (Unknown, Some(Kill)),
 
+            (Running, Event::NeverRan) => (Renounced, None),
             (Running, Event::Whole) => (Completed, None),
             // A source in doubt still has the pages, and serves them.
             (Running, Event::Heard(Peer::InDoubt)) => (self, None),

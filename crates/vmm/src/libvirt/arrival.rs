@@ -7,7 +7,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Offer;
@@ -22,6 +22,9 @@ use crate::{Attachment, Error, Process, Throttle, Vmm};
 /// Loading may wait for pages.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long a guest that has never run here waits for libvirt to let it.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// How long libvirt is given to notice that a QEMU has ended.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -32,6 +35,7 @@ pub struct Arrival {
     job: Mutex<Option<Connection>>,
     /// Where QEMU waits for the rest of the stream.
     stream: Mutex<Option<Socket>>,
+    refused_since: OnceLock<Instant>,
 }
 
 impl Arrival {
@@ -79,7 +83,12 @@ impl Arrival {
         if let Some(definition) = &offer.definition {
             job.define(definition).map_err(|error| failed(&error))?;
         }
-        Ok(Arc::new(Self { copy, job: Some(job).into(), stream: Some(stream).into() }))
+        Ok(Arc::new(Self {
+            copy,
+            job: Some(job).into(),
+            stream: Some(stream).into(),
+            refused_since: OnceLock::new(),
+        }))
     }
 
     pub(super) fn recover(
@@ -91,6 +100,7 @@ impl Arrival {
             copy: Copy::open(libvirt, file, record)?,
             job: None.into(),
             stream: None.into(),
+            refused_since: OnceLock::new(),
         }))
     }
 
@@ -189,9 +199,14 @@ impl Vmm for Arrival {
         let Err(error) = connection.resume(domain) else { return Ok(()) };
         match connection.state(domain) {
             Ok(State::Running | State::Asleep | State::Halted) => Ok(()),
-            // A disk is locked, most likely. If that lasts, the source can still have the VM back.
+            // A disk is locked, most likely, and perhaps by a source that someone has resumed.
             Ok(State::Paused(PauseReason::User)) if !was_asked && self.is_alive() => {
-                self.set_may_have_run(false).and(Err(failed(error)))
+                self.set_may_have_run(false)?;
+                if self.refused_since.get_or_init(Instant::now).elapsed() > REFUSAL_TIMEOUT {
+                    tracing::warn!(vm = domain.name, %error, "giving the VM back to its source");
+                    self.copy.kill();
+                }
+                Err(failed(error))
             }
             _ => Err(failed(error)),
         }
