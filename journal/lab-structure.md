@@ -16,6 +16,9 @@ among them `inquest` and `apart`. A reader had to learn diaries, books, witnesse
 
 The operator's scripts went into one module. They share little code, since one drains a testbed that it can see into, and the other knows only the API.
 
+**We expected to save 400 to 600 lines, and the lab grew by about 290.** The three schedulers had looked alike, but what they repeated was a line for each fault; the rest is the plans, which differ.
+Splitting files to end import cycles, and comments that name their subject, cost more than that saved. What was gained is one place to add a fault, and seven commands for eleven.
+
 ## Names
 
 Old commands and flags still work. The records of a multi-host run from before the change cannot be checked again.

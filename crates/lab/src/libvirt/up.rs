@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use anyhow::{Context, Result};
 
 use super::{Domain, Rig};
+use crate::progress::progress;
 use crate::qemu::Guest;
-use crate::run::progress;
 use crate::sandbox::pid_from_outside;
 use crate::testbed::Options;
 use crate::up::Door;

@@ -16,7 +16,7 @@ use crate::faults::Faults;
 use crate::guest::{self, Ledger};
 use crate::history::Harm;
 use crate::operator::{Drainer, recovery};
-pub use crate::progress::progress;
+use crate::progress::progress;
 use crate::sandbox::DIRECTORY;
 use crate::testbed::{Options, Testbed};
 use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
