@@ -42,6 +42,11 @@ pub struct Config {
     /// How zero pages are sent.
     #[serde(default)]
     pub zero_pages: ZeroPages,
+    /// `false` forbids compression, to and from this host.
+    pub compression: Option<bool>,
+    /// The CPUs that migrations may use. An empty list allows all.
+    #[serde(default)]
+    pub cpus: Vec<usize>,
     /// The cgroup limits on each VMM's memory, tasks and CPU.
     pub cgroup: Option<Cgroups>,
     /// The VMMs that the agent may use.

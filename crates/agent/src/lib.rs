@@ -125,6 +125,8 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         identity: identity.clone(),
         bandwidth: config.bandwidth.map(|bandwidth| bandwidth.bytes_per_second),
         zero_pages: config.zero_pages,
+        compression: config.compression.unwrap_or(true),
+        cpus: config.cpus.clone(),
         records: files.engine_records(),
         on_change: Arc::new(move || announce.send_replace(())),
     })?;

@@ -19,6 +19,7 @@ pub struct Totals {
     sent_bytes: IntCounter,
     delta_pages: IntCounter,
     delta_saved_bytes: IntCounter,
+    compression_saved_bytes: IntCounter,
     refused_deltas: IntCounter,
     remote_faults: IntCounter,
     streams_replaced: IntCounter,
@@ -68,6 +69,10 @@ impl Totals {
             delta_saved_bytes: counter(
                 "decant_agent_delta_saved_bytes_total",
                 "Bytes by which those deltas were shorter than their pages.",
+            ),
+            compression_saved_bytes: counter(
+                "decant_agent_compression_saved_bytes_total",
+                "Bytes by which compression shortened frames.",
             ),
             refused_deltas: counter(
                 "decant_agent_refused_deltas_total",
@@ -120,6 +125,8 @@ impl Totals {
             self.sent_bytes.inc_by(now.sent_bytes - counted.sent_bytes);
             self.delta_pages.inc_by(now.delta_pages - counted.delta_pages);
             self.delta_saved_bytes.inc_by(now.delta_saved_bytes - counted.delta_saved_bytes);
+            self.compression_saved_bytes
+                .inc_by(now.compression_saved_bytes - counted.compression_saved_bytes);
             self.refused_deltas.inc_by(now.refused_deltas - counted.refused_deltas);
             self.remote_faults.inc_by(now.remote_faults - counted.remote_faults);
             self.streams_replaced.inc_by(now.streams_replaced - counted.streams_replaced);
@@ -161,6 +168,7 @@ impl Totals {
             &self.sent_bytes,
             &self.delta_pages,
             &self.delta_saved_bytes,
+            &self.compression_saved_bytes,
             &self.refused_deltas,
             &self.remote_faults,
             &self.streams_replaced,

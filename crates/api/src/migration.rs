@@ -332,6 +332,9 @@ pub struct Stats {
     /// Bytes by which those deltas were shorter than their pages, before any compression.
     #[serde(default)]
     pub delta_saved_bytes: u64,
+    /// Bytes by which compression shortened frames.
+    #[serde(default)]
+    pub compression_saved_bytes: u64,
     /// Bytes a second that reach the destination, as sent: after compression, and without zero pages.
     pub transfer_rate: u64,
     /// Bytes a second that the path to the destination carries when it is kept full. 0: not measured.

@@ -312,6 +312,8 @@ struct StoredStats {
     delta_pages: u64,
     #[serde(default)]
     delta_saved_bytes: u64,
+    #[serde(default)]
+    compression_saved_bytes: u64,
     transfer_rate: u64,
     #[serde(default)]
     path_rate: u64,

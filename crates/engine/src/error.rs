@@ -16,6 +16,9 @@ pub enum Error {
     /// The stream port could not be bound.
     #[error("cannot take streams on {0}: {1}; choose another `stream_port`")]
     Listen(SocketAddr, io::Error),
+    /// The operator named a CPU that is not to be had.
+    #[error("this host has no CPU {0} that the agent may use; correct `cpus`")]
+    Cpu(usize),
     /// A record could not be written or read.
     #[error("cannot keep the records of migrations: {0}; check `state_dir`")]
     Record(io::Error),

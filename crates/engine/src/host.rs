@@ -12,6 +12,7 @@ use decant_protocol::handshake::{Format, ZeroPages};
 use decant_trust::Identity;
 use parking_lot::Mutex;
 
+use crate::cpus::Cpus;
 use crate::link::Link;
 use crate::moves::Cancel;
 use crate::record::{self, Record};
@@ -27,6 +28,10 @@ pub struct Settings {
     pub bandwidth: Option<u64>,
     /// How pages of zeros are sent.
     pub zero_pages: ZeroPages,
+    /// Whether frames may be compressed, to or from this host.
+    pub compression: bool,
+    /// The CPUs that its threads may run on. An empty list allows all.
+    pub cpus: Vec<usize>,
     /// A directory on a tmpfs, for the records from which a restarted agent recovers migrations.
     pub records: PathBuf,
     /// Called at every change of a migration's phase, milestones or local state. It must not wait.
@@ -38,6 +43,7 @@ pub struct Host {
     pub format: Format,
     pub listener: TcpListener,
     pub link: Link,
+    pub cpus: Cpus,
     pub moves: Mutex<BTreeMap<MigrationId, Move>>,
 }
 
@@ -46,8 +52,10 @@ impl Host {
         std::fs::create_dir_all(&settings.records).map_err(Error::Record)?;
         let listener =
             net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
+        let format = Format::ours(settings.zero_pages);
         Ok(Self {
-            format: Format::ours(settings.zero_pages),
+            format: if settings.compression { format } else { format.without_compression() },
+            cpus: Cpus::new(&settings.cpus)?,
             link: Link::new(settings.bandwidth),
             settings,
             listener,

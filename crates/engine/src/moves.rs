@@ -210,6 +210,13 @@ impl Move {
         }
     }
 
+    pub(crate) fn count_compressed(&self, saved_bytes: usize) {
+        let Migration { phase, stats, .. } = &mut self.0.state.lock().record.migration;
+        if !phase.is_over() {
+            stats.compression_saved_bytes += saved_bytes as u64;
+        }
+    }
+
     /// Counts the pages of a frame that were not sent whole.
     pub(crate) fn count_pages(&self, body: &Builder) {
         let saved_bytes: usize = body.deltas().iter().map(Delta::saved_bytes).sum();

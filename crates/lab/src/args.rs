@@ -288,6 +288,9 @@ pub struct Testbed {
     /// Put no limit on the links' rates
     #[arg(long)]
     unthrottled: bool,
+    /// Forbid the agents to compress
+    #[arg(long)]
+    no_compression: bool,
     /// Leave receive packet steering off, so that the links reorder packets
     #[arg(long)]
     no_rps: bool,
@@ -315,6 +318,7 @@ impl Testbed {
             logs,
             unthrottled: self.unthrottled,
             rps: !self.no_rps,
+            compression: !self.no_compression,
             debian: self.debian,
             ..options
         })

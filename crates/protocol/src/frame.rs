@@ -46,20 +46,41 @@ pub enum Kind {
     Message = 2,
     /// A batch of [`pages`].
     Pages = 3,
-    /// The same, [packed](crate::compression).
-    PackedPages = 4,
+    /// The same, [compressed](crate::compression) with LZ4.
+    Lz4Pages = 4,
+    /// The same, with Zstandard.
+    ZstdPages = 5,
+    /// The same, with WordLZ.
+    WordLzPages = 6,
+    /// The same, with WordLZ and then Zstandard.
+    WordLzZstdPages = 7,
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Kind; 4] = [Kind::Handshake, Kind::Message, Kind::Pages, Kind::PackedPages];
+    pub const ALL: [Kind; 7] = [
+        Kind::Handshake,
+        Kind::Message,
+        Kind::Pages,
+        Kind::Lz4Pages,
+        Kind::ZstdPages,
+        Kind::WordLzPages,
+        Kind::WordLzZstdPages,
+    ];
+
+    /// Those that may follow the handshake.
+    pub const IN_SESSION: &[Kind] = Self::ALL.split_at(1).1;
 
     /// The longest body of this kind.
     pub const fn max_bytes(self) -> usize {
         match self {
             Kind::Handshake => 16 << 10,
             Kind::Message => 256 << 20,
-            Kind::Pages | Kind::PackedPages => pages::MAX_BODY_BYTES,
+            Kind::Pages
+            | Kind::Lz4Pages
+            | Kind::ZstdPages
+            | Kind::WordLzPages
+            | Kind::WordLzZstdPages => pages::MAX_BODY_BYTES,
         }
     }
 }

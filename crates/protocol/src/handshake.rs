@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::cast::narrow;
+use crate::compression::Codec;
 use crate::frame::Malformed;
-use crate::{PAGE_BYTES, StreamId, compression, delta, frame, message};
+use crate::{PAGE_BYTES, StreamId, delta, frame, message};
 
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
@@ -53,16 +54,23 @@ impl Format {
             page_bytes: narrow(PAGE_BYTES),
             requires: ["crc32c", zero_pages].map(String::from).into(),
             offers: [
-                compression::FEATURE,
                 message::JOINT_ANSWERS,
                 message::FAILOVER,
                 message::SHARING,
                 delta::FEATURE,
                 frame::TLS_INTEGRITY,
             ]
+            .into_iter()
+            .chain(Codec::ALL.map(Codec::feature))
             .map(String::from)
-            .into(),
+            .collect(),
         }
+    }
+
+    /// The same, but it offers no codec, so neither host compresses.
+    pub fn without_compression(mut self) -> Self {
+        self.offers.retain(|offer| Codec::ALL.iter().all(|codec| codec.feature() != offer));
+        self
     }
 
     /// Every feature that is required or offered.

@@ -4,7 +4,7 @@
 
 use std::fmt::Debug;
 
-use decant_protocol::compression::Codec;
+use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::delta::{BLOCK_BYTES, Hasher};
 use decant_protocol::frame::{Header, Kind, Label};
 use decant_protocol::handover::{destination, source};
@@ -143,7 +143,7 @@ fn messages() {
 }
 
 #[test]
-fn pages_plain_and_packed() {
+fn pages_plain_and_compressed() {
     let mut builder = Builder::default();
     for (page, byte) in [(4, 0xab), (5, 0), (6, 0)] {
         builder.page(Span::page(page), true, |contents| contents.fill(byte));
@@ -157,10 +157,21 @@ fn pages_plain_and_packed() {
     assert_eq!(fills, [Fill::Data, Fill::Zero, Fill::Keep]);
 
     // Compressors are free to differ, so only reading is fixed.
-    let golden = bytes("packed");
-    let (packed_header, packed) = open(&golden);
-    assert_eq!(packed_header, Header { kind: Kind::PackedPages, ..header });
-    assert_eq!(Codec::default().unpack(packed), Ok(body));
+    for codec in [Codec::Lz4, Codec::Zstd] {
+        let golden = bytes(codec.feature());
+        let (compressed_header, compressed) = open(&golden);
+        assert_eq!(compressed_header, Header { kind: codec.kind(), ..header });
+        assert_eq!(Decompressor::default().decompress(codec, compressed), Ok(body));
+    }
+}
+
+#[test]
+fn a_wordlz_stream() {
+    let text = [&b"a page, a page, a page"[..], &[b'.'; 70]].concat();
+    let mut decompressor = Decompressor::default();
+    assert_eq!(decompressor.decompress(Codec::WordLz, &bytes("wordlz")), Ok(&text[..]));
+    let in_zstd = [bytes("wordlz-zstd"), bytes("wordlz")].concat();
+    assert_eq!(decompressor.decompress(Codec::WordLzZstd, &in_zstd), Ok(&text[..]));
 }
 
 #[test]

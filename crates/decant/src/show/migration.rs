@@ -81,6 +81,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
                 stats.refused_deltas
             ),
         ),
+        ("compression", format!("saved {}", bytes(stats.compression_saved_bytes))),
         ("remaining", bytes(stats.remaining_bytes)),
         ("transfer rate", rate(stats.transfer_rate)),
         ("dirty rate", rate(stats.dirty_rate)),

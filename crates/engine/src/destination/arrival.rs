@@ -11,6 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 use decant_api::MigrationId;
 use decant_core::destination::Input;
 use decant_core::timeout::TICK;
+use decant_protocol::compression::Decompressor;
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
@@ -50,6 +51,8 @@ pub struct Arrival {
     pub machine: Arc<Machine>,
     pub stage: Stage<GuestMemory>,
     pub waits: Mutex<Waits>,
+    /// Those that are idle. Streams share them, so that few are needed and those stay in cache.
+    pub decompressors: Mutex<Vec<Decompressor>>,
     guest: Guest,
     /// Set by pages, also those that were final already: a source may not know which are.
     has_page_activity: AtomicBool,
@@ -77,6 +80,7 @@ impl Arrival {
             stage,
             waits: Waits::new().into(),
             guest,
+            decompressors: Mutex::default(),
             has_page_activity: false.into(),
             soon,
             later,

@@ -88,15 +88,13 @@ impl Incoming {
     }
 
     fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
-        let mut codec = Codec::default();
         loop {
-            let (header, body) =
-                receiver.frame(&[Kind::Message, Kind::Pages, Kind::PackedPages])?;
+            let (header, body) = receiver.frame(Kind::IN_SESSION)?;
             self.link.on_received(body.len());
-            match header.kind {
-                Kind::Pages => self.place(header, body)?,
-                Kind::PackedPages => self.place(header, codec.unpack(body)?)?,
-                _ => {
+            match Codec::of(header.kind) {
+                Some(codec) => self.decompress_and_place(header, codec, body)?,
+                None if header.kind == Kind::Pages => self.place(header, body)?,
+                None => {
                     let message = message::decode(body)?;
                     if message == ToDestination::MoveControl {
                         receiver.allow_large_messages();
@@ -125,6 +123,19 @@ impl Incoming {
                 None => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
             });
         }
+    }
+
+    fn decompress_and_place(
+        &self,
+        header: Header,
+        codec: Codec,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let Some(arrival) = self.arrival() else { return Ok(()) };
+        let mut decompressor = arrival.decompressors.lock().pop().unwrap_or_default();
+        self.place(header, decompressor.decompress(codec, body)?)?;
+        arrival.decompressors.lock().push(decompressor);
+        Ok(())
     }
 
     /// A failure of this host's memory ends the attempt, but not the connection, which may be the

@@ -72,9 +72,8 @@ pub struct Flow {
     /// Bytes of answers to page faults that are not yet counted in the scheduler. A fault must not
     /// wait for its lock.
     urgent_bytes: AtomicUsize,
-    /// The scheduler's latest answers, which workers read for each frame.
+    /// The scheduler's latest answer, which workers read for each task.
     frame_bytes: AtomicUsize,
-    is_link_bound: AtomicBool,
 }
 
 /// Marks a guest as in postcopy on this host, until it is dropped. Sources are then told to pace.
@@ -102,7 +101,6 @@ impl Link {
             told: Mutex::default(),
             urgent_bytes: 0.into(),
             frame_bytes: 0.into(),
-            is_link_bound: false.into(),
         }
     }
 
@@ -280,16 +278,25 @@ impl Flow {
         self.frame_bytes.load(Relaxed)
     }
 
-    /// Whether the network is what limits it, so that fewer bytes are worth some CPU.
+    /// Whether the network is what limits it.
     pub fn is_link_bound(&self) -> bool {
-        self.is_link_bound.load(Relaxed)
+        self.with(|scheduler, now| scheduler.is_link_bound(self.id, now))
+    }
+
+    /// How long it can go without a new frame and lose nothing, if `unsent_bytes` wait in its sockets.
+    pub fn slack(&self, unsent_bytes: usize) -> Duration {
+        self.with(|scheduler, now| scheduler.slack(self.id, unsent_bytes, now))
+    }
+
+    /// How long `bytes` take on its path.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        self.with(|scheduler, _| scheduler.path_of(self.id).time_for(bytes))
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
         let (mut scheduler, now) = (self.link.0.scheduler.lock(), Instant::now());
         let outcome = act(&mut scheduler, now);
         self.frame_bytes.store(scheduler.path_of(self.id).frame_bytes(), Relaxed);
-        self.is_link_bound.store(scheduler.is_link_bound(self.id, now), Relaxed);
         outcome
     }
 }

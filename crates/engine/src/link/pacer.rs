@@ -23,6 +23,11 @@ impl Pacer {
         self.next
     }
 
+    /// How long the writer can stay away before the bucket overflows, and some of the rate is lost.
+    pub fn slack(&self, now: Instant) -> Duration {
+        (self.next + self.burst).saturating_duration_since(now)
+    }
+
     /// Charges a frame of `bytes` at `rate` bytes a second.
     pub fn on_sent(&mut self, bytes: usize, rate: f64, now: Instant) {
         let start = self.next.max(now.checked_sub(self.burst).unwrap_or(now));

@@ -332,14 +332,29 @@ impl Path {
         self.pacing_rate().map(|_| self.pacer.next())
     }
 
+    /// How long the qdisc, or the pacer, keeps the path as busy as it may be without another frame.
+    pub fn slack(&self, now: Instant) -> Duration {
+        let paced = self.pacing_rate().map_or(Duration::ZERO, |_| self.pacer.slack(now));
+        paced.max(self.time_for(self.queues.qdisc))
+    }
+
+    /// How long `bytes` take, or nothing until there is a rate.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::try_from_secs_f64(bytes as f64 / self.expected_rate()).unwrap_or_default()
+    }
+
     pub fn frame_bytes(&self) -> usize {
         let (rate, time) = match self.pacing_rate() {
             Some(rate) => (rate, PACED_FRAME_TIME),
-            // A new migration starts at the rate of the last, and needs no samples of its own.
-            None => (self.estimator.rate().max(self.rate().unwrap_or(0.0)), FRAME_TIME),
+            None => (self.expected_rate(), FRAME_TIME),
         };
         let time = time.max((self.estimator.jitter() / 2).min(NOISY_FRAME_TIME));
         (rate * time.as_secs_f64()) as usize
+    }
+
+    /// A new migration starts at the rate of the last, and needs no samples of its own.
+    fn expected_rate(&self) -> f64 {
+        self.estimator.rate().max(self.rate().unwrap_or(0.0))
     }
 
     fn fair_rate(&self) -> Option<f64> {

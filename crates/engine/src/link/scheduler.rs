@@ -402,7 +402,17 @@ impl Scheduler {
         std::mem::take(&mut self.flow(id).has_yielded)
     }
 
-    /// Whether the network is what limits `id`, so that fewer bytes are worth some CPU.
+    /// How long `id` can go without a new frame, and lose none of the rate that it may have.
+    /// `unsent_bytes` wait in its sockets.
+    pub fn slack(&self, id: FlowId, unsent_bytes: usize, now: Instant) -> Duration {
+        let (flow, path) = (&self.flows[&id], self.path_of(id));
+        let host_cap = self.cap.map(|_| self.cap_pacer.slack(now));
+        let own_limit = self.own_limit(flow, now).map(|_| flow.pacer.slack(now));
+        let slack = [host_cap, own_limit].into_iter().flatten().fold(path.slack(now), Ord::max);
+        slack + path.time_for(unsent_bytes + flow.waiting * path.frame_bytes())
+    }
+
+    /// Whether the network is what limits `id`.
     pub fn is_link_bound(&self, id: FlowId, now: Instant) -> bool {
         self.flows[&id].is_backlogged(BACKLOG_LINGER, now)
     }

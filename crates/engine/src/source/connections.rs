@@ -43,15 +43,29 @@ pub struct Lease {
     pub stream: StreamId,
     pub sender: Sender,
     pub is_control: bool,
+    pub is_bulk: bool,
 }
 
 /// How the sockets of the usable streams stand.
 #[derive(Clone, Copy, Default)]
 pub struct Backpressure {
-    /// A quarter or more are full, so the network is what limits the move.
-    pub is_full: bool,
-    /// Half or more have room and no worker, so the workers are not keeping up.
-    pub is_starving: bool,
+    pub streams: usize,
+    /// Those that hold a frame or more that TCP has yet to send.
+    pub full: usize,
+    /// Those that have room and no worker.
+    pub free: usize,
+}
+
+impl Backpressure {
+    /// Whether the network is what limits the move.
+    pub fn is_full(self) -> bool {
+        self.full > 0 && 4 * self.full >= self.streams
+    }
+
+    /// Whether the workers are not keeping up.
+    pub fn is_starving(self) -> bool {
+        2 * self.free >= self.streams
+    }
 }
 
 impl Machine {
@@ -117,15 +131,16 @@ impl Connections {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
             (socket.has_room, socket.is_leased) = (false, true);
             let is_control = stream == pool.control();
-            Lease { stream, sender: socket.sender.clone(), is_control }
+            Lease {
+                stream,
+                sender: socket.sender.clone(),
+                is_control,
+                is_bulk: pool.is_bulk(stream),
+            }
         });
         let sockets = carriers.iter().filter_map(|id| self.sockets.get(id));
         let full = sockets.filter(|socket| !(socket.has_room || socket.is_leased)).count();
-        let backpressure = Backpressure {
-            is_full: full > 0 && 4 * full >= carriers.len(),
-            is_starving: lease.is_some() && 2 * self.free(&carriers).count() >= carriers.len(),
-        };
-        (lease, backpressure)
+        (lease, Backpressure { streams: carriers.len(), full, free: self.free(&carriers).count() })
     }
 
     pub fn release(&mut self, lease: &Lease, has_room: bool) {

@@ -10,7 +10,7 @@ use decant_protocol::handshake::Lane;
 use decant_protocol::message::{SHARING, ToDestination};
 use decant_protocol::{PageSet, StreamId};
 
-use super::connections::{self, Machine};
+use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::replies::Replies;
@@ -147,13 +147,12 @@ impl Session {
 
     /// Waits up to `timeout` for the sockets, then writes and reads what can be.
     pub fn poll(&mut self, timeout: Duration) {
-        let (Workers { machine, dialer, .. }, now) = (&*self.workers, Instant::now());
+        let (machine, now) = (&self.workers.machine, Instant::now());
         if machine.lock().can_serve_worker(now) {
             self.workers.wake_if_all_parked();
         }
         if now >= self.next_reading {
-            let senders = machine.lock().senders();
-            dialer.flow.on_socket_queues(connections::socket_queues(&senders));
+            self.workers.read_socket_queues();
             self.next_reading = now + QUEUE_READINGS;
         }
         let timeout = if self.unread.is_empty() { timeout } else { Duration::ZERO };

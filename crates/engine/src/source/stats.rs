@@ -59,7 +59,10 @@ impl Publisher {
                 stats.disk_wait_us = micros(total);
                 stats.longest_disk_wait_us = micros(longest);
             }
-            stats.remaining_bytes
+            // The link counts bytes on the wire, and the rest will shrink about as much as what has gone.
+            let uncompressed = stats.sent_bytes + stats.compression_saved_bytes;
+            let share = (stats.sent_bytes + 1) as f64 / (uncompressed + 1) as f64;
+            (stats.remaining_bytes as f64 * share) as u64
         }));
     }
 

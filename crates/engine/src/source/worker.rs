@@ -2,25 +2,29 @@
 //! migration thread and its multifd threads.
 //!
 //! ```text
-//! arm or scan chunks ─> wait for the disks ─> lease a stream ─> read once, hash, encode ─> seal ─> write
+//! arm or scan chunks ─> wait for the disks ─> lease a stream ─> read once, hash, encode ─> compress ─> seal ─> write
 //! ```
 //!
 //! One worker does all of that for a frame, so the frame stays in one core's cache, and it never
 //! blocks in a write. Only as many run as it takes to keep the sockets full: a worker that finds no
-//! stream with room parks, and one that finds most of them empty wakes another.
+//! stream with room parks, and one wakes another if most of them are empty, or if more cores would
+//! bring a stronger [codec](super::codec_choice).
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_protocol::backlog::Batch;
-use decant_protocol::compression::{self, Codec};
+use decant_protocol::compression::{Codec, Compressor, looks_compressible};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
-use decant_protocol::{BatchId, PAGE_BYTES, delta};
+use decant_protocol::{BatchId, Buffer, PAGE_BYTES, delta};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
-use super::connections::{Lease, Machine};
+use super::codec_choice::{CodecChoice, Queues};
+use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
 use decant_core::timeout::TICK;
@@ -45,6 +49,9 @@ pub struct Workers {
     pub dialer: Arc<Dialer>,
     pub outbox: Arc<Outbox>,
     pub features: BTreeSet<String>,
+    codec_choice: Mutex<CodecChoice>,
+    /// Of the frames that wait for the destination's cores, as last read.
+    destination_queue: Mutex<Duration>,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
     waiting_frames: AtomicUsize,
@@ -53,9 +60,10 @@ pub struct Workers {
 }
 
 /// One worker's buffers.
+#[derive(Default)]
 struct Buffers {
     builder: Builder,
-    codec: Option<Codec>,
+    compressor: Compressor,
 }
 
 impl Workers {
@@ -69,7 +77,9 @@ impl Workers {
             dialer,
             outbox,
             machine,
+            codec_choice: CodecChoice::new(&features).into(),
             features,
+            destination_queue: Mutex::default(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             waiting_frames: 0.into(),
@@ -87,10 +97,26 @@ impl Workers {
         self.outbox.parking.wake_above(*COUNT - 1);
     }
 
+    /// Tells the link what the sockets hold, and works out what the destination holds.
+    pub fn read_socket_queues(&self) {
+        let connections = self.machine.lock();
+        let (senders, in_flight) = (
+            connections.senders(),
+            connections.source.pool().map_or(0, |pool| pool.bytes_in_flight()),
+        );
+        drop(connections);
+        let (flow, queues) = (&self.dialer.flow, connections::socket_queues(&senders));
+        flow.on_socket_queues(queues);
+        // TCP has delivered these bytes, and the destination has yet to place them. Even one that
+        // keeps up holds part of a frame for each stream.
+        let delivered = in_flight.saturating_sub(queues.unacknowledged);
+        let queued = delivered.saturating_sub(senders.len() * self.frame_bytes() / 2);
+        *self.destination_queue.lock() = flow.time_for(queued);
+    }
+
     /// Runs one worker until the session ends.
     pub fn run(&self) {
-        let codec = self.features.contains(compression::FEATURE).then(Codec::default);
-        let mut buffers = Buffers { builder: Builder::default(), codec };
+        let mut buffers = Buffers::default();
         loop {
             let epoch = self.outbox.parking.epoch();
             if self.is_stopped.load(Relaxed) {
@@ -104,7 +130,7 @@ impl Workers {
 
     /// Does the next task, and says whether there was one that could be done.
     fn work(&self, buffers: &mut Buffers) -> bool {
-        let frame_bytes = self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+        let frame_bytes = self.frame_bytes();
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
         match self.outbox.next_task(batch_pages.min(MAX_DATA_PAGES as usize) as u32) {
             Some(Task::Scan(chunks)) => self.outbox.scan(&chunks),
@@ -140,31 +166,39 @@ impl Workers {
         }
         let (lease, backpressure) = connections.lease(is_retransmission, Instant::now());
         drop(connections);
-        self.set_sockets_full(backpressure.is_full);
+        self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
         if let Some((id, batch, has_more)) = self.outbox.take_batch(lease.stream) {
-            if has_more && backpressure.is_starving && self.waiting_frames.load(Relaxed) == 0 {
-                self.outbox.parking.wake_one();
+            if has_more && backpressure.is_starving() {
+                self.wake_another();
             }
             lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
-            self.send(&lease, id, &batch, buffers);
+            self.send(&lease, backpressure, id, &batch, buffers);
         }
         let has_room = lease.sender.has_room();
         self.machine.lock().release(&lease, has_room);
         true
     }
 
-    fn send(&self, lease: &Lease, id: BatchId, batch: &Batch, buffers: &mut Buffers) {
-        let (Dialer { this, flow, .. }, Buffers { builder, codec }) = (&*self.dialer, buffers);
+    fn send(
+        &self,
+        lease: &Lease,
+        backpressure: Backpressure,
+        id: BatchId,
+        batch: &Batch,
+        buffers: &mut Buffers,
+    ) {
+        let (Dialer { this, flow, .. }, Buffers { builder, compressor }) = (&*self.dialer, buffers);
         if !self.read_pages(batch, builder) {
             return;
         }
         let plain = builder.finish();
-        let codec = codec.as_mut().filter(|_| flow.is_link_bound());
-        let (kind, body) = match codec.and_then(|codec| codec.pack(plain)) {
-            Some(packed) => (Kind::PackedPages, packed),
-            None => (Kind::Pages, plain),
-        };
+        // On any other connection, the answer to a fault could wait for a frame to be decompressed.
+        let is_candidate = lease.is_bulk && looks_compressible(plain);
+        let codec = is_candidate.then(|| self.choose_codec(backpressure, plain.len())).flatten();
+        let compressed =
+            codec.and_then(|it| Some((it.kind(), self.compress(it, plain, compressor)?)));
+        let (kind, body) = compressed.unwrap_or((Kind::Pages, plain));
         let bytes = HEADER_BYTES + body.len();
         self.on_encoded(batch, body.len());
         // Skip the pacer for a clean list, which is small and which the guest waits for, and on the
@@ -178,8 +212,42 @@ impl Workers {
             return self.outbox.retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
+        let began = is_candidate.then(thread_cpu_time);
         // A failed write closes the connection, which the session's poller then sees.
         this.count_sent(lease.sender.frame(header, body).unwrap_or(0));
+        if let Some(cpu_time) = began.map(|began| thread_cpu_time() - began) {
+            self.codec_choice.lock().on_written(bytes, cpu_time);
+        }
+    }
+
+    fn choose_codec(&self, sockets: Backpressure, bytes: usize) -> Option<Codec> {
+        let link = self.dialer.flow.slack(sockets.full * self.frame_bytes());
+        let destination = *self.destination_queue.lock();
+        let mut choice = self.codec_choice.lock();
+        let codec = choice.choose(bytes, Queues { link, destination });
+        let could_use_cores = choice.has_stronger_than(codec);
+        drop(choice);
+        tracing::trace!(?codec, ?link, ?destination, bytes, "chose a codec");
+        // If the sockets are starving, another worker has been woken already.
+        if could_use_cores && sockets.free > 0 && !sockets.is_starving() {
+            self.wake_another();
+        }
+        codec
+    }
+
+    fn compress<'b>(
+        &self,
+        codec: Codec,
+        plain: &[u8],
+        compressor: &'b mut Compressor,
+    ) -> Option<&'b mut Buffer> {
+        let began = thread_cpu_time();
+        let body = compressor.compress(codec, plain);
+        let saved_bytes = body.as_ref().map_or(0, |body| plain.len() - body.len());
+        let cpu_time = thread_cpu_time() - began;
+        self.codec_choice.lock().on_compressed(codec, saved_bytes, cpu_time);
+        self.dialer.this.count_compressed(saved_bytes);
+        body
     }
 
     /// Reads a batch, and returns whether it may be sent. During the read the guest may have been
@@ -202,6 +270,17 @@ impl Workers {
         }
     }
 
+    fn frame_bytes(&self) -> usize {
+        self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
+    }
+
+    /// Another worker is of no use while a frame waits for the link's scheduler.
+    fn wake_another(&self) {
+        if self.waiting_frames.load(Relaxed) == 0 {
+            self.outbox.parking.wake_one();
+        }
+    }
+
     fn set_sockets_full(&self, are_full: bool) {
         if self.are_sockets_full.load(Relaxed) != are_full {
             // Take the lock, so that the scheduler sees two workers' changes in order.
@@ -210,4 +289,9 @@ impl Workers {
             self.dialer.flow.set_sockets_full(are_full);
         }
     }
+}
+
+/// Unlike the wall clock, this stands still while the worker is preempted.
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }

@@ -9,6 +9,7 @@
 extern crate test_fork;
 
 mod causes;
+mod compression;
 mod connections;
 mod crowds;
 mod deltas;

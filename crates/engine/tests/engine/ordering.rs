@@ -140,8 +140,12 @@ fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
     pair.assert_differs_in(&[]);
 }
 
-/// In a page's contents, so that even a packed frame stays well formed, and only its checksum tells.
+/// In a page's contents, so that even a compressed frame stays well formed, and only its checksum tells.
 fn flip_a_bit(frame: &mut Frame) {
+    // Huffman coding leaves no byte of a page in plain sight.
+    if frame.header.kind == decant_protocol::frame::Kind::WordLzZstdPages {
+        frame.decompress();
+    }
     *frame.body.iter_mut().find(|byte| **byte == INITIAL).unwrap() ^= 1;
 }
 

@@ -90,6 +90,8 @@ impl Pair {
                 identity: None,
                 bandwidth: None,
                 zero_pages: ZeroPages::Markers,
+                compression: true,
+                cpus: Vec::new(),
                 records,
                 on_change,
             };
@@ -148,6 +150,8 @@ impl Pair {
             identity: None,
             bandwidth: None,
             zero_pages: ZeroPages::Markers,
+            compression: true,
+            cpus: Vec::new(),
             records: self.old.path.with_file_name("a"),
             on_change: Arc::new(|| {}),
         });

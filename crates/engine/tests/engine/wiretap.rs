@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
-use decant_protocol::compression::Codec;
+use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::handshake::{self, Hello, Lane, Reply};
 use decant_protocol::message::{self, ToDestination};
@@ -26,6 +26,8 @@ pub struct Frame {
     pub header: Header,
     /// Changing it damages the frame.
     pub body: Vec<u8>,
+    /// Made before the tap sees the frame, so that the checksum shows any damage that it does.
+    sealed: [u8; HEADER_BYTES],
 }
 
 /// What becomes of a frame.
@@ -49,11 +51,11 @@ impl Frame {
 
     /// Each page that it carries a copy of, with that byte.
     pub fn copies(&self) -> Vec<(Page, u8)> {
-        let mut codec = Codec::default();
-        let body = match self.header.kind {
-            Kind::Pages => &self.body,
-            Kind::PackedPages => codec.unpack(&self.body).unwrap(),
-            Kind::Handshake | Kind::Message => return Vec::new(),
+        let mut decompressor = Decompressor::default();
+        let body = match self.codec() {
+            Some(codec) => decompressor.decompress(codec, &self.body).unwrap(),
+            None if self.header.kind == Kind::Pages => &self.body,
+            None => return Vec::new(),
         };
         let pages = Pages::parse(body, self.header.round, u32::MAX).unwrap();
         let copies = pages.runs().flat_map(|(run, data)| {
@@ -67,9 +69,22 @@ impl Frame {
         copies.collect()
     }
 
+    pub fn codec(&self) -> Option<Codec> {
+        Codec::of(self.header.kind)
+    }
+
+    /// Has it go on as the source would have sent it without compression.
+    pub fn decompress(&mut self) {
+        if let Some(codec) = self.codec() {
+            self.body = Decompressor::default().decompress(codec, &self.body).unwrap().to_vec();
+            self.header.kind = Kind::Pages;
+            self.sealed = self.header.seal(&self.body);
+        }
+    }
+
     /// Whether it answers a fetch. Every other frame of pages is a batch, which is acknowledged.
     pub fn is_answer(&self) -> bool {
-        matches!(self.header.kind, Kind::Pages | Kind::PackedPages) && self.header.batch.0 == 0
+        (self.header.kind == Kind::Pages || self.codec().is_some()) && self.header.batch.0 == 0
     }
 
     pub fn is_greeting(&self) -> bool {
@@ -78,8 +93,7 @@ impl Frame {
 
     /// Whether it carries the contents of any page, and not only markers.
     pub fn has_data(&self) -> bool {
-        self.header.kind == Kind::PackedPages
-            || (self.header.kind == Kind::Pages && self.body.len() > PAGE_BYTES)
+        self.codec().is_some() || (self.header.kind == Kind::Pages && self.body.len() > PAGE_BYTES)
     }
 
     pub fn message(&self) -> Option<ToDestination> {
@@ -185,12 +199,11 @@ impl Relay {
             if self.black_hole.is_raised() {
                 continue;
             }
-            // Sealed first, so that the checksum shows any damage that the tap does.
             let sealed = header.seal(&body);
             let lane = *self.lane.get_or_init(|| handshake::decode::<Hello>(&body).unwrap().lane);
-            let mut frame = Frame { connection: self.number, lane, header, body };
+            let mut frame = Frame { connection: self.number, lane, header, body, sealed };
             let fate = tap(&mut frame);
-            let bytes = [&sealed[..], &frame.body].concat();
+            let bytes = [&frame.sealed[..], &frame.body].concat();
             match fate {
                 Fate::Pass => to.lock().write_all(&bytes)?,
                 Fate::Deferred(until) => {

@@ -127,6 +127,9 @@ impl Host {
             let etc = directory.join("etc");
             libvirtd = Some(Libvirtd::install(&name, index, &etc, options)?);
         }
+        if !options.compression {
+            config.insert("compression".into(), false.into());
+        }
         if let Some(cap) = spec.cap_gbit {
             config.insert("bandwidth".into(), format!("{cap}gbit").into());
         }

@@ -30,6 +30,8 @@ pub struct Options {
     pub plaintext: bool,
     /// Links with no limit on their rate.
     pub unthrottled: bool,
+    /// Whether agents may compress.
+    pub compression: bool,
     /// Receive packet steering on the links, which keeps each flow's packets in order.
     pub rps: bool,
     /// How often each guest's heartbeat reads a page, if it has one.
@@ -56,6 +58,7 @@ impl Options {
             logs: Path::new(DIRECTORY).join("logs"),
             plaintext: false,
             unthrottled: false,
+            compression: true,
             rps: true,
             heartbeat_us: guest::Settings::default().heartbeat_us,
             store: Store::default(),

@@ -437,6 +437,16 @@ impl Pool {
         self.open.get(&id).map_or(0, |member| member.batches.len())
     }
 
+    /// The size on the wire of all the batches that await an acknowledgement.
+    pub fn bytes_in_flight(&self) -> usize {
+        self.in_flight.values().map(|batch| batch.bytes).sum()
+    }
+
+    /// Whether a connection carries only batches, so that no fault or ping waits behind one.
+    pub fn is_bulk(&self, id: StreamId) -> bool {
+        id != self.control && self.open.get(&id).is_some_and(|it| it.lane != Lane::Urgent)
+    }
+
     /// Whether a connection replaces one that failed.
     pub fn is_replacement(&self, id: StreamId) -> bool {
         id >= self.first_replacement
