@@ -59,10 +59,14 @@ Stored values have a format of their own (`api/src/stored.rs`), with the old key
 a second set of types: there is no conversion code, and a field that the API gains does not compile until it has a place on disk.
 
 **Checked:** tests hold JSON in the shape that c4d8218 writes. One forced postcopy was drained with each of the source, the destination and the controller
-in turn from c4d8218 and from a9b7608: six runs, no wrong page.
+in turn from c4d8218 and from a9b7608: six runs, no wrong page. In eight more, the source's or the destination's agent was killed in postcopy and came back as another
+release (each old one to the new, and back), and each move finished from the other release's records.
 
 **What went wrong.** The first translation of paths turned `/v2/watermark` into `/v2/stamp`. Six mixed runs passed all the same, so such a run does not cover every route.
 A unit test of the paths and a test of the controller caught it, and the six runs above were made after the fix.
 
 Inside, `owed` became `pending`, `Claims` `PageVersions`, a *verdict* a *clean list*, a *survey* a *peek*, and `Outlook` `PrecopyStats`. In the planner `Rooms` became `CapacityTable`,
 a *booking* a *reservation*, `Traveller` `VmToPlace`, and `Motion` `Mobility`.
+
+About 1,200 comments were rewritten to name their subject and the kernel call. Four of the new ones were wrong, because they were written from the old comment and not from the code
+(one named `fallocate` for `MADV_POPULATE_WRITE`). A riddle cannot be mended without reading what it describes.

@@ -7,7 +7,7 @@ use decant_engine::{LocalState, Move};
 pub trait Moving: Send + Sync {
     fn id(&self) -> MigrationId;
 
-    /// Its status so far.
+    /// The migration's status so far.
     fn migration(&self) -> Migration;
 
     /// What has become of this host's copy.

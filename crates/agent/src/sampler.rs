@@ -58,11 +58,11 @@ impl Sample {
     /// A stratified sample: one random page from each of some equal ranges.
     fn draw(pages: u64) -> Self {
         let count = pages.div_ceil(SPACING).min(MAX_SAMPLES);
-        let stretch = pages / count.max(1);
-        let page = |index| index * stretch + rand::random_range(0..stretch);
+        let stratum = pages / count.max(1);
+        let page = |index| index * stratum + rand::random_range(0..stratum);
         Self {
             pages: (0..count).map(|index| (page(index) * PAGE_BYTES as u64, None)).collect(),
-            bytes_each: stretch * PAGE_BYTES as u64,
+            bytes_each: stratum * PAGE_BYTES as u64,
             read_at: None,
             intervals: 0,
             dirty_rate: 0.0,

@@ -34,8 +34,8 @@ const KEYS: [(&str, &str); 21] = [
     ("watermark", "stamp"),
 ];
 
-/// Objects whose keys an operator chose: a VMM's settings, and a map by VM name.
-const OPAQUE: [&str; 2] = ["settings", "memory_stats"];
+/// Objects whose keys are not the API's: a VMM's settings, and maps by the name of a VM or a RAM block.
+const OPAQUE: [&str; 3] = ["settings", "memory_stats", "small_blocks"];
 
 /// `value` as version 1 spells it.
 pub fn to_string(value: &impl Serialize) -> String {
@@ -53,7 +53,7 @@ pub fn translate(json: &mut Value) {
                 match key.as_str() {
                     "state" if value == "postcopy" => value = "arriving".into(),
                     // No longer counted, but c4d8218 cannot parse a migration without it.
-                    "stats" => value["fences"] = 0.into(),
+                    "stats" if value.is_object() => value["fences"] = 0.into(),
                     _ => {}
                 }
                 if !OPAQUE.contains(&key.as_str()) {

@@ -75,6 +75,12 @@ fn a_report() {
 }
 
 #[test]
+fn names_that_are_not_the_apis_pass_unchanged() {
+    let offer = json!({ "small_blocks": { "stats": 4096, "parameters": 8192 } });
+    assert_eq!(v1::to_string(&offer), offer.to_string());
+}
+
+#[test]
 fn commands_to_an_agent() {
     check_request::<FencingToken>(json!({ "term": 2, "saves": 5, "boot": "de2e", "until_us": 9 }));
     check_request::<Attempt>(json!({

@@ -88,7 +88,7 @@ impl Connection {
         Ok(Decoder::new(&self.call(GET_AUTOSTART, domain.encode())?).u32()? != 0)
     }
 
-    /// Changes that.
+    /// Sets whether the domain starts when its host boots.
     pub fn set_autostart(&mut self, domain: &Domain, is_on: bool) -> Result<(), Error> {
         self.call(SET_AUTOSTART, domain.encode().u32(is_on.into())).map(drop)
     }

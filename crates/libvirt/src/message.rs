@@ -11,15 +11,15 @@ use crate::xdr::{Decoder, Encoder};
 const HEADER_BYTES: usize = 28;
 /// libvirt's `VIR_NET_MESSAGE_MAX`, and the length itself.
 const MAX_BYTES: usize = (32 << 20) + 4;
-/// Of both programs.
+/// The protocol version of both the remote and the QEMU program.
 const VERSION: u32 = 1;
 
-/// What is called.
+/// An RPC procedure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Procedure {
     /// The set of procedures that it belongs to.
     pub program: u32,
-    /// Its number there.
+    /// The procedure's number in its program.
     pub number: u32,
 }
 
@@ -74,7 +74,7 @@ impl Message {
         Ok(Self { procedure: Procedure { program, number }, kind, serial, status, body })
     }
 
-    /// Writes it whole.
+    /// Writes the whole message.
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
         let Self { procedure: Procedure { program, number }, kind, serial, status, .. } = *self;
         let length = HEADER_BYTES + self.body.len();

@@ -45,9 +45,9 @@ impl std::str::FromStr for Uuid {
 /// connection, and may come to mean a later QEMU.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Domain {
-    /// Unique on its host.
+    /// The domain's name, which is unique on its host.
     pub name: String,
-    /// Unique anywhere.
+    /// The domain's UUID, which is the same on every host.
     pub uuid: Uuid,
 }
 
@@ -67,15 +67,15 @@ impl Domain {
 /// What a domain is doing (`virDomainState`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// Its vCPUs run.
+    /// The domain's vCPUs run.
     Running,
-    /// They do not.
+    /// The domain's vCPUs are paused.
     Paused(PauseReason),
     /// The guest has powered itself off or crashed, and QEMU is still there.
     Halted,
     /// The guest has suspended itself to RAM.
     Asleep,
-    /// It has no QEMU.
+    /// The domain has no QEMU process.
     ShutOff {
         /// Whether a migration took it elsewhere.
         has_migrated: bool,
@@ -87,13 +87,13 @@ pub enum State {
 pub enum PauseReason {
     /// Someone asked, or a migration left it paused as it was asked to.
     User,
-    /// It waits for an incoming migration, or was paused during an outgoing one.
+    /// The domain waits for an incoming migration, or was paused during an outgoing one.
     Migration,
     /// A disk request failed.
     IoError,
     /// QEMU is being started.
     StartingUp,
-    /// libvirt failed to resume it.
+    /// libvirt failed to resume the domain.
     ApiError,
     /// Any other, by its number.
     Other(i32),
@@ -164,7 +164,7 @@ impl From<&str> for Parameter {
 pub struct JobStats(pub(crate) BTreeMap<String, Parameter>);
 
 impl JobStats {
-    /// One of them, or 0.
+    /// The value called `name`, or 0 if there is none.
     pub fn get(&self, name: &str) -> u64 {
         if let Some(Parameter::Number(number)) = self.0.get(name) { *number } else { 0 }
     }

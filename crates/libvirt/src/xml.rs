@@ -51,7 +51,7 @@ impl<'a> DomainXml<'a> {
         self.all("memoryBacking/hugepages").next().is_some()
     }
 
-    /// Whether it has any disk or drive.
+    /// Whether the domain has any disk or drive.
     pub fn has_disks(&self) -> bool {
         self.all("devices/disk").next().is_some()
     }

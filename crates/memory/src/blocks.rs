@@ -18,7 +18,7 @@ pub struct DirtyRun {
     pub block: usize,
     /// Where they start in it, in bytes.
     pub offset: u64,
-    /// What they hold.
+    /// The pages' contents.
     pub contents: Vec<u8>,
 }
 

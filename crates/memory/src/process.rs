@@ -26,7 +26,8 @@ impl Process {
         Ok(Self { pidfd: pidfd.try_clone_to_owned()?, pid: pid.ok_or(Errno::SRCH)? })
     }
 
-    /// It may name another process by the time it is used, so [`check`](Self::check) afterwards.
+    /// The process's ID. It may name another process by the time it is used, so
+    /// [`check`](Self::check) afterwards.
     pub fn pid(&self) -> i32 {
         self.pid
     }

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 pub struct Region {
     /// What the VMM calls it, on any host.
     pub name: String,
-    /// Where it starts in the VMM's process.
+    /// The region's address in the VMM's process.
     pub address: u64,
-    /// Its length.
+    /// The region's length.
     pub bytes: u64,
 }
 
@@ -66,17 +66,17 @@ impl<T> Layout<T> {
 }
 
 impl<T> Piece<'_, T> {
-    /// Its place among all the guest's pages.
+    /// The piece's place among all the guest's pages.
     pub fn span(&self) -> Span {
         self.global(self.local)
     }
 
-    /// The same for any pages of its region.
+    /// Converts pages of the piece's region to their place among all the guest's pages.
     pub fn global(&self, local: Span) -> Span {
         Span::new(self.base + local.start, self.base + local.end)
     }
 
-    /// Its place in a buffer that holds `whole`.
+    /// The piece's place in a buffer that holds `whole`.
     pub fn bytes_in(&self, whole: Span) -> Range<usize> {
         Span::new(self.span().start - whole.start, self.span().end - whole.start).bytes()
     }

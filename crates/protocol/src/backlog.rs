@@ -200,7 +200,7 @@ impl Backlog {
     pub fn cut(&mut self, span: Span) -> u32 {
         assert_eq!(
             self.unscanned_ranges, 0,
-            "a verdict would take a page that was cut for a clean one"
+            "a clean list would take a page that was cut for a clean one"
         );
         let mut runs = Vec::new();
         for pending in self.pending.runs(span) {
@@ -314,7 +314,7 @@ impl Backlog {
         for span in self.pending.gaps(range) {
             assert!(
                 clean_list.add(Run { span, fill: Fill::Keep }, 0).is_empty(),
-                "a verdict fits a frame"
+                "a clean list fits a frame"
             );
         }
         self.queued.extend((!clean_list.runs.is_empty()).then_some(clean_list));

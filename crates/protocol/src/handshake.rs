@@ -178,9 +178,9 @@ pub enum Refusal {
     /// The hosts disagree about the size of the guest's RAM.
     #[error("the guest has {theirs} pages on the source but {ours} on the destination")]
     Size {
-        /// Its pages on the destination.
+        /// Pages on the destination.
         ours: u32,
-        /// Its pages on the source.
+        /// Pages on the source.
         theirs: u32,
     },
     /// The hosts disagree about the regions of the guest's RAM.

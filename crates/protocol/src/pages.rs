@@ -291,7 +291,7 @@ mod tests {
     fn refuses_what_could_not_be_placed() {
         let body = sample();
         assert!(Pages::parse(&body, Round::FINAL, 29).is_err(), "outside the guest");
-        assert!(Pages::parse(&body, Round::FIRST, 30).is_err(), "a verdict in precopy");
+        assert!(Pages::parse(&body, Round::FIRST, 30).is_err(), "a clean list in precopy");
         assert!(Pages::parse(&body, Round(0), 30).is_err(), "no such round");
         assert!(Pages::parse(&body[1..], Round::FINAL, 30).is_err(), "short data");
         assert!(Pages::parse(&[0xff; 12], Round::FINAL, 30).is_err(), "endless runs");

@@ -53,7 +53,7 @@ pub struct Attachment<'a> {
     pub process: BorrowedFd<'a>,
     /// A copy of the VMM's userfaultfd. The VMM holds its own for life and never uses it.
     pub userfaultfd: BorrowedFd<'a>,
-    /// How it maps RAM.
+    /// How the VMM maps RAM.
     pub ram: RamLayout<'a>,
 }
 

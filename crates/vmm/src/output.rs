@@ -98,7 +98,7 @@ pub(crate) fn create_bounded(directory: &Path) -> io::Result<()> {
 /// Unmounts whatever a launch mounted in `directory`, which can then be removed.
 pub fn release(directory: &Path) {
     for name in [LOG, CONSOLE, STAGING] {
-        // It fails where nothing is mounted.
+        // Ignore the error that comes where nothing is mounted.
         let _ = unmount(directory.join(name), UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
     }
 }

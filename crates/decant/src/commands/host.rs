@@ -21,10 +21,10 @@ pub enum Command {
     Add {
         /// The name in its certificate and its agent's configuration
         name: String,
-        /// Its agent's API; a name is looked up now, and its address kept
+        /// The address of the host's agent; a name is looked up now, and its address kept
         #[arg(value_name = "HOST:PORT", value_parser = units::parse_address)]
         address: SocketAddr,
-        /// Its rack
+        /// The host's rack
         #[arg(long)]
         rack: Option<String>,
     },

@@ -79,7 +79,7 @@ impl Args {
             [word(outcome.severity), check.clone(), outcome.detail.clone()]
         };
         let output = session.output();
-        output.result(&findings, |all| table(["VERDICT", "CHECK", "DETAIL"], all.iter().map(row)));
+        output.result(&findings, |all| table(["RESULT", "CHECK", "DETAIL"], all.iter().map(row)));
         match findings.iter().filter(|it| it.outcome.severity == Severity::Failed).count() {
             0 => Ok(()),
             count => Err(Error::Failed(format!("{count} of {} checks failed", findings.len()))),

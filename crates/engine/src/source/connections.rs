@@ -46,7 +46,7 @@ pub struct Lease {
     pub is_bulk: bool,
 }
 
-/// How the sockets of the usable streams stand.
+/// How full the send buffers of the usable streams are.
 #[derive(Clone, Copy, Default)]
 pub struct Backpressure {
     pub streams: usize,

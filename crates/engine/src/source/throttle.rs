@@ -1,4 +1,5 @@
-//! The leaving guest's throttle. Precopy sets it, the state machine lifts and ends it, and the figures show it.
+//! The leaving guest's auto-converge throttle. Precopy sets it, the state machine lifts and ends it,
+//! and the statistics show it.
 
 use std::sync::Arc;
 

@@ -37,7 +37,7 @@ impl ControllerClient {
         self.0.current()
     }
 
-    /// Cordons a host and starts to empty it, with each VM's own goals.
+    /// Cordons a host and starts to empty it, with each VM's own parameters.
     pub async fn drain(&self, name: &str) -> Result<Host, Error> {
         self.drain_with(name, &StartDrain::default()).await
     }

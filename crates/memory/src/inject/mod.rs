@@ -74,7 +74,8 @@ pub fn find_userfaultfd(process: BorrowedFd) -> Result<Option<OwnedFd>, Error> {
     find().map_err(Error::trying("look for the VMM's userfaultfd"))
 }
 
-/// The same, but it injects one if there is none. If that fails, the VMM runs on as before.
+/// Like [`find_userfaultfd`], but injects one if there is none. If that fails, the VMM runs on as
+/// before.
 pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
     // Two at once would inject two, and a later agent might find the wrong one.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());

@@ -118,7 +118,7 @@ impl Thread {
         unsafe { self.request(libc::PTRACE_SETSIGMASK, 8, &raw mut mask) }.map(drop)
     }
 
-    /// Its floating-point and vector registers, as `XSAVE` lays them out.
+    /// The thread's floating-point and vector registers, as `XSAVE` lays them out.
     pub fn xsave(&self) -> Result<Vec<u8>, Errno> {
         const NT_X86_XSTATE: usize = 0x202;
         let mut area = vec![0u8; 64 << 10];

@@ -38,7 +38,7 @@ pub struct Tracee<'a> {
     thread: Thread,
     gadget: u64,
     filters: Filters,
-    /// Its own registers, about to restart the call that it slept in.
+    /// The thread's own registers, about to restart the call that it slept in.
     saved: Registers,
     frame: sigframe::Placement,
 }

@@ -23,26 +23,26 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 /// A domain that has a QEMU.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Found {
-    /// Its name.
+    /// The domain's name.
     pub name: String,
-    /// The size of its RAM.
+    /// The size of the domain's RAM.
     pub memory_mib: u64,
-    /// Its UUID, and how it would be moved.
+    /// The domain's UUID, and how it would be moved.
     pub settings: DomainSettings,
-    /// What it is doing.
+    /// What the domain is doing.
     pub activity: Activity,
 }
 
 /// What a domain is doing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Activity {
-    /// libvirt is starting it.
+    /// libvirt is starting the domain.
     Starting,
     /// A migration that is not decant's is bringing it here.
     Incoming,
-    /// It runs.
+    /// The domain runs.
     Running,
-    /// It does not, for this reason.
+    /// The domain does not run, for this reason.
     Stopped(&'static str),
 }
 
