@@ -106,6 +106,7 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         tracing::warn!("{warning}");
     }
     raise_descriptor_limit();
+    grow_descriptor_table();
     if let Err(error) = decant_memory::lock_own_memory() {
         tracing::warn!(
             %error,
@@ -158,4 +159,10 @@ fn raise_descriptor_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// The kernel grows a threaded process's descriptor table only after an RCU grace period, which
+/// takes tens of milliseconds. Growing it now spares a migration that wait as it opens its streams.
+fn grow_descriptor_table() {
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1000);
 }
