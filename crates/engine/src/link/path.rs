@@ -21,9 +21,9 @@ const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
 
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
-/// Queues lets a millisecond or more wait there.
+/// Queues lets a millisecond or more wait there. A burst of ACKs puts a few frames there on any link.
 const QDISC_QUEUE: Duration = Duration::from_micros(400);
-const MIN_QDISC_BYTES: f64 = 65_536.0;
+const MIN_QDISC_BYTES: f64 = 163_840.0;
 
 /// A path gets a new trial when its rate leaves this range, as shares of what the last trial
 /// measured.
@@ -31,6 +31,14 @@ const STEADY_RANGE: std::ops::Range<f64> = 0.6..4.0 / 3.0;
 
 /// The least time between two trials of a path. It doubles each time that two trials agree.
 const MIN_RETRIAL: Duration = Duration::from_millis(250);
+
+/// A fast path also gets a new trial when it has left the link partly idle for this long: with an
+/// empty qdisc, or at under this share of its trial's rate.
+const MAX_UNDERUSE: Duration = Duration::from_millis(300);
+const FULL_RATE: f64 = 0.88;
+
+/// The most time that one reading of the sockets stands for.
+const MAX_READING_GAP: Duration = Duration::from_millis(10);
 
 /// A path that gets less than this share of its trial's rate is being crowded out by other paths.
 const CROWDED: f64 = 0.8;
@@ -79,6 +87,9 @@ pub struct Path {
     needs_trial: bool,
     /// The latest sample was far below the trial's rate.
     is_lagging: bool,
+    /// The time for which it has left the link partly idle, less the time for which it has filled it.
+    underuse: Duration,
+    read_at: Instant,
     trial: Option<Trial>,
     /// When the last trial ended, and the least time until the next.
     judged: (Instant, Duration),
@@ -103,6 +114,8 @@ impl Path {
             verdict: None,
             needs_trial: true,
             is_lagging: false,
+            underuse: Duration::ZERO,
+            read_at: now,
             trial: None,
             judged: (now, MIN_RETRIAL),
             pacing: Pacing::Off,
@@ -182,7 +195,25 @@ impl Path {
             });
         self.judged = (now, if agrees { 2 * self.judged.1 } else { MIN_RETRIAL });
         (self.needs_trial, self.is_lagging, self.trial) = (false, false, None);
+        self.underuse = Duration::ZERO;
         tracing::debug!(?verdict, "judged a path");
+    }
+
+    /// Takes a reading while the path has the link to itself. A fast path that keeps leaving the link
+    /// partly idle is tried again, since others wait for it.
+    pub fn on_reading_alone(&mut self, bottleneck: Bottleneck, now: Instant) {
+        let elapsed = (now - std::mem::replace(&mut self.read_at, now)).min(MAX_READING_GAP);
+        let is_short = |rate| self.estimator.latest_rate() < FULL_RATE * rate;
+        let is_underusing = match bottleneck {
+            Bottleneck::Sender => return,
+            Bottleneck::Remote if self.pacing_rate().is_none() => true,
+            Bottleneck::Remote | Bottleneck::Link => self.rate_alone().is_some_and(is_short),
+        };
+        self.underuse = match is_underusing && self.is_fast() {
+            true => self.underuse + elapsed,
+            false => self.underuse.saturating_sub(elapsed),
+        };
+        self.needs_trial |= self.underuse > MAX_UNDERUSE;
     }
 
     pub fn on_advice(&mut self, advice: Advice, now: Instant) {
@@ -224,7 +255,7 @@ impl Path {
         match (self.fair_rate(), &self.pacing) {
             (Some(fair), pacing) if is_wanted || self.is_starved(now) => {
                 if !matches!(pacing, Pacing::Shared(_)) {
-                    self.pacing = Pacing::Shared(Share::new(fair, now));
+                    self.pacing = Pacing::Shared(Share::new(fair, &self.estimator, now));
                 }
             }
             (None, Pacing::Alone(_)) if is_wanted => {}

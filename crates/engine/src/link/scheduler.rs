@@ -277,8 +277,15 @@ impl Scheduler {
 
     /// Records that a frame which waited is being written.
     pub fn on_turn(&mut self, id: FlowId, bytes: usize, now: Instant) {
+        // One frame that waited while a precopy's frame was paced out is no backlog.
+        let own = &self.flows[&id];
+        let was_behind = own.is_urgent
+            && self.on_path(own.to).any(|it| !it.is_urgent && it.last_frame > own.last_frame);
         let flow = self.flow(id);
-        (flow.waiting, flow.last_backlog) = (flow.waiting - 1, now);
+        flow.waiting -= 1;
+        if !was_behind {
+            flow.last_backlog = now;
+        }
         self.on_sent(id, bytes, now);
     }
 
@@ -356,6 +363,9 @@ impl Scheduler {
             unacknowledged: self.on_path(to).map(|flow| flow.queues.unacknowledged).sum(),
         };
         let bottleneck = self.bottleneck(to, now);
+        if let Some(bottleneck) = bottleneck.filter(|_| self.is_alone(to, now)) {
+            self.path(id).on_reading_alone(bottleneck, now);
+        }
         self.path(id).on_reading(bottleneck, now);
     }
 
@@ -480,6 +490,14 @@ impl Scheduler {
         self.unhindered(to, now).any(|flow| flow.is_backlogged(BACKLOG_LINGER, now))
     }
 
+    /// Whether no other path is sending.
+    fn is_alone(&self, to: IpAddr, now: Instant) -> bool {
+        self.flows
+            .values()
+            .filter(|it| it.to != to && !it.is_queued)
+            .all(|other| now >= other.last_frame + LONG_LINGER && !self.is_saturated(other.to, now))
+    }
+
     /// A path's bottleneck just now. `None` if the path is idle, or another migration holds it
     /// back.
     fn bottleneck(&self, to: IpAddr, now: Instant) -> Option<Bottleneck> {
@@ -488,8 +506,12 @@ impl Scheduler {
         let is_capped = self.cap.is_some() && self.cap_pacer.next() > now;
         // A queue in the qdisc proves nothing about this path if another is sending too, as one in
         // postcopy may.
-        let is_alone =
-            self.paths.keys().all(|&other| other == to || !self.is_saturated(other, now));
+        let is_alone = self.is_alone(to, now);
+        // Nor does one behind the frames that another path left there.
+        let is_draining = |it: &Flow| it.to != to && path.is_queue(it.queues.qdisc);
+        if is_alone && self.flows.values().any(is_draining) {
+            return None;
+        }
         (path.is_delivering(now) || flow.are_sockets_full).then(|| match () {
             () if is_alone && (path.is_queue(path.queues.qdisc) || is_capped) => Bottleneck::Link,
             () if self.is_saturated(to, now) => Bottleneck::Remote,

@@ -31,6 +31,9 @@ const MAX_STEP: f64 = 0.2;
 /// longer there has been no queue.
 const INCREASE: (f64, f64) = (0.25, 1.2);
 
+/// The same in slow start.
+const SLOW_START: f64 = 2.0;
+
 /// The queueing delay that is tolerated at first, unless half the RTT is more. It can double
 /// `MAX_BACKOFF` times.
 pub const TOLERANCE: Duration = Duration::from_millis(5);
@@ -48,6 +51,8 @@ const PATIENCE: (f64, f64) = (1.0, 5.0);
 pub struct Share {
     /// Bytes a second, as are all rates here.
     rate: f64,
+    /// Neither plain TCP nor pacing has met a queue yet, so the rate doubles quickly.
+    is_slow_start: bool,
     changed_at: Instant,
     /// For how long the rate has risen.
     rising: f64,
@@ -57,9 +62,10 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn new(fair: f64, now: Instant) -> Self {
+    pub fn new(fair: f64, estimator: &Estimator, now: Instant) -> Self {
         let rate = MIN_START.max(FLOOR * fair);
-        Self { rate, changed_at: now, rising: 0.0, stuck: 0.0, backoff: 0 }
+        let is_slow_start = estimator.plain_rtt() < estimator.min_rtt() + TOLERANCE;
+        Self { rate, is_slow_start, changed_at: now, rising: 0.0, stuck: 0.0, backoff: 0 }
     }
 
     pub fn rate(&self) -> f64 {
@@ -77,6 +83,9 @@ impl Share {
         let has_queue = rtt - min_rtt > tolerance + 2 * estimator.jitter().min(MAX_JITTER);
         if has_queue {
             (self.rate, self.rising) = ((1.0 - step) * self.rate, 0.0);
+            self.is_slow_start = false;
+        } else if is_binding && self.is_slow_start {
+            self.rate *= 1.0 + SLOW_START * step;
         } else if is_binding {
             self.rising += step;
             let gain = (INCREASE.0 * self.rising).clamp(INCREASE.0, INCREASE.1);

@@ -72,12 +72,6 @@ impl Trial {
             return None;
         }
         let [sender, link, remote] = self.readings;
-        // A hiccup of the destination's looks like a slow path, so a third of the readings will do.
-        let bottleneck = match () {
-            () if !is_measured && sender > link + remote => Bottleneck::Sender,
-            () if 2 * link >= remote => Bottleneck::Link,
-            () => Bottleneck::Remote,
-        };
         self.samples.retain(|it| !(is_measured && it.is_app_limited));
         // The median leaves out a short stall. A destination that catches up after a long one
         // acknowledges faster than the path can carry, which only the send rate reveals.
@@ -86,11 +80,18 @@ impl Trial {
             rates.sort_by(f64::total_cmp);
             rates[rates.len() / 2]
         };
-        let rate = || match (median(|it| it.rate), median(|it| it.send_rate)) {
-            (acked, sent) if acked > CATCHING_UP * sent => sent,
-            (acked, _) => acked,
+        let rates = (self.samples.len() >= SAMPLES)
+            .then(|| (median(|it| it.rate), median(|it| it.send_rate)));
+        // A slower path takes all that the link can send for as long as its buffer is filling.
+        let is_filling = rates.is_some_and(|(acked, sent)| sent > CATCHING_UP * acked);
+        // A hiccup of the destination's looks like a slow path, so a third of the readings will do.
+        let bottleneck = match () {
+            () if !is_measured && sender > link + remote => Bottleneck::Sender,
+            () if 2 * link >= remote && !is_filling => Bottleneck::Link,
+            () => Bottleneck::Remote,
         };
-        Some(Verdict { bottleneck, rate: (self.samples.len() >= SAMPLES).then(rate) })
+        let rate = rates.map(|(acked, sent)| if acked > CATCHING_UP * sent { sent } else { acked });
+        Some(Verdict { bottleneck, rate })
     }
 }
 
