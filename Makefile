@@ -85,7 +85,7 @@ paging: test-packages
 # The link's scheduler in 2,000 fresh modelled fleets. It misses its bar: see journal/one-trial.md.
 simulate-link: rust
 	first=$$(shuf -i 1000-999999999 -n 1); DECANT_SEEDS=$$first..$$((first + 2000)) \
-		cargo test --workspace --locked --lib moves_rarely_starve -- --nocapture
+		cargo test --workspace --locked --lib link::tests::drawn::moves -- --nocapture
 
 # Ten minutes for each target, side by side. For less: make fuzz FUZZ_SECONDS=30
 fuzz: rust

@@ -312,6 +312,9 @@ impl Scheduler {
             self.cap_pacer.on_sent_urgently(bytes, cap, now);
         }
         self.path(id).on_sent_urgently(bytes, now);
+        if let Some(limit) = self.own_limit(&self.flows[&id], now).filter(|_| bytes > 0) {
+            self.flow(id).pacer.on_sent_urgently(bytes, limit, now);
+        }
     }
 
     pub fn on_ack(&mut self, id: FlowId, bytes: usize, now: Instant) {

@@ -37,6 +37,30 @@ impl Draw {
         Scenario { hosts, moves, duration: DURATION, is_plain_tcp: false }
     }
 
+    /// A fleet on a worse network: longer paths, shallower buffers, loss, other people's traffic,
+    /// late threads, and guests that fault all the time.
+    fn harsh_scenario(&mut self) -> Scenario {
+        let mut scenario = self.scenario();
+        for host in &mut scenario.hosts {
+            (host.rtt, host.buffer) = (self.log(50e-6..0.05), self.log(100e-6..0.05));
+            host.loss = self.sometimes(0.3, 1e-6..0.01);
+            host.cross_traffic = self.steps(0.15, 0.0, |it| it.sometimes(0.6, 0.05..0.9));
+            host.late_wakeups = (self.sometimes(0.5, 0.001..0.05), self.log(100e-6..0.005));
+        }
+        for plan in &mut scenario.moves {
+            plan.vcpus = self.0.random_range(1..=16);
+        }
+        if self.chance(0.3) {
+            let Move { from, to, .. } = scenario.moves[0];
+            let from = if self.chance(0.5) { from } else { scenario.hosts.len() };
+            scenario.hosts.push(Host::new(100.0));
+            let (streams, start) = (self.log(1.0..32.0), DURATION * self.sometimes(0.5, 0.01..0.5));
+            let foreign = Move { from, streams, life: start..NEVER, ..Move::to(to) };
+            scenario.moves.push(Move { is_foreign: true, ..foreign });
+        }
+        scenario
+    }
+
     /// Each kind of trouble comes with this chance.
     fn host(&mut self, gbit: f64, chance: f64) -> Host {
         let is_cut = chance > 0.2 && self.chance(0.05);
@@ -53,7 +77,7 @@ impl Draw {
             buffer: self.log(0.001..0.05),
             ramp: self.log(0.001..0.3),
             has_arrivals: self.steps(0.3, false, |it| it.chance(0.6)),
-            cap: None,
+            ..Host::new(gbit)
         }
     }
 
@@ -103,6 +127,7 @@ fn is_ahead(scenario: &Scenario, ahead: usize, behind: usize, time: f64) -> bool
     let is_fast = |it: &Move| gbit(it.to) >= 0.9 * gbit(it.from);
     let is_urgent = |it: &Move| time >= it.handover_at;
     (first.from == second.from && first.life.contains(&time) && !is_urgent(second))
+        && !first.is_foreign
         && (is_urgent(first) || ahead < behind)
         && (first.to == second.to || is_fast(first) && (is_urgent(first) || is_fast(second)))
 }
@@ -125,23 +150,35 @@ fn starves(scenario: &Scenario, [ours, plain]: [&[Outcome]; 2], index: usize) ->
     })
 }
 
-#[test]
-fn moves_rarely_starve() {
+/// In how many of 100 fleets a move starves.
+fn percent_starved(draw: fn(&mut Draw) -> Scenario) -> f64 {
     let seeds = std::env::var("DECANT_SEEDS").map_or(SEEDS, |seeds| {
         let (from, to) = seeds.split_once("..").expect("DECANT_SEEDS is a range, such as 17..18");
         from.parse().unwrap()..to.parse().unwrap()
     });
     let count = seeds.end - seeds.start;
     let starved = Vec::from_iter(seeds.filter(|&seed| {
-        let scenario = Draw(SeedableRng::seed_from_u64(seed)).scenario();
+        let scenario = draw(&mut Draw(SeedableRng::seed_from_u64(seed)));
         let (ours, plain) = (scenario.run(), scenario.plain_tcp());
         if count == 1 {
             show(&scenario, &ours, &plain);
         }
-        (0..ours.len()).any(|it| starves(&scenario, [&ours, &plain], it))
+        let mut migrations = (0..ours.len()).filter(|&it| !scenario.moves[it].is_foreign);
+        migrations.any(|it| starves(&scenario, [&ours, &plain], it))
     }));
     println!("A move starved in {} of {count} fleets: {starved:?}", starved.len());
-    assert!(starved.len() as u64 * 100 <= count);
+    100.0 * starved.len() as f64 / count as f64
+}
+
+#[test]
+fn moves_rarely_starve() {
+    assert!(percent_starved(Draw::scenario) <= 1.0);
+}
+
+/// About 3% starve here, so this only guards against getting worse.
+#[test]
+fn moves_seldom_starve_on_harsh_networks() {
+    assert!(percent_starved(Draw::harsh_scenario) <= 5.0);
 }
 
 /// The cap stands for a scheduler that never measures again. Plain TCP ignores it.

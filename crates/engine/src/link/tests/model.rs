@@ -21,6 +21,12 @@ const QDISC: (f64, f64) = (0.0025, 2e6);
 /// From the drained link to the commit.
 const PAUSE: f64 = 0.003;
 
+/// Bytes in a packet, and TCP's least retransmission timeout.
+const PACKET: f64 = 9000.0;
+const RTO: f64 = 0.2;
+/// What CUBIC takes off one stream's window for a loss.
+const BACKOFF: f64 = 0.3;
+
 /// A value that changes at given times.
 #[derive(Clone, Debug)]
 pub struct Steps<T>(pub Vec<(f64, T)>);
@@ -58,6 +64,12 @@ pub struct Host {
     pub ramp: f64,
     /// A guest from a host outside the model is in a long postcopy there.
     pub has_arrivals: Steps<bool>,
+    /// The share of the packets to it that are lost.
+    pub loss: f64,
+    /// The share of its link that traffic with no congestion control takes.
+    pub cross_traffic: Steps<f64>,
+    /// As a source: how often a worker that waits for its turn wakes late, and by how much at most.
+    pub late_wakeups: (f64, f64),
 }
 
 impl Host {
@@ -73,6 +85,9 @@ impl Host {
             buffer: 0.005,
             ramp: 0.001,
             has_arrivals: Steps::new(false),
+            loss: 0.0,
+            cross_traffic: Steps::new(0.0),
+            late_wakeups: (0.0, 0.0),
         }
     }
 }
@@ -92,6 +107,10 @@ pub struct Move {
     pub converges_at: f64,
     pub handover_at: f64,
     pub is_brief: bool,
+    /// How many of its vCPUs fault all the time in postcopy. Each waits for its answer.
+    pub vcpus: usize,
+    /// It is someone else's TCP, which no scheduler or destination knows of.
+    pub is_foreign: bool,
 }
 
 impl Move {
@@ -108,6 +127,8 @@ impl Move {
             converges_at: NEVER,
             handover_at: NEVER,
             is_brief: false,
+            vcpus: 0,
+            is_foreign: false,
         }
     }
 
@@ -144,7 +165,7 @@ struct Queue(f64);
 
 impl Queue {
     fn push(&mut self, bytes: usize, host: &Host, time: f64) -> f64 {
-        let rate = host.gbit.at(time) * GBIT;
+        let rate = host.gbit.at(time) * GBIT * (1.0 - host.cross_traffic.at(time));
         self.0 = self.0.max(time - host.burst / rate) + bytes as f64 / rate;
         self.0.max(time)
     }
@@ -191,6 +212,8 @@ struct Run {
     built_at: f64,
     read_at: f64,
     ping: Ping,
+    /// When the vCPUs have the answers to their faults.
+    answered_at: f64,
     has_begun_handover: bool,
     clearing_since: Option<Instant>,
     outcome: Outcome,
@@ -248,10 +271,17 @@ impl World<'_> {
         if !plan.life.contains(&self.time) {
             return run.flow.take().into_iter().for_each(|id| scheduler.close(id, now));
         }
+        if plan.is_foreign {
+            while run.unsent.bytes < 1 << 20 {
+                run.unsent.push(self.time, (self.rate(plan) * 200e-6).max(PACKET) as usize);
+            }
+            return self.transmit(None, plan, run);
+        }
         let (to, cap) = ([192, 0, 2, plan.to as u8], plan.cap.map(|it| (it * GBIT) as u64));
         let id = *run.flow.get_or_insert_with(|| scheduler.open(to.into(), cap, now));
-        self.transmit(id, plan, run);
+        self.transmit(Some(id), plan, run);
         self.ping(id, plan, run);
+        self.answer_faults(id, plan, run);
         if self.time >= run.read_at {
             run.read_at = self.time + READING;
             self.read(id, plan, run);
@@ -322,7 +352,11 @@ impl World<'_> {
                 Some((bytes, _)) => {
                     let wait = scheduler.next_turn(id, now) - now;
                     if !wait.is_zero() {
-                        return run.waiting = Some((bytes, time + wait.min(POLL).as_secs_f64()));
+                        let (chance, most) = self.scenario.hosts[plan.from].late_wakeups;
+                        let is_late = chance > 0.0 && self.random.random_bool(chance);
+                        let late = if is_late { most * self.random.random::<f64>() } else { 0.0 };
+                        let ask_at = time + wait.min(POLL).as_secs_f64() + late;
+                        return run.waiting = Some((bytes, ask_at));
                     }
                     scheduler.on_turn(id, bytes, now);
                     run.waiting = None;
@@ -344,7 +378,7 @@ impl World<'_> {
     }
 
     /// Does as TCP and the network.
-    fn transmit(&mut self, id: FlowId, plan: &Move, run: &mut Run) {
+    fn transmit(&mut self, id: Option<FlowId>, plan: &Move, run: &mut Run) {
         let (time, [from, to]) =
             (self.time, [plan.from, plan.to].map(|it| &self.scenario.hosts[it]));
         let share = plan.streams / 16.0 * (0.1 + run.window_age / to.ramp).min(1.0);
@@ -361,13 +395,21 @@ impl World<'_> {
             let is_cut = to.gbit.at(time) == 0.0;
             let left_at =
                 if is_cut { time } else { self.nodes[plan.to].inbound.push(bytes, to, time) };
-            run.in_flight.push(left_at + self.rtt(plan), bytes);
+            let mut acked_at = left_at + self.rtt(plan);
+            if self.chance(to.loss * bytes as f64 / PACKET) {
+                // SACK repairs it in an RTT, and one of the streams backs off.
+                acked_at += to.rtt;
+                run.window_age = run.window_age.min(to.ramp) * (1.0 - BACKOFF / plan.streams);
+            }
+            run.in_flight.push(acked_at, bytes);
         }
         while let Some(bytes) = (to.gbit.at(time) > 0.0).then(|| run.in_flight.pop(time)).flatten()
         {
             run.outcome.delivered[(time / BIN) as usize] += bytes as f64;
-            self.nodes[plan.to].received += bytes;
-            self.nodes[plan.from].scheduler.on_ack(id, bytes, self.now);
+            if let Some(id) = id {
+                self.nodes[plan.to].received += bytes;
+                self.nodes[plan.from].scheduler.on_ack(id, bytes, self.now);
+            }
         }
     }
 
@@ -376,7 +418,7 @@ impl World<'_> {
         let elapsed = Duration::from_secs_f64(time - run.ping.sent_at);
         match run.ping.pong_at {
             None if elapsed >= self.nodes[plan.from].scheduler.ping_interval(id) || time == 0.0 => {
-                let pong_at = Some(time + self.queue(plan) + self.rtt(plan));
+                let pong_at = Some(time + self.round_trip(plan));
                 run.ping = Ping { sent_at: time, pong_at };
             }
             Some(at) if time >= at && to.gbit.at(time) > 0.0 => {
@@ -390,6 +432,35 @@ impl World<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Answers pass the scheduler by, and count as delivered.
+    fn answer_faults(&mut self, id: FlowId, plan: &Move, run: &mut Run) {
+        let (time, [from, to]) =
+            (self.time, [plan.from, plan.to].map(|it| &self.scenario.hosts[it]));
+        if plan.vcpus == 0
+            || time < plan.handover_at.max(run.answered_at)
+            || to.gbit.at(time) == 0.0
+        {
+            return;
+        }
+        let bytes = plan.vcpus * 4096;
+        run.answered_at = time + self.round_trip(plan);
+        self.nodes[plan.from].outbound.push(bytes, from, time);
+        self.nodes[plan.to].inbound.push(bytes, to, time);
+        self.nodes[plan.to].received += bytes;
+        self.nodes[plan.from].scheduler.on_sent_urgently(id, bytes, self.now);
+        run.outcome.delivered[(time / BIN) as usize] += bytes as f64;
+    }
+
+    /// How long one small packet and its answer take. Only a timeout shows that it was lost.
+    fn round_trip(&mut self, plan: &Move) -> f64 {
+        let is_lost = self.chance(self.scenario.hosts[plan.to].loss);
+        self.queue(plan) + self.rtt(plan) + if is_lost { RTO } else { 0.0 }
+    }
+
+    fn chance(&mut self, chance: f64) -> bool {
+        chance > 0.0 && self.random.random::<f64>() < chance
     }
 
     /// Bytes a second.

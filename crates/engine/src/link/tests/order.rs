@@ -72,6 +72,30 @@ fn a_path_is_judged_again_when_its_rate_changes_much() {
 }
 
 #[test]
+fn a_fast_path_that_no_longer_fills_the_link_lets_others_run_beside_it() {
+    for (link, path) in [(25.0, 18.0), (40.0, 25.0)] {
+        let mut scenario = fleet(&[25.0, 40.0, 40.0], 2.5, vec![Move::to(1), Move::to(2)]);
+        scenario.hosts[0].gbit = Steps::new(25.0).then(1.0, link);
+        scenario.hosts[1].gbit = Steps::new(40.0).then(1.0, path);
+        assert_above(total(&scenario.run(), 1.7..2.5), 0.95 * link);
+    }
+}
+
+#[test]
+fn a_slow_path_does_not_pass_for_fast_while_its_buffer_fills() {
+    let mut scenario = fleet(&[25.0, 15.0, 40.0], 0.4, vec![Move::to(1), Move::to(2)]);
+    scenario.hosts[1].buffer = 0.05;
+    assert_above(total(&scenario.run(), 0.25..0.4), 0.95 * 25.0);
+}
+
+#[test]
+fn a_guest_that_waits_but_has_little_to_send_leaves_its_path_to_others() {
+    let slow = Move { sender_gbit: Steps::new(1.0), ..Move::to(1).postcopy_from(0.5) };
+    let [other, _] = run(&fleet(&[5.0, 40.0], 1.5, vec![Move::to(1), slow]));
+    assert_above(other.gbit(0.7..1.5), 3.0);
+}
+
+#[test]
 fn a_converging_move_has_the_link_to_itself_only_if_others_crowd_it() {
     for (index, gbit, is_alone) in [(0, 3.0, false), (2, 12.0, true), (3, 25.0, true)] {
         let mut scenario = uneven(2.5);
