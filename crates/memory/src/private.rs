@@ -60,8 +60,8 @@ impl PrivateRegion {
             return Ok(vec![span]);
         }
         let PrivateMemory { process, pagemap, .. } = &*self.memory;
-        let data = pagemap.scan(region::addresses(self.address, span), Query::DATA)?;
+        let data = pagemap.scan(region::addresses(self.address, span), Query::DATA);
         process.read_at(self.address, &mut [0]).map_err(|_| Error::Exited)?;
-        Ok(data.into_iter().map(|run| region::pages(self.address, run)).collect())
+        Ok(data?.into_iter().map(|run| region::pages(self.address, run)).collect())
     }
 }

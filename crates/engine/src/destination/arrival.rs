@@ -17,6 +17,7 @@ use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
 use parking_lot::Mutex;
 
+use super::fetches::Fetches;
 use super::latency::Waits;
 use super::machine::Machine;
 use super::memory::GuestMemory;
@@ -53,6 +54,7 @@ pub struct Arrival {
     pub waits: Mutex<Waits>,
     /// Those that are idle. Streams share them, so that few are needed and those stay in cache.
     pub decompressors: Mutex<Vec<Decompressor>>,
+    fetches: Mutex<Fetches>,
     guest: Guest,
     /// Set by pages, also those that were final already: a source may not know which are.
     has_page_activity: AtomicBool,
@@ -79,6 +81,7 @@ impl Arrival {
             machine,
             stage,
             waits: Waits::new().into(),
+            fetches: Mutex::default(),
             guest,
             decompressors: Mutex::default(),
             has_page_activity: false.into(),
@@ -173,6 +176,7 @@ impl Arrival {
 
     /// Wakes every thread that waits for a page (`UFFDIO_WAKE`), so that it faults again.
     pub fn repeat_faults(&self) {
+        self.fetches.lock().reset();
         if let Err(error) = self.stage.memory().view.repeat_faults() {
             self.fail(error);
         }
@@ -199,9 +203,19 @@ impl Arrival {
         }
     }
 
+    /// A fetch of `page` has been answered. Returns what else its thread needs fetched.
+    pub fn on_fetched(&self, page: Page) -> Result<Vec<Page>, decant_memory::Error> {
+        let (granule, missing) = self.stage.memory().awaited(page);
+        let next = self.fetches.lock().on_answer(page, granule, &missing);
+        if missing.is_empty() {
+            self.answer(page)?;
+        }
+        Ok(next)
+    }
+
     /// Resolves a page fault locally, if the page is final. The rest of its chunk is then published
     /// in the background.
-    pub fn answer(&self, page: Page) -> Result<(), decant_memory::Error> {
+    fn answer(&self, page: Page) -> Result<(), decant_memory::Error> {
         if self.with_room(is_full, || self.stage.answer(page))? {
             self.waits.lock().end(page, Instant::now());
             if self.stage.has_hidden(page) {
@@ -286,14 +300,16 @@ impl Arrival {
                 busy_poll.on_waited(std::mem::replace(&mut last_fault, Instant::now()).elapsed());
             }
             for page in faults {
-                let Some((fetches, last)) = self.stage.memory().fetches_for(page) else {
+                let (granule, missing) = self.stage.memory().awaited(page);
+                let Some(last) = missing.last().map(|span| span.end - 1) else {
                     self.answer(page)?;
                     continue;
                 };
                 self.waits.lock().begin(last, Instant::now());
+                let fetches = self.fetches.lock().on_fault(granule, &missing);
                 // With no session the faulting thread waits. A new session wakes it, and it faults
                 // again.
-                if fetches.iter().all(|&page| self.machine.fetch(page)) {
+                if !fetches.is_empty() && fetches.iter().all(|&page| self.machine.fetch(page)) {
                     self.this.stats(|stats| stats.remote_faults += 1);
                 }
             }

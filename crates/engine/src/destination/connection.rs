@@ -167,10 +167,8 @@ impl Incoming {
         arrival.place(&pages, self.hasher.as_ref())?;
         // A page may have been final already, as a clean one, or be a hole. Its thread still waits.
         for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
-            arrival.answer(page)?;
+            to_fetch.extend(arrival.on_fetched(page)?);
             answered += 1;
-            // The page itself, if its delta was refused: the source sends a final delta only once.
-            to_fetch.extend(arrival.stage.memory().next_fetch(page));
         }
         self.machine.with(|destination| destination.on_answer(self.id, answered));
         to_fetch.into_iter().for_each(|page| _ = self.machine.fetch(page));

@@ -8,9 +8,6 @@ use decant_protocol::{CHUNK_PAGES, Page, Span};
 use super::stage::Memory;
 use crate::{Error, Guest};
 
-/// How many pages of a hugetlbfs page are being fetched at a time.
-const FETCH_WINDOW: usize = 32;
-
 pub struct GuestMemory {
     pub ram: Ram,
     pub view: GuestView,
@@ -31,23 +28,10 @@ impl GuestMemory {
         Ok(Self { finals: FinalBits::open(&finals_path(guest), ram.all().end)?, ram, view })
     }
 
-    /// What to fetch first for a fault on `page`, and the last page that it waits for. `None` if it
-    /// waits only to be published.
-    ///
-    /// On hugetlbfs the thread waits for 512 pages, more than a source answers at once. So they are
-    /// fetched through a sliding window: each answer leads to [another fetch](Self::next_fetch).
-    pub fn fetches_for(&self, page: Page) -> Option<(Vec<Page>, Page)> {
+    /// The pages that a fault on `page` waits for, and the stretches of them that are not final.
+    pub fn awaited(&self, page: Page) -> (Span, Vec<Span>) {
         let granule = self.view.granule(page);
-        let last = granule.without(self.finals.runs(granule)).last()?.end - 1;
-        let window = granule.pages().take(FETCH_WINDOW);
-        let fetches: Vec<_> = window.filter_map(|page| self.next_fetch(page)).collect();
-        (!fetches.is_empty()).then_some((fetches, last))
-    }
-
-    /// The first page that is missing from `page` on, in steps of a window, within its granule.
-    pub fn next_fetch(&self, page: Page) -> Option<Page> {
-        let mut pages = (page..self.view.granule(page).end).step_by(FETCH_WINDOW);
-        pages.find(|&page| self.finals.runs(Span::page(page)).is_empty())
+        (granule, granule.without(self.finals.runs(granule)).collect())
     }
 
     /// What to publish for final pages of one chunk. The guest sees a hugetlbfs page whole or not at

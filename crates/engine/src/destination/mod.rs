@@ -10,6 +10,7 @@
 
 mod arrival;
 mod connection;
+mod fetches;
 mod latency;
 mod listener;
 mod machine;

@@ -1,7 +1,7 @@
 //! A guest that does only what a test tells it to.
 
 use std::fs::File;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,16 +13,18 @@ use decant_protocol::{Page, Span};
 use decant_vmm::{Attachment, Error, RamLayout, Region, Throttle, Vmm};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
-use rustix::process::{PidfdFlags, getpid, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 
 /// Eight chunks and a bit.
 pub const PAGES: u32 = 4200;
 
 type Hook = Box<dyn Fn(&Puppet) -> Result<(), Error> + Send>;
 
+/// A puppet's process, userfaultfd, file and regions.
+pub type Handle = (i32, RawFd, PathBuf, Vec<Region>);
+
 /// What a region is made of.
 #[derive(Clone, Copy, Debug, PartialEq)]
-#[allow(dead_code, reason = "only Debian's kernel has huge pages")]
 pub enum Backing {
     Anonymous,
     Memfd,
@@ -35,7 +37,8 @@ pub struct Puppet {
     pub pages: u32,
     /// One for each region, or the file's.
     ram: Vec<(Mapping, Option<File>)>,
-    regions: Vec<Region>,
+    pub regions: Vec<Region>,
+    pid: i32,
     userfaultfd: OwnedFd,
     process: OwnedFd,
     running: AtomicBool,
@@ -81,8 +84,22 @@ impl Puppet {
         Self::with_ram(path, ram, regions)
     }
 
+    /// How another process can find it.
+    pub fn handle(&self) -> Handle {
+        (self.pid, self.userfaultfd.as_raw_fd(), self.path.clone(), self.regions.clone())
+    }
+
+    /// Stands for a guest of another process. Only the engine can reach its memory.
+    pub fn remote((pid, userfaultfd, path, regions): Handle) -> Arc<Self> {
+        let process = pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
+        let userfaultfd = pidfd_getfd(&process, userfaultfd, PidfdGetfdFlags::empty()).unwrap();
+        let blank = Arc::into_inner(Self::with_ram(&path, Vec::new(), regions)).unwrap();
+        Arc::new(Self { pid, process, userfaultfd, ..blank })
+    }
+
     fn with_ram(path: &Path, ram: Vec<(Mapping, Option<File>)>, regions: Vec<Region>) -> Arc<Self> {
         Arc::new(Self {
+            pid: getpid().as_raw_pid(),
             path: path.into(),
             pages: ram.iter().map(|(mapping, _)| (mapping.size() / PAGE_BYTES) as u32).sum(),
             ram,
@@ -200,7 +217,7 @@ impl Backing {
 impl Vmm for Puppet {
     fn attachment(&self) -> Attachment<'_> {
         Attachment {
-            pid: getpid().as_raw_pid(),
+            pid: self.pid,
             process: self.process.as_fd(),
             userfaultfd: self.userfaultfd.as_fd(),
             ram: match &self.regions[..] {

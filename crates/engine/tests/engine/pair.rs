@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -145,6 +146,10 @@ impl Pair {
 
     /// A second engine on the source's records, as after a restart of its agent.
     pub fn restarted_source(&self) -> Engine {
+        Self::engine_on(self.old.path.with_file_name("a"))
+    }
+
+    pub fn engine_on(records: PathBuf) -> Engine {
         let successor = Engine::start(Settings {
             listen: loopback(0),
             identity: None,
@@ -152,7 +157,7 @@ impl Pair {
             zero_pages: ZeroPages::Markers,
             compression: true,
             cpus: Vec::new(),
-            records: self.old.path.with_file_name("a"),
+            records,
             on_change: Arc::new(|| {}),
         });
         successor.unwrap()

@@ -7,4 +7,5 @@ mod holes;
 mod leaving;
 mod paging;
 mod refusal;
+mod regions;
 mod room;

@@ -1,82 +1,37 @@
 //! Guests whose VMM has allocated their RAM: several regions, a balloon, and huge pages.
 
+mod helper;
+mod kinds;
+mod postcopy;
+mod source;
+
 use std::thread;
 
 use decant_api::{FailureKind, Postcopy};
-use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Round, Span};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::guest::Backing::{self, Anonymous, Hugetlb, Memfd};
+use self::kinds::{ANONYMOUS, FIRST, HUGETLB, Kinds, MIXED, SECOND, free, touched};
+use crate::guest::Backing::{Anonymous, Hugetlb, Memfd};
 use crate::guest::Puppet;
-use crate::pair::{Flag, Moves, Pair, until};
-use crate::progress::start_in_postcopy;
+use crate::pair::{Flag, Pair};
 use crate::tracking::Vcpus;
 use crate::wiretap::Fate;
 
-/// What backs each of three regions, on the source and on the destination.
-#[derive(Clone, Copy, Debug)]
-pub struct Kinds([Backing; 3], [Backing; 3]);
-
-pub const ANONYMOUS: Kinds = Kinds([Anonymous; 3], [Memfd; 3]);
-const MIXED: Kinds = Kinds([Memfd, Anonymous, Memfd], [Memfd; 3]);
-
-/// The chunks of the first region: these two hold data, and the next two were never touched.
-const FIRST: Span = Span::new(0, CHUNK_PAGES);
-const SECOND: Span = Span::new(CHUNK_PAGES, 2 * CHUNK_PAGES);
-const UNTOUCHED: Span = Span::new(2 * CHUNK_PAGES, 4 * CHUNK_PAGES);
-
-impl Kinds {
-    /// Unless huge pages forbid it, two regions meet in the middle of a chunk.
-    fn layout(self, backings: [Backing; 3]) -> [(&'static str, Backing, u32); 3] {
-        let middle = if self.0.contains(&Hugetlb) { 2 * CHUNK_PAGES } else { 1100 };
-        let [a, b, c] = backings;
-        [("dimm0", a, 5 * CHUNK_PAGES), ("node0", b, middle), ("node1", c, 700)]
-    }
-
-    /// The destination is preallocated, with contents that must not survive.
-    pub fn pair(self, postcopy: Postcopy) -> Pair {
-        let pair = Pair::with_regions(postcopy, &self.layout(self.0), &self.layout(self.1));
-        touched(&pair.old).for_each(|page| pair.old.write_noise(page));
-        (0..pair.new.pages).for_each(|page| pair.new.write(page, 0xee));
-        pair
-    }
-
-    /// A move that leaves all of the guest's data to postcopy.
-    pub fn with_every_page_missing(self) -> Pair {
-        let pair = self.pair(Postcopy::Force);
-        *pair.old.on_pause.lock() = Some(Box::new(|guest| {
-            touched(guest).for_each(|page| guest.write_noise(page));
-            Ok(())
-        }));
-        pair
-    }
-}
-
-fn touched(guest: &Puppet) -> impl Iterator<Item = Page> + use<> {
-    (0..guest.pages).filter(|page| !UNTOUCHED.pages().contains(page))
-}
-
-/// Only answers to fetches bring data, until `released`.
-fn start_with_only_fetches(pair: &Pair, released: &Flag) -> Moves {
-    let released = released.clone();
-    let moves = start_in_postcopy(pair, move |frame| {
-        let is_pushed = frame.has_data() && !frame.is_answer() && !released.is_raised();
-        if is_pushed { Fate::Deferred(released.clone()) } else { Fate::Pass }
-    });
-    until("the guest runs", || pair.new.is_running());
-    moves
-}
-
-/// As a guest with `init_on_free` does. It relies on finding zeros there later.
-fn free(guest: &Puppet, span: Span) {
-    span.pages().for_each(|page| guest.write(page, 0));
-    guest.discard(span);
-}
-
 #[test]
 fn anonymous_and_shared_regions() {
+    helper::play_role();
     [ANONYMOUS, MIXED].into_iter().for_each(every_scenario);
+}
+
+/// Linux 6.12 forgets some writes to pages that are then discarded. It also has a pool of huge pages.
+#[test]
+fn all_kinds_of_region_on_debians_kernel() {
+    helper::play_role();
+    decant_nested::test("hugepages=256", || {
+        [ANONYMOUS, MIXED, HUGETLB].into_iter().for_each(every_scenario);
+    });
 }
 
 fn every_scenario(kinds: Kinds) {
@@ -84,8 +39,9 @@ fn every_scenario(kinds: Kinds) {
         |kinds| a_busy_guest_with_a_balloon_arrives_whole(kinds, Postcopy::Never),
         |kinds| a_busy_guest_with_a_balloon_arrives_whole(kinds, Postcopy::Force),
         a_chunk_that_is_freed_after_it_was_sent_arrives_as_zeros,
-        a_guest_fetches_pages_and_no_late_copy_undoes_its_writes,
-        a_page_that_the_balloon_punches_in_postcopy_reads_as_zeros,
+        postcopy::a_page_shows_only_once_it_is_final_and_no_late_copy_undoes_a_write,
+        postcopy::a_page_that_the_balloon_punches_reads_as_zeros,
+        postcopy::a_new_agent_finishes_what_a_killed_one_began,
         loading_device_state_may_read_missing_pages,
         a_cancelled_guest_moves_at_the_next_attempt,
     ];
@@ -136,32 +92,6 @@ fn a_chunk_that_is_freed_after_it_was_sent_arrives_as_zeros(kinds: Kinds) {
     }));
     pair.moved(&pair.start(|_| Fate::Pass));
     pair.assert_differs_in(&[]);
-}
-
-fn a_guest_fetches_pages_and_no_late_copy_undoes_its_writes(kinds: Kinds) {
-    let (pair, released) = (kinds.with_every_page_missing(), Flag::default());
-    let moves = start_with_only_fetches(&pair, &released);
-    let pages: Vec<_> = (0..pair.new.pages).step_by(20).collect();
-    for &page in pages.iter().rev() {
-        assert!(pair.new.contents(page) == pair.old.contents(page), "page {page} differs");
-        pair.new.write(page, 2);
-    }
-    released.raise();
-    pair.moved(&moves);
-    assert!(pages.iter().all(|&page| pair.new.read(page) == 2));
-    pair.assert_differs_in(&pages);
-}
-
-fn a_page_that_the_balloon_punches_in_postcopy_reads_as_zeros(kinds: Kinds) {
-    let (pair, released) = (kinds.with_every_page_missing(), Flag::default());
-    let moves = start_with_only_fetches(&pair, &released);
-    let freed =
-        if kinds.1[0] == Hugetlb { SECOND } else { Span::new(SECOND.start + 7, SECOND.end) };
-    free(&pair.new, freed);
-    assert!(freed.pages().all(|page| pair.new.read(page) == 0));
-    released.raise();
-    pair.moved(&moves);
-    pair.assert_differs_in(&Vec::from_iter(freed.pages()));
 }
 
 /// Before the commit nothing is pushed, so a whole huge page has to come by fetches.

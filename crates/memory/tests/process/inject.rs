@@ -1,7 +1,4 @@
-//! Getting a userfaultfd into a running process must never harm it. These tests need root.
-#![cfg(target_arch = "x86_64")]
-
-mod victims;
+//! Getting a userfaultfd into a running process must never harm it.
 
 use std::fs;
 use std::os::fd::{AsFd, OwnedFd};

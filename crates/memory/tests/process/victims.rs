@@ -21,11 +21,15 @@ pub struct Victim {
 impl Victim {
     /// See `victim.c`.
     pub fn start() -> Self {
-        let home = tempfile::tempdir().unwrap();
-        let program = compile(&home, "victim", include_str!("victim.c"), &["-pthread"]);
-        let mut this = Self::spawn(Command::new(program), home);
+        let mut this = Self::build("victim", include_str!("victim.c"));
         this.ask("check");
         this
+    }
+
+    /// Compiles a C program, and starts it.
+    pub fn build(name: &str, source: &str) -> Self {
+        let home = tempfile::tempdir().unwrap();
+        Self::spawn(Command::new(compile(&home, name, source, &["-pthread"])), home)
     }
 
     /// QEMU as libvirt runs it: unprivileged, and with the strictest sandbox. It speaks QMP.
@@ -68,7 +72,7 @@ impl Victim {
     }
 
     #[track_caller]
-    fn read_line(&mut self) -> String {
+    pub fn read_line(&mut self) -> String {
         let mut line = String::new();
         self.output.read_line(&mut line).unwrap();
         assert!(!line.is_empty(), "it has died: {:?}", self.child.wait());

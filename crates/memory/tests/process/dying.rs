@@ -1,0 +1,42 @@
+//! The memory of a process that is dying looks like holes, and must never pass for zeros.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use decant_memory::{Error, GuestView, PAGE_BYTES, Ram, Region, Tracker, inject_userfaultfd};
+use decant_protocol::Span;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
+use crate::victims::Victim;
+
+#[test]
+fn a_process_that_is_being_reaped_or_has_gone_has_no_holes_and_no_clean_pages() {
+    let mut parent = Victim::build("reaped", include_str!("reaped.c"));
+    let line = parent.read_line();
+    let (pid, address) = line.split_once(' ').unwrap();
+    let (pid, address) = (pid.parse().unwrap(), address.parse().unwrap());
+    let process = pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
+    let regions = [Region { name: "pc.ram".into(), address, bytes: 8 << 20 }];
+    let open = || Ram::of_process(process.as_fd(), &regions);
+
+    let (rams, page) = ([(); 2].map(|()| open().unwrap()), Span::page(700));
+    let (all, userfaultfd) = (rams[0].all(), inject_userfaultfd(process.as_fd()).unwrap());
+    let view = GuestView::of_regions(process.as_fd(), userfaultfd.as_fd(), &regions, &rams[0]);
+    let tracker = Tracker::new(Arc::new(view.unwrap()), pid).unwrap();
+    tracker.arm(all).unwrap();
+    let mut contents = [0; PAGE_BYTES];
+    rams[0].read(page, &mut contents);
+    assert_eq!((rams[0].data().unwrap(), contents[0]), (vec![all], 1));
+    assert_eq!(tracker.dirty(all).unwrap(), []);
+
+    for (ram, stage) in rams.iter().zip(["reaped", "gone"]) {
+        assert_eq!(parent.ask(""), stage);
+        assert!(matches!(ram.data(), Err(Error::Exited)), "{stage}");
+        assert!(matches!(ram.is_hole(page), Err(Error::Exited)), "{stage}");
+        assert!(tracker.dirty(all).ok().is_none_or(|dirty| dirty == [all]), "{stage}");
+        ram.check().unwrap();
+        ram.read(page, &mut contents);
+        assert!(matches!(ram.check(), Err(Error::Exited)), "{stage}");
+    }
+    assert!(open().is_err());
+}
