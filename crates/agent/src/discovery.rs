@@ -33,7 +33,8 @@ impl Baseline {
     }
 
     /// Brings the entries up to date with a scan. Fails unless every domain is now accounted for.
-    pub fn reconcile(&self, host: &mut HostState, found: &[Found]) -> Result<(), String> {
+    /// Says whether the scan was the last word on all of them.
+    pub fn reconcile(&self, host: &mut HostState, found: &[Found]) -> Result<bool, String> {
         let now = Self::take(host);
         let is_settled = |name: &str| {
             self.entries.get(name) == now.entries.get(name)
@@ -46,7 +47,8 @@ impl Baseline {
                 host.discard(name);
             }
         }
-        let mut outcome = Ok(());
+        let is_final = self.entries.keys().chain(now.entries.keys()).all(|name| is_settled(name));
+        let mut outcome = Ok(is_final);
         for domain in found.iter().filter(|it| is_settled(&it.name)) {
             if let Err(error) = record(host, domain) {
                 outcome = Err(format!("cannot list the domain `{}`: {error}", domain.name));

@@ -101,7 +101,9 @@ impl Connection {
     /// Removes a definition. Its NVRAM file stays, since another host may share it.
     pub fn undefine(&mut self, domain: &Domain) -> Result<(), Error> {
         const KEEP_NVRAM: u32 = 8;
-        self.call(UNDEFINE_FLAGS, domain.encode().u32(KEEP_NVRAM)).map(drop)
+        // libvirt's own migration drops those too.
+        const CHECKPOINTS_METADATA: u32 = 16;
+        self.call(UNDEFINE_FLAGS, domain.encode().u32(KEEP_NVRAM | CHECKPOINTS_METADATA)).map(drop)
     }
 
     /// Pauses the guest. Unlike [`Self::resume`], it is allowed during an outgoing migration.

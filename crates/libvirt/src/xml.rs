@@ -9,6 +9,14 @@ use crate::{Domain, Error};
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 
+/// What is in the namespace of each cloud's `<metadata>`, and the cloud's name.
+const CLOUDS: [(&str, &str); 4] = [
+    ("openstack.org", "OpenStack"),
+    ("ovirt.org", "oVirt"),
+    ("kubevirt.io", "KubeVirt"),
+    ("opennebula.org", "OpenNebula"),
+];
+
 /// A domain with 255 disks has about 5,000.
 const MAX_NODES: u32 = 100_000;
 
@@ -46,14 +54,23 @@ impl<'a> DomainXml<'a> {
         machine.ok_or_else(|| Error::Xml("it names no machine type".into()))
     }
 
-    /// Whether its RAM is on hugetlbfs.
-    pub fn has_huge_pages(&self) -> bool {
-        self.all("memoryBacking/hugepages").next().is_some()
-    }
-
     /// Whether the domain has any disk or drive.
     pub fn has_disks(&self) -> bool {
         self.all("devices/disk").next().is_some()
+    }
+
+    /// Whether QEMU reads every disk on a thread, as it does by default, and not by Linux AIO or io_uring.
+    pub fn reads_disks_by_threads(&self) -> bool {
+        self.all("devices/disk/driver")
+            .all(|it| it.attribute("io").is_none_or(|io| io == "threads"))
+    }
+
+    /// The cloud that keeps its own record of where the domain is, if one has left its mark.
+    pub fn cloud(&self) -> Option<&'static str> {
+        let marks = self.all("metadata").flat_map(|metadata| metadata.children());
+        marks
+            .filter_map(|mark| mark.tag_name().namespace())
+            .find_map(|namespace| Some(CLOUDS.iter().find(|(site, _)| namespace.contains(site))?.1))
     }
 
     /// The target (`vda`) and the file of each disk that is a file, and that the guest may write.

@@ -23,8 +23,22 @@ fn facts_are_read() {
     let domain = xml.domain().unwrap();
     assert_eq!(domain.uuid.to_string(), "11111111-2222-3333-4444-555555555555");
     assert_eq!((&*domain.name, xml.memory_mib().unwrap()), ("web", 1024));
+    assert!(!xml.reads_disks_by_threads());
+    assert!(DomainXml::parse(&edited(" io='native'", "")).unwrap().reads_disks_by_threads());
     assert_eq!(xml.machine().unwrap(), "pc-q35-10.0");
     assert_eq!(Vec::from_iter(xml.writable_files()), [("vda", "/srv/vms/web.qcow2".as_ref())]);
+}
+
+#[test]
+fn a_clouds_mark_is_told_from_other_metadata() {
+    for (namespace, cloud) in [
+        ("http://openstack.org/xmlns/libvirt/nova/1.1", Some("OpenStack")),
+        ("http://libosinfo.org/xmlns/libvirt/domain/1.0", None),
+    ] {
+        let xml =
+            edited("<vcpu ", &format!("<metadata><x:y xmlns:x='{namespace}'/></metadata><vcpu "));
+        assert_eq!(DomainXml::parse(&xml).unwrap().cloud(), cloud);
+    }
 }
 
 #[test]

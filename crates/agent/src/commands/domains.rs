@@ -16,8 +16,10 @@ use crate::domains::{DomainMove, Fallbacks, handle_of};
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::{from_engine, internal};
 
-/// Events bring most changes at once. This finds the rest, and a libvirtd that is back.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Events bring nearly every change at once, and scans at this interval find the rest.
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval while libvirtd is away, or after a scan that had to pass over a moving domain.
+const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Agent {
     /// Follows the host's domains for as long as the agent exists.
@@ -27,21 +29,23 @@ impl Agent {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
             let outcome = agent.survey(libvirt, &mut survey);
             agent.host.lock().set_knows_domains(outcome.is_ok());
+            drop(agent);
+            let interval = if outcome == Ok(true) { IDLE_INTERVAL } else { BUSY_INTERVAL };
             if outcome.as_ref().err() != trouble.as_ref() {
                 trouble = outcome.err();
                 trouble
                     .iter()
                     .for_each(|cause| tracing::warn!(cause, "this host cannot be drained"));
             }
-            drop(agent);
             match &mut survey {
-                Some(survey) => drop(survey.wait(SURVEY_INTERVAL)),
-                None => std::thread::sleep(SURVEY_INTERVAL / 5),
+                Some(survey) => drop(survey.wait(interval)),
+                None => std::thread::sleep(interval),
             }
         }
     }
 
-    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<(), String> {
+    /// Says whether the scan was the last word on every domain.
+    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<bool, String> {
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;
         let baseline = Baseline::take(&self.fresh_host());

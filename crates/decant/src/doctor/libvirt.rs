@@ -40,9 +40,6 @@ fn domain(Found { settings, activity, .. }: &Found) -> Outcome {
         (Activity::Starting | Activity::Incoming, _) => ok("it has not started yet"),
         (_, Some(MigrationEngine::Decant)) => ok("it would be moved by decant"),
         (_, Some(engine)) => warning(format!("it would be moved by {}", show::engine(engine, why))),
-        (_, None) => failed(format!(
-            "it would block a drain: {}; mend that, or set `fallback_uri`",
-            why.unwrap_or_default()
-        )),
+        (_, None) => failed(format!("it would block a drain: {}", why.unwrap_or_default())),
     }
 }

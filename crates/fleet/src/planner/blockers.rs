@@ -1,6 +1,5 @@
 //! Says why VMs cannot move, and what to do about it.
 
-use decant_api::VmSpec;
 use decant_api::controller::Blocker;
 
 use super::capacity::{CapacityTable, Strictness, VmToPlace};
@@ -29,7 +28,7 @@ impl<'a> CapacityTable<'a> {
                  or `decant vm destroy {}`",
                 vm.spec.name
             ),
-            Mobility::Refused => why_refused(vm.spec),
+            Mobility::Refused => vm.spec.why_not_decant().unwrap_or_default(),
             _ => self.why_no_host(VmToPlace { vm, source: Some(index) }),
         };
         let blocker = |vm: &'a Vm| Blocker { vm: Some(vm.spec.name.clone()), reason: reason(vm) };
@@ -75,13 +74,4 @@ impl<'a> CapacityTable<'a> {
             Ok(()) => None,
         }
     }
-}
-
-/// Why a domain cannot be moved at all, and what to do about it.
-pub fn why_refused(domain: &VmSpec) -> String {
-    format!(
-        "{}; mend that, move it with `virsh migrate`, or allow that by `fallback_uri` in its agent's \
-         [vmm.libvirt]",
-        domain.why_not_decant().unwrap_or_default()
-    )
 }

@@ -23,7 +23,6 @@ use std::collections::{BTreeMap, HashSet};
 use decant_api::VmSpec;
 use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 
-pub use blockers::why_refused;
 use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{

@@ -5,6 +5,8 @@
 //! new `Fleet` carries on from any moment.
 
 mod backoff;
+#[cfg(test)]
+mod domain_tests;
 mod downtime;
 mod drain;
 mod event_recorder;

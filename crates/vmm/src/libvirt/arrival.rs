@@ -167,6 +167,10 @@ impl Vmm for Arrival {
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
         let load = || {
+            // Or the guest would stay paused until after the commit, and only then find out.
+            if self.job.lock().as_ref().is_none_or(Connection::is_closed) {
+                return Err(io::Error::other("libvirtd has exited"));
+            }
             let mut socket = self.stream.lock().take().ok_or(io::ErrorKind::NotConnected)?;
             socket.allow(LOAD_TIMEOUT);
             socket.write_all(state)?;

@@ -12,7 +12,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
-use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
+use decant_libvirt::PauseReason::{ApiError, Migration, User};
+use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
 use decant_memory::BlockTracker;
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
@@ -22,12 +23,15 @@ use super::record::{Copy, Pause, Record, Side};
 use super::stream::{self, Sizes, SmallPages};
 use super::{End, Libvirt, Mover, QEMU_DIR, find_qemu, read_status};
 use crate::attach::message::MAX_STATE_BYTES;
+use crate::qemu::{Disks, await_reads, vcpu_threads};
 use crate::{Attachment, Error, Process, Region, Throttle, Vmm};
 
 const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
+
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long `kill` waits for another call to finish with the job.
 const KILL_PATIENCE: Duration = Duration::from_millis(100);
@@ -41,7 +45,7 @@ pub struct Departure {
     monitor: Mutex<Option<Connection>>,
     /// `None` once the devices are saved, and in a later agent.
     unsaved: Mutex<Option<Unsaved>>,
-    has_disks: bool,
+    disks: Disks,
 }
 
 /// What goes into the stream besides the devices.
@@ -109,7 +113,16 @@ impl Departure {
         let copy = Copy::create(libvirt, file, record)?;
         let unsaved = Unsaved::track(&copy, &mut job, layout.small_blocks, offer)
             .map_err(|error| copy.blame("be tracked", error))?;
-        Self::start(copy, Some(job), Some(unsaved), xml.has_disks())
+        let disks = if !xml.has_disks() {
+            Disks::None
+        } else if xml.reads_disks_by_threads() {
+            let vcpus =
+                job.qmp(&copy.domain, "query-cpus-fast", json!({})).map_err(|it| failed(&it))?;
+            Disks::Threads { vcpus: vcpu_threads(&vcpus) }
+        } else {
+            Disks::Drain
+        };
+        Self::start(copy, Some(job), Some(unsaved), disks)
     }
 
     pub(super) fn recover(
@@ -127,17 +140,17 @@ impl Departure {
         if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
             copy.set_side(Side::Source(Pause::Broken))?;
         }
-        Self::start(copy, None, None, true)
+        Self::start(copy, None, None, Disks::Drain)
     }
 
     fn start(
         copy: Copy,
         job: Option<Connection>,
         unsaved: Option<Unsaved>,
-        has_disks: bool,
+        disks: Disks,
     ) -> Result<Arc<Self>, Error> {
         let (job, monitor, unsaved) = (job.into(), None.into(), unsaved.into());
-        let this = Arc::new(Self { copy, job, monitor, unsaved, has_disks });
+        let this = Arc::new(Self { copy, job, monitor, unsaved, disks });
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
         thread
@@ -166,7 +179,7 @@ impl Departure {
     fn stop_again(&self, job: &mut Option<Connection>) -> Result<(), Error> {
         let failed = |error| Error::failed("stay paused", error);
         let job = self.ensure_job(job)?;
-        if job.state(&self.copy.domain).map_err(failed)? != State::Paused(PauseReason::Migration) {
+        if job.state(&self.copy.domain).map_err(failed)? != State::Paused(Migration) {
             tracing::error!(
                 vm = self.copy.domain.name,
                 "someone resumed a guest that was handed over"
@@ -277,12 +290,18 @@ impl Vmm for Departure {
         let job = job.as_mut().filter(|job| !job.is_closed());
         let job = job.ok_or_else(|| failed(&"libvirtd was restarted during the move"))?;
         self.copy.process()?;
-        self.set_pause(Pause::Asked)?;
         let domain = &self.copy.domain;
-        match job.suspend(domain).and_then(|()| job.state(domain)).map_err(|it| failed(&it))? {
-            State::Paused(PauseReason::Migration) => Ok(()),
-            _ => Err(failed(&"its guest had stopped already; `virsh domstate --reason` says why")),
+        let stopped = || failed(&"its guest has stopped; `virsh domstate --reason` says why");
+        // `virsh suspend` during the job asks for the switchover, as it does in libvirt's own migration.
+        let is_paused_for_us = |state| state == State::Paused(Migration);
+        let before = job.state(domain).map_err(|it| failed(&it))?;
+        if before != State::Running && !is_paused_for_us(before) {
+            return Err(stopped());
         }
+        self.set_pause(Pause::Asked)?;
+        let after =
+            job.suspend(domain).and_then(|()| job.state(domain)).map_err(|it| failed(&it))?;
+        if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
@@ -318,9 +337,8 @@ impl Vmm for Departure {
         let mut resume = || {
             job.confirm(domain, JOB, true)?;
             // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
-            if let State::Paused(PauseReason::Migration | PauseReason::ApiError) =
-                job.state(domain)?
-            {
+            // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
+            if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
                 job.resume(domain)?;
             }
             if self.copy.autostart && job.is_persistent(domain)? {
@@ -342,18 +360,26 @@ impl Vmm for Departure {
         self.pause_reached() == Pause::Broken
     }
 
-    /// QEMU has no command to drain its disks, but does so before any transaction.
     fn await_device_writes(&self) -> Result<(), Error> {
-        self.qmp("wait for its disks", "transaction", json!({ "actions": [] })).map(drop)
+        const ACTION: &str = "wait for its disks";
+        match &self.disks {
+            Disks::None => Ok(()),
+            Disks::Threads { vcpus } => {
+                await_reads(self.copy.process()?.pid(), vcpus, READ_TIMEOUT)
+                    .map_err(|error| self.copy.blame(ACTION, error))
+            }
+            // QEMU has no command to drain its disks, but does so before any transaction.
+            Disks::Drain => self.qmp(ACTION, "transaction", json!({ "actions": [] })).map(drop),
+        }
     }
 
     fn has_untracked_writes(&self) -> bool {
-        self.has_disks
+        !matches!(self.disks, Disks::None)
     }
 
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
         let vcpus = self.qmp("be throttled", "query-cpus-fast", json!({}))?;
-        Throttle::start(self.copy.process()?, crate::qemu::vcpu_threads(&vcpus), percent)
+        Throttle::start(self.copy.process()?, vcpu_threads(&vcpus), percent)
     }
 
     /// While libvirtd is away, a guest that was handed over stays paused until [`Mover::conclude`].

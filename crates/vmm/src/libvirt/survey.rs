@@ -105,14 +105,33 @@ impl Survey {
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
         };
         let xml = self.connection.xml(domain, XmlView::Live)?;
-        let memory_mib = DomainXml::parse(&xml)?.memory_mib()?;
-        let (engine, why) = match self.judge(domain, xml, &activity) {
-            Ok(None) => (Some(MigrationEngine::Decant), None),
-            Ok(why) => (self.libvirt.fallback_uri.as_ref().map(|_| MigrationEngine::Libvirt), why),
-            Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        let parsed = DomainXml::parse(&xml)?;
+        let (memory_mib, cloud) = (parsed.memory_mib()?, parsed.cloud());
+        let (engine, why) = match cloud {
+            Some(cloud) => (
+                None,
+                Some(format!("{cloud} runs it and would lose track of it; have {cloud} move it")),
+            ),
+            None => self.choose_engine(domain, xml, &activity),
         };
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
         Ok(Some(Found { name: domain.name.clone(), memory_mib, settings, activity }))
+    }
+
+    /// Also says why, unless it is decant's.
+    fn choose_engine(
+        &mut self,
+        domain: &Domain,
+        xml: String,
+        activity: &Activity,
+    ) -> (Option<MigrationEngine>, Option<String>) {
+        const REMEDY: &str = "mend that, or allow libvirt's own migration with `fallback_uri`";
+        match self.judge(domain, xml, activity) {
+            Ok(None) => (Some(MigrationEngine::Decant), None),
+            Ok(why) if self.libvirt.fallback_uri.is_some() => (Some(MigrationEngine::Libvirt), why),
+            Ok(why) => (None, why.map(|why| format!("{why}; {REMEDY}"))),
+            Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        }
     }
 
     /// What keeps the engine from moving a domain, if that can be told.

@@ -27,6 +27,7 @@ use serde_json::json;
 
 use self::command::Command;
 pub use self::description::Installation;
+pub(crate) use self::disk_io::await_reads;
 use self::files::Files;
 pub use self::qmp::Monitor;
 pub(crate) use self::qmp::vcpu_threads;
@@ -82,7 +83,7 @@ pub(crate) struct Qemu {
 }
 
 /// How to wait for the disk reads in flight.
-enum Disks {
+pub(crate) enum Disks {
     None,
     /// Watch QEMU's threads in `/proc`, all but these vCPU threads.
     Threads {
@@ -305,7 +306,7 @@ impl Vmm for Qemu {
         const ACTION: &str = "wait for its disks";
         match self.disks()? {
             Disks::None => Ok(()),
-            Disks::Threads { vcpus } => disk_io::await_reads(self.process.pid(), vcpus, CALL_TIME)
+            Disks::Threads { vcpus } => await_reads(self.process.pid(), vcpus, CALL_TIME)
                 .map_err(|error| self.process.blame(ACTION, error)),
             // QEMU has no command to drain its disks, but does so before any transaction.
             Disks::Drain => self.talk(ACTION, |monitor| {
