@@ -73,7 +73,9 @@ pub enum Error {
 impl From<Error> for Cause {
     fn from(error: Error) -> Self {
         match error {
-            Error::Vmm(decant_vmm::Error::Exited) => Self::GuestExited,
+            Error::Vmm(decant_vmm::Error::Exited) | Error::Memory(decant_memory::Error::Exited) => {
+                Self::GuestExited
+            }
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
             Error::NotConverging { .. } => Self::NotConverging(error.to_string()),

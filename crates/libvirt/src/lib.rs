@@ -53,4 +53,9 @@ impl Error {
     pub fn is_no_domain(&self) -> bool {
         matches!(self, Self::Refused { code: 42, .. })
     }
+
+    /// Whether libvirt says that a lease is held (`VIR_ERR_RESOURCE_BUSY`).
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Refused { code: 87, .. })
+    }
 }

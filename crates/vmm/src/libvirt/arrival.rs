@@ -14,7 +14,9 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, flags};
 use parking_lot::Mutex;
 
-use super::record::{Copy, Record, Side};
+use super::copy::DomainCopy;
+use super::disk_owners::DiskOwner;
+use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
 use crate::socket::Socket;
 use crate::{Attachment, Error, Process, Throttle, Vmm};
@@ -25,12 +27,9 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a guest that has never run here waits for libvirt to let it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long libvirt is given to notice that a QEMU has ended.
-const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// A domain that is coming to this host.
 pub struct Arrival {
-    copy: Copy,
+    copy: DomainCopy,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
     /// Where QEMU waits for the rest of the stream.
@@ -47,8 +46,9 @@ impl Arrival {
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let failed = |error: &dyn ToString| Error::failed("be prepared", error.to_string());
-        let (xml, head) =
-            accept(libvirt, domain, memory_mib, offer).map_err(|reason| failed(&reason))?;
+        let xml = accept(libvirt, domain, memory_mib, offer).map_err(|reason| failed(&reason))?;
+        let head = stream::head(xml.machine().map_err(|it| failed(&it))?, &offer.small_blocks);
+        let head = head.ok_or_else(|| failed(&"its ROMs are too big"))?;
         super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
         let start = || {
             let mut job = libvirt.connect()?;
@@ -57,7 +57,8 @@ impl Arrival {
                 answer => answer?,
             };
             let uri = format!("unix://{}", socket_path(domain).display());
-            job.prepare(&Begun { xml, cookie: offer.cookie.clone() }, &uri, flags::LIVE)?;
+            let (xml, cookie) = (xml.with_shared_memory(ALIGN_LIBRARY), offer.cookie.clone());
+            job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE)?;
             Ok::<_, decant_libvirt::Error>((job, was_defined))
         };
         let (mut job, was_defined) = start().map_err(|error| failed(&error))?;
@@ -75,9 +76,10 @@ impl Arrival {
             process: process.identity().map_err(|_| Error::Exited)?,
             regions: offer.regions.iter().map(find).collect::<Result<_, _>>()?,
             autostart: offer.autostart,
+            disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             side: Side::Destination { adds_definition, may_have_run: false },
         };
-        let copy = Copy::create(libvirt, file, record)?;
+        let copy = DomainCopy::create(libvirt, file, record)?;
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
         // Now, so that the source never removes the only definition.
         if let Some(definition) = &offer.definition {
@@ -97,7 +99,7 @@ impl Arrival {
         record: Record,
     ) -> Result<Arc<Self>, Error> {
         Ok(Arc::new(Self {
-            copy: Copy::open(libvirt, file, record)?,
+            copy: DomainCopy::open(libvirt, file, record)?,
             job: None.into(),
             stream: None.into(),
             refused_since: OnceLock::new(),
@@ -138,17 +140,6 @@ impl Arrival {
 
     fn set_may_have_run(&self, may_have_run: bool) -> Result<(), Error> {
         self.copy.set_side(Side::Destination { adds_definition: self.progress().0, may_have_run })
-    }
-
-    /// Until libvirt has cleaned up, it would refuse the next attempt.
-    fn await_cleanup(&self) -> Result<(), Error> {
-        let deadline = Instant::now() + CLEANUP_TIMEOUT;
-        self.copy.ask("be ended", |connection, domain| {
-            while connection.active_domains()?.contains(domain) && Instant::now() < deadline {
-                std::thread::sleep(Duration::from_millis(10));
-            }
-            Ok(())
-        })
     }
 }
 
@@ -200,7 +191,7 @@ impl Vmm for Arrival {
         };
         self.set_may_have_run(true)?;
         self.copy.process()?;
-        let Err(error) = connection.resume(domain) else { return Ok(()) };
+        let Err(error) = self.copy.resume(&mut connection) else { return Ok(()) };
         match connection.state(domain) {
             Ok(State::Running | State::Asleep | State::Halted) => Ok(()),
             // A disk is locked, most likely, and perhaps by a source that someone has resumed.
@@ -245,31 +236,26 @@ impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
         if end == End::Runs {
-            return self.copy.ask("be started at boot", |connection, domain| {
+            return self.copy.ask("be started at boot", |connection, _| {
                 // QEMU did that at the load, but the guest may have been resumed much later.
                 self.copy.announce(connection);
-                match self.copy.autostart
-                    && connection.is_persistent(domain).unwrap_or(self.is_alive())
-                {
-                    true => connection.set_autostart(domain, true),
-                    false => Ok(()),
-                }
+                self.copy.restore_autostart(connection)
             });
         }
         self.copy.kill();
         self.job.lock().take();
-        self.await_cleanup()?;
+        self.copy.await_cleanup()?;
         if self.progress() == (true, false) { self.copy.undefine() } else { Ok(()) }
     }
 }
 
-/// Vets an offer, and gives the XML to start QEMU with, and the head of its stream.
-fn accept(
+/// Vets an offer, and gives the running domain's XML.
+fn accept<'a>(
     libvirt: &Libvirt,
     domain: &Domain,
     memory_mib: u64,
-    offer: &Offer,
-) -> Result<(String, Vec<u8>), String> {
+    offer: &'a Offer,
+) -> Result<DomainXml<'a>, String> {
     libvirt.check_destination()?;
     let vet = |text| {
         let xml = DomainXml::parse(text).map_err(|error| error.to_string())?;
@@ -282,8 +268,7 @@ fn accept(
     if xml.memory_mib().ok() != Some(memory_mib) {
         return Err("its memory has changed in size".into());
     }
-    let head = stream::head(xml.machine().map_err(|it| it.to_string())?, &offer.small_blocks);
-    Ok((xml.with_shared_memory(ALIGN_LIBRARY), head.ok_or("its ROMs are too big")?))
+    Ok(xml)
 }
 
 fn open_stream(domain: &Domain, qemu: &Process, head: &[u8]) -> io::Result<Socket> {

@@ -4,27 +4,24 @@
 //! With no Perform, libvirt never resumes it either. The job ends with its connection, so it is
 //! opened again whenever libvirtd or the agent has been away during the pause.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
-use decant_memory::BlockTracker;
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 
+use super::copy::DomainCopy;
+use super::disk_owners::DiskOwner;
 use super::layout::Layout;
-use super::record::{Copy, Pause, Record, Side};
-use super::stream::{self, Sizes, SmallPages};
-use super::{End, Libvirt, Mover, QEMU_DIR, find_qemu, read_status};
-use crate::attach::message::MAX_STATE_BYTES;
+use super::record::{Pause, Record, Side};
+use super::saver::Saver;
+use super::{End, Libvirt, Mover, find_qemu, read_status};
 use crate::qemu::{Disks, await_reads, vcpu_threads};
-use crate::{Attachment, Error, Process, Region, Throttle, Vmm};
+use crate::{Attachment, Error, Throttle, Vmm};
 
 const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 
@@ -38,23 +35,14 @@ const KILL_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A domain that is leaving this host.
 pub struct Departure {
-    copy: Copy,
+    copy: DomainCopy,
     /// The connection that has the job. A closed one has none.
     job: Mutex<Option<Connection>>,
     /// For calls during precopy, which may wait for a disk and must not hold up the job's.
     monitor: Mutex<Option<Connection>>,
-    /// `None` once the devices are saved, and in a later agent.
-    unsaved: Mutex<Option<Unsaved>>,
+    /// `None` once the move has ended, and in a later agent.
+    saver: Mutex<Option<Saver>>,
     disks: Disks,
-}
-
-/// What goes into the stream besides the devices.
-struct Unsaved {
-    blocks: Vec<Region>,
-    offered: Sizes,
-    sizes: Sizes,
-    tracker: BlockTracker,
-    pages: SmallPages,
 }
 
 impl Departure {
@@ -108,10 +96,11 @@ impl Departure {
             process: process.identity().map_err(|_| Error::Exited)?,
             regions: layout.regions,
             autostart: offer.autostart,
+            disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             side: Side::Source(Pause::None),
         };
-        let copy = Copy::create(libvirt, file, record)?;
-        let unsaved = Unsaved::track(&copy, &mut job, layout.small_blocks, offer)
+        let copy = DomainCopy::create(libvirt, file, record)?;
+        let saver = Saver::track(&copy, &mut job, layout.small_blocks, offer)
             .map_err(|error| copy.blame("be tracked", error))?;
         let disks = if !xml.has_disks() {
             Disks::None
@@ -122,7 +111,7 @@ impl Departure {
         } else {
             Disks::Drain
         };
-        Self::start(copy, Some(job), Some(unsaved), disks)
+        Self::start(copy, Some(job), Some(saver), disks)
     }
 
     pub(super) fn recover(
@@ -130,7 +119,7 @@ impl Departure {
         file: &Path,
         record: Record,
     ) -> Result<Arc<Self>, Error> {
-        let copy = Copy::open(libvirt, file, record)?;
+        let copy = DomainCopy::open(libvirt, file, record)?;
         // The engine is about to serve pages, and libvirtd may be away. Its status file can tell.
         let is_still_paused = match read_status(&copy.domain) {
             Ok(status) => status.contains("<domstatus state='paused' reason='migration'"),
@@ -144,13 +133,13 @@ impl Departure {
     }
 
     fn start(
-        copy: Copy,
+        copy: DomainCopy,
         job: Option<Connection>,
-        unsaved: Option<Unsaved>,
+        saver: Option<Saver>,
         disks: Disks,
     ) -> Result<Arc<Self>, Error> {
-        let (job, monitor, unsaved) = (job.into(), None.into(), unsaved.into());
-        let this = Arc::new(Self { copy, job, monitor, unsaved, disks });
+        let (job, monitor, saver) = (job.into(), None.into(), saver.into());
+        let this = Arc::new(Self { copy, job, monitor, saver, disks });
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
         thread
@@ -185,7 +174,7 @@ impl Departure {
                 "someone resumed a guest that was handed over"
             );
             self.set_pause(Pause::Broken)?;
-            job.suspend(&self.copy.domain).map_err(failed)?;
+            self.copy.watch(job.suspend(&self.copy.domain)).map_err(failed)?;
         }
         Ok(())
     }
@@ -240,44 +229,6 @@ impl Departure {
     }
 }
 
-impl Unsaved {
-    fn track(
-        copy: &Copy,
-        job: &mut Connection,
-        blocks: Vec<Region>,
-        offer: &Offer,
-    ) -> io::Result<Self> {
-        let Attachment { process, userfaultfd, .. } = copy.attachment();
-        let mut tracker =
-            BlockTracker::new(process, userfaultfd, &blocks).map_err(io::Error::other)?;
-        let mut pages = SmallPages::default();
-        pages.update(tracker.take_dirty().map_err(io::Error::other)?);
-        // Only now, so that any later change of size comes with a write that is tracked.
-        let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
-        Ok(Self { blocks, offered: offer.small_blocks.clone(), sizes, tracker, pages })
-    }
-
-    /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
-    /// gives up the disks' locks.
-    fn save(&mut self, job: &mut Connection, copy: &Copy, qemu: &Process) -> io::Result<Vec<u8>> {
-        let path = private_directory(qemu)?.join("decant-devices");
-        let arguments = json!({ "filename": path, "live": true });
-        job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;
-        let devices = take_file(&path, qemu)?;
-        let dirty = self.tracker.take_dirty().map_err(io::Error::other)?;
-        // The blocks that can change in size are the firmware's files.
-        if dirty.iter().any(|run| self.blocks[run.block].name.starts_with("/rom@")) {
-            self.sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
-        }
-        if !self.sizes.keys().eq(self.blocks.iter().map(|block| &block.name)) {
-            return Err(io::Error::other("its RAM blocks changed during the move"));
-        }
-        self.pages.update(dirty);
-        let stream = stream::tail(&self.offered, &self.sizes, &self.pages, &devices);
-        stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
-    }
-}
-
 impl Vmm for Departure {
     fn attachment(&self) -> Attachment<'_> {
         self.copy.attachment()
@@ -299,18 +250,21 @@ impl Vmm for Departure {
             return Err(stopped());
         }
         self.set_pause(Pause::Asked)?;
-        let after =
-            job.suspend(domain).and_then(|()| job.state(domain)).map_err(|it| failed(&it))?;
+        let after = self
+            .copy
+            .watch(job.suspend(domain))
+            .and_then(|()| job.state(domain))
+            .map_err(|it| failed(&it))?;
         if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
         const ACTION: &str = "save its devices";
-        let (mut job, mut unsaved) = (self.job.lock(), self.unsaved.lock());
-        let (Some(job), Some(unsaved)) = (job.as_mut(), unsaved.as_mut()) else {
+        let (mut job, mut saver) = (self.job.lock(), self.saver.lock());
+        let (Some(job), Some(saver)) = (job.as_mut(), saver.as_mut()) else {
             return Err(Error::failed(ACTION, "its move has ended"));
         };
-        let stream = unsaved.save(job, &self.copy, self.copy.process()?);
+        let stream = saver.save(job, &self.copy, self.copy.process()?);
         let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
         if self.copy.autostart {
             // Or a reboot of this host would start a second copy.
@@ -335,16 +289,13 @@ impl Vmm for Departure {
         self.set_pause(Pause::Asked)?;
         let (mut job, domain) = (job.take().expect("it was just opened"), &self.copy.domain);
         let mut resume = || {
-            job.confirm(domain, JOB, true)?;
+            self.copy.watch(job.confirm(domain, JOB, true))?;
             // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
             // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
             if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
-                job.resume(domain)?;
+                self.copy.resume(&mut job)?;
             }
-            if self.copy.autostart && job.is_persistent(domain)? {
-                job.set_autostart(domain, true)?;
-            }
-            Ok::<_, decant_libvirt::Error>(())
+            self.copy.restore_autostart(&mut job)
         };
         resume().map_err(|error| self.copy.blame("resume", error))?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
@@ -397,38 +348,14 @@ impl Vmm for Departure {
 
 impl Mover for Departure {
     fn conclude(&self, end: End) -> Result<(), Error> {
-        self.unsaved.lock().take();
-        match end {
-            End::Runs => self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) }),
-            End::Gone => self.confirm(self.job.lock()).and_then(|()| self.copy.undefine()),
-            End::Dead => self.confirm(self.job.lock()),
+        self.saver.lock().take();
+        if end == End::Runs {
+            return self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) });
         }
+        self.confirm(self.job.lock())?;
+        if self.may_run_elsewhere() {
+            self.copy.await_cleanup()?;
+        }
+        if end == End::Gone { self.copy.undefine() } else { Ok(()) }
     }
-}
-
-/// The directory that libvirt made for this QEMU alone, and gave it as its home.
-fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
-    let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
-    let environment = String::from_utf8_lossy(&environment);
-    let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
-    let is_libvirts =
-        |home: &&Path| home.parent() == Some(QEMU_DIR.as_ref()) && home.file_name().is_some();
-    home.filter(is_libvirts)
-        .map(Into::into)
-        .ok_or_else(|| io::Error::other("QEMU has no directory"))
-}
-
-/// Reads and removes a file that QEMU wrote. A guest that has taken QEMU over could have put a link
-/// or a pipe there.
-fn take_file(path: &Path, qemu: &Process) -> io::Result<Vec<u8>> {
-    let file =
-        File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?;
-    let (found, user) = (file.metadata()?, fs::metadata(format!("/proc/{}", qemu.pid()))?.uid());
-    if !found.is_file() || found.uid() != user {
-        return Err(io::Error::other(format!("{} is not QEMU's own file", path.display())));
-    }
-    let mut bytes = Vec::new();
-    // Enough for the engine to see that it is too much.
-    file.take(MAX_STATE_BYTES as u64).read_to_end(&mut bytes)?;
-    fs::remove_file(path).map(|()| bytes)
 }

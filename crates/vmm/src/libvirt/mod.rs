@@ -11,9 +11,12 @@
 //! [`Departure`] or an [`Arrival`] stands in as its [`Vmm`].
 
 mod arrival;
+mod copy;
 mod departure;
+mod disk_owners;
 mod layout;
 mod record;
+mod saver;
 mod stream;
 mod survey;
 
