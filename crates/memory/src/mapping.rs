@@ -44,14 +44,17 @@ impl Mapping {
         Ok(Self::at(unsafe { mm::mmap(ptr::null_mut(), len, PROTECTION, flags, file, 0) }?, len))
     }
 
-    /// Maps anonymous memory with transparent huge pages, as QEMU does for a guest.
+    /// Maps anonymous memory with transparent huge pages and KSM, as QEMU does for a guest.
     pub fn anonymous(len: usize) -> io::Result<Self> {
         // SAFETY: as in `of_file`.
         let base =
             unsafe { mm::mmap_anonymous(ptr::null_mut(), len, PROTECTION, MapFlags::PRIVATE) }?;
         let this = Self::at(base, len);
-        // SAFETY: this is the range just mapped, and the advice changes no contents.
-        unsafe { mm::madvise(base, len, Advice::LinuxHugepage) }?;
+        for advice in [Advice::LinuxHugepage, Advice::LinuxMergeable] {
+            // SAFETY: this is the range just mapped, and neither changes its contents. The kernel
+            // may lack either feature.
+            _ = unsafe { mm::madvise(base, len, advice) };
+        }
         Ok(this)
     }
 

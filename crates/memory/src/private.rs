@@ -7,10 +7,15 @@
 //! holes counts only if the region's first page can be read afterwards. The kernel empties a mapping
 //! from its start on, and fails every fault once it has begun.
 
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use decant_protocol::Span;
+use decant_protocol::cast::narrow;
 
 use crate::pagemap::{Pagemap, Query};
 use crate::process::Process;
@@ -21,6 +26,9 @@ use crate::{Error, region};
 pub(crate) struct PrivateMemory {
     process: Process,
     pagemap: Pagemap,
+    /// `/proc/PID/mem`, if KSM has merged any of the process's pages. It is three times as slow as
+    /// `process_vm_readv`, but that pins each page, for which the kernel gives the process a copy.
+    unpinned: Option<File>,
     has_failed: AtomicBool,
 }
 
@@ -35,7 +43,21 @@ pub(crate) struct PrivateRegion {
 
 impl PrivateMemory {
     pub fn new(process: Process) -> Result<Self, Error> {
-        Ok(Self { pagemap: Pagemap::open(process.pid())?, process, has_failed: false.into() })
+        let pid = process.pid();
+        let merged = fs::read_to_string(format!("/proc/{pid}/ksm_merging_pages"));
+        let unpinned = merged.is_ok_and(|count| count.trim() != "0");
+        let unpinned = unpinned.then(|| File::open(format!("/proc/{pid}/mem"))).transpose();
+        let unpinned = unpinned.map_err(Error::trying("open the VMM's memory"))?;
+        Ok(Self { pagemap: Pagemap::open(pid)?, process, unpinned, has_failed: false.into() })
+    }
+
+    fn read(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
+        let Some(file) = &self.unpinned else { return self.process.read(ranges, into) };
+        for range in ranges {
+            let buffer = into.split_off_mut(..narrow::<usize, _>(range.end - range.start));
+            file.read_exact_at(buffer.expect("it has room for the ranges"), range.start)?;
+        }
+        self.process.check()
     }
 
     pub fn region(self: &Arc<Self>, address: u64, is_hugetlb: bool) -> PrivateRegion {
@@ -46,7 +68,7 @@ impl PrivateMemory {
 impl PrivateRegion {
     pub fn read(&self, spans: &[Span], into: &mut [u8]) {
         let ranges: Vec<_> = spans.iter().map(|&it| region::addresses(self.address, it)).collect();
-        if self.memory.process.read(&ranges, into).is_err() {
+        if self.memory.read(&ranges, into).is_err() {
             self.memory.has_failed.store(true, Ordering::SeqCst);
         }
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
@@ -226,5 +227,27 @@ fn on_debians_kernel_it_works_until_yama_forbids_it() {
         assert!(check_injection().unwrap_err().to_string().contains("ptrace_scope"));
         let outcome = inject_userfaultfd(victim.pidfd());
         assert_refused(&mut victim, outcome, "not permitted");
+    });
+}
+
+#[test]
+fn a_qemu_that_apparmor_confines_runs_on_whether_or_not_its_profile_allows_sockets() {
+    decant_nested::test("", || {
+        let run = |script: &str| {
+            assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success())
+        };
+        run("mount -t securityfs securityfs /sys/kernel/security");
+        for (rule, is_allowed) in [("network unix stream,", false), ("network unix,", true)] {
+            run(&format!(
+                "echo 'abi <kernel>, profile qemu {{ file, signal, {rule} }}' | apparmor_parser -rK"
+            ));
+            let mut qemu = Victim::qemu_under("--apparmor-profile qemu");
+            match (inject_userfaultfd(qemu.pidfd()), is_allowed) {
+                (Ok(userfaultfd), true) => assert_tracks(&qemu, userfaultfd),
+                (Err(error), false) => assert!(error.to_string().contains("a socket"), "{error}"),
+                (outcome, _) => panic!("with `{rule}`: {outcome:?}"),
+            }
+            assert_calls_rcu(&mut qemu);
+        }
     });
 }

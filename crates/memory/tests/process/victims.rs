@@ -34,7 +34,13 @@ impl Victim {
 
     /// QEMU as libvirt runs it: unprivileged, and with the strictest sandbox. It speaks QMP.
     pub fn qemu() -> Self {
+        Self::qemu_under("")
+    }
+
+    /// The same, with more options for `setpriv`.
+    pub fn qemu_under(options: &str) -> Self {
         let mut command = Command::new("setpriv");
+        command.args(options.split_whitespace());
         command.args(
             "--reuid 64055 --regid 64055 --clear-groups qemu-system-x86_64 -accel tcg -m 64 -smp 2
              -nodefaults -display none -qmp stdio

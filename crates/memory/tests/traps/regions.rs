@@ -2,11 +2,16 @@
 
 use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 
 use decant_memory::{BlockTracker, DirtyRun, Error, Mapping, PAGE_BYTES, Region};
-use decant_memory::{check_regions, create_userfaultfd};
+use decant_memory::{GuestView, HUGE_PAGE_BYTES, Ram, Tracker, check_regions, create_userfaultfd};
+use decant_nested::kernel::{self, Cgroup, Migrator};
+use decant_protocol::{CHUNK_PAGES, Page, Span};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
+
+use crate::guest::{ALL, chunk};
 
 fn this_process() -> OwnedFd {
     pidfd_open(getpid(), PidfdFlags::empty()).unwrap()
@@ -70,4 +75,134 @@ fn a_region_that_cannot_be_read_safely_is_refused_by_name() {
             "{error}"
         );
     }
+}
+
+/// Anonymous memory, aligned to huge pages, with data in all chunks but the last.
+struct Anonymous {
+    mapping: Mapping,
+    region: Region,
+    ram: Ram,
+}
+
+const DATA: Span = Span::new(0, ALL.end - CHUNK_PAGES);
+
+impl Anonymous {
+    fn new() -> Self {
+        let mapping = Mapping::anonymous(ALL.bytes().len() + HUGE_PAGE_BYTES).unwrap();
+        let address = mapping.address().next_multiple_of(HUGE_PAGE_BYTES as u64);
+        let region = Region { address, bytes: ALL.bytes().len() as u64, ..region(&mapping) };
+        let ram = Ram::of_process(this_process().as_fd(), std::slice::from_ref(&region)).unwrap();
+        let this = Self { mapping, region, ram };
+        DATA.pages().for_each(|page| this.write(page, 1));
+        this
+    }
+
+    fn bytes(&self, span: Span) -> std::ops::Range<usize> {
+        let start = usize::try_from(self.region.address - self.mapping.address()).unwrap();
+        start + span.bytes().start..start + span.bytes().end
+    }
+
+    fn write(&self, page: Page, byte: u8) {
+        self.mapping.write(self.bytes(Span::page(page)).start, &[byte]);
+    }
+
+    fn read(&self, page: Page) -> u8 {
+        let mut contents = [0; PAGE_BYTES];
+        self.ram.read(Span::page(page), &mut contents);
+        self.ram.check().unwrap();
+        contents[0]
+    }
+
+    fn migrate(&self, migrator: &mut Migrator) -> u64 {
+        let chunks =
+            DATA.bytes().step_by(HUGE_PAGE_BYTES).map(|at| self.region.address + at as u64);
+        chunks.map(|address| migrator.migrate(getpid().as_raw_pid(), address).unwrap()).sum()
+    }
+
+    /// Holes stay exact and no write is forgotten, whatever `disturb` has the kernel do.
+    fn assert_survives(is_exact: bool, disturb: impl Fn(&Self)) {
+        let (guest, userfaultfd) = (Self::new(), create_userfaultfd().unwrap());
+        disturb(&guest);
+        assert_eq!(guest.ram.data().unwrap(), [DATA]);
+        let regions = std::slice::from_ref(&guest.region);
+        let view =
+            GuestView::of_regions(this_process().as_fd(), userfaultfd.as_fd(), regions, &guest.ram);
+        let view = Arc::new(view.unwrap());
+        let tracker = Tracker::new(view.clone(), getpid().as_raw_pid()).unwrap();
+        tracker.arm(DATA).unwrap();
+
+        for (byte, written) in [(2, [Span::page(7), chunk(1)]), (3, [Span::page(9), chunk(2)])] {
+            written.iter().flat_map(|span| span.pages()).for_each(|page| guest.write(page, byte));
+            disturb(&guest);
+            assert_eq!(guest.ram.data().unwrap(), [DATA]);
+            let dirty = tracker.take_dirty(DATA).unwrap();
+            assert!(
+                written.iter().all(|span| span.without(dirty.clone()).count() == 0),
+                "{dirty:?}"
+            );
+            assert_eq!((guest.read(written[0].start), guest.read(8)), (byte, 1));
+            if is_exact {
+                assert_eq!((dirty, tracker.dirty(DATA).unwrap()), (written.to_vec(), Vec::new()));
+            }
+        }
+        view.release().unwrap();
+    }
+}
+
+#[test]
+fn swap_migration_and_ksm_hide_no_anonymous_page_and_no_write() {
+    decant_nested::test("", || {
+        let cgroup = Cgroup::create("test").unwrap();
+        cgroup.add(getpid().as_raw_pid()).unwrap();
+        let counter = |name: &str| kernel::vmstat().unwrap()[name];
+        Anonymous::assert_survives(true, |_| {
+            let due = counter("pswpout") + u64::from(CHUNK_PAGES);
+            let swap_out = |_| cgroup.swap_out(64).is_ok() && counter("pswpout") >= due;
+            assert!((0..100).any(swap_out), "the kernel does not swap the guest out");
+        });
+        Anonymous::assert_survives(true, |guest| {
+            assert!(guest.migrate(&mut Migrator::start().unwrap()) >= CHUNK_PAGES.into());
+        });
+
+        let guest = Anonymous::new();
+        std::thread::scope(|scope| {
+            let migrator = scope.spawn(|| {
+                let mut migrator = Migrator::start().unwrap();
+                (0..100).map(|_| guest.migrate(&mut migrator)).sum::<u64>()
+            });
+            while !migrator.is_finished() {
+                assert_eq!(guest.ram.data().unwrap(), [DATA]);
+            }
+            assert!(migrator.join().unwrap() >= 100 * u64::from(CHUNK_PAGES));
+        });
+        drop(guest);
+
+        let ksm = |name: &str| -> u64 {
+            let path = format!("/sys/kernel/mm/ksm/{name}");
+            std::fs::read_to_string(path).unwrap().trim().parse().unwrap()
+        };
+        for (setting, value) in [("pages_to_scan", "5000"), ("smart_scan", "0"), ("run", "1")] {
+            kernel::set(format!("/sys/kernel/mm/ksm/{setting}"), value).unwrap();
+        }
+        let await_merge = || {
+            let due = ksm("full_scans") + 4;
+            while ksm("full_scans") < due || ksm("pages_sharing") < CHUNK_PAGES.into() {
+                std::thread::yield_now();
+            }
+        };
+        // A page that KSM merges loses its protection, and so counts as dirty.
+        Anonymous::assert_survives(false, |_| await_merge());
+        reading_leaves_pages_merged(await_merge);
+    });
+}
+
+/// A host that relies on KSM may have no room for a copy of every page.
+fn reading_leaves_pages_merged(await_merge: impl Fn()) {
+    let mut guest = Anonymous::new();
+    await_merge();
+    guest.ram = Ram::of_process(this_process().as_fd(), &[guest.region.clone()]).unwrap();
+    let copies = || kernel::vmstat().unwrap()["cow_ksm"];
+    let before = copies();
+    assert!(DATA.pages().all(|page| guest.read(page) == 1));
+    assert_eq!(copies(), before);
 }
