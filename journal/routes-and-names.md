@@ -68,5 +68,5 @@ A unit test of the paths and a test of the controller caught it, and the six run
 Inside, `owed` became `pending`, `Claims` `PageVersions`, a *verdict* a *clean list*, a *survey* a *peek*, and `Outlook` `PrecopyStats`. In the planner `Rooms` became `CapacityTable`,
 a *booking* a *reservation*, `Traveller` `VmToPlace`, and `Motion` `Mobility`.
 
-About 1,200 comments were rewritten to name their subject and the kernel call. Four of the new ones were wrong, because they were written from the old comment and not from the code
+About 1,200 comments were rewritten to name their subject and the kernel call. At least four of the new ones were wrong, because they were written from the old comment and not from the code
 (one named `fallocate` for `MADV_POPULATE_WRITE`). A riddle cannot be mended without reading what it describes.

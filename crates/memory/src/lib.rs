@@ -9,6 +9,12 @@
 //!
 //! Real-time scheduling, the locking of the agent's own memory and the SIMD hash for deltas are here
 //! too, because they are `unsafe`.
+
+// A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
+#![cfg_attr(
+    not(test),
+    warn(clippy::cast_possible_truncation, clippy::cast_possible_wrap, clippy::cast_sign_loss)
+)]
 #![allow(unsafe_code)]
 
 mod backing;

@@ -7,6 +7,12 @@
 //! - [`delta`] encodes a page that is sent again as its changed blocks.
 //! - [`handover`] decides which host may run the guest.
 
+// A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
+#![cfg_attr(
+    not(test),
+    warn(clippy::cast_possible_truncation, clippy::cast_possible_wrap, clippy::cast_sign_loss)
+)]
+
 pub mod backlog;
 mod buffer;
 pub mod cast;

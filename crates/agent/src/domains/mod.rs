@@ -2,7 +2,7 @@
 //!
 //! A domain at rest has an entry and no VMM, and belongs to libvirt: nothing that the agent forgets
 //! or deletes touches its QEMU. [`discovery`](crate::discovery) keeps such entries true. During a move the entry follows
-//! a [`DomainMove`] or a [`Fallback`] instead.
+//! a [`DomainMove`] or a `Fallback` instead.
 
 mod domain_move;
 mod fallback;

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use decant_protocol::cast::{floor, narrow};
 use decant_protocol::message::Advice;
 
 use super::controller::Controller;
@@ -380,7 +381,7 @@ impl Path {
             None => (self.expected_rate(), FRAME_TIME),
         };
         let time = time.max((self.estimator.jitter() / 2).min(NOISY_FRAME_TIME));
-        (rate * time.as_secs_f64()) as usize
+        narrow(floor(rate * time.as_secs_f64()))
     }
 
     /// A new migration starts at the rate of the last, and needs no samples of its own.

@@ -84,7 +84,8 @@ impl Trial {
             .then(|| (median(|it| it.rate), median(|it| it.send_rate)));
         // A slower path takes all that the link can send for as long as its buffer is filling.
         let is_filling = rates.is_some_and(|(acked, sent)| sent > CATCHING_UP * acked);
-        // A hiccup of the destination's looks like a slow path, so a third of the readings will do.
+        // A stall at the destination looks like a slow path, so a third of the readings are enough
+        // to blame this host's link.
         let bottleneck = match () {
             () if !is_measured && sender > link + remote => Bottleneck::Sender,
             () if 2 * link >= remote && !is_filling => Bottleneck::Link,

@@ -22,7 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::poller::Poller;
-use self::reader::Reader;
+use self::reader::SocketReader;
 pub use self::socket::listen;
 use self::socket::{Socket, Wait};
 use self::writer::Writer;
@@ -71,7 +71,7 @@ pub struct WeakSender {
 
 /// The receiving half of a connection.
 pub struct Receiver {
-    reader: Reader,
+    reader: SocketReader,
     label: Label,
     wait: Wait,
     /// The frame that is being read: its header's bytes, the parsed header, and how many bytes of
@@ -134,7 +134,7 @@ impl Connection {
     ) -> io::Result<Self> {
         let socket = Arc::new(socket);
         let (key, reader, peer) = match tls.transpose().map_err(io::Error::other)? {
-            None => (None, Reader::plain(socket.clone()), None),
+            None => (None, SocketReader::plain(socket.clone()), None),
             Some(tls) => {
                 let tls::Agreed { sending_key, reader, peer } =
                     tls::shake_hands(&socket, tls, wait)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::records::{self, Key};
 use super::socket::{Socket, Wait};
 
-pub struct Reader {
+pub struct SocketReader {
     intake: Intake,
     key: Option<Key>,
     /// Decrypted bytes that did not fit in the caller's buffer.
@@ -25,7 +25,7 @@ struct Pending {
     unread: Range<usize>,
 }
 
-impl Reader {
+impl SocketReader {
     pub fn plain(socket: Arc<Socket>) -> Self {
         Self { intake: Intake::new(socket, 4 << 10), key: None, spare: Pending::new(0) }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use decant_trust::CertError;
 use rustls::pki_types::CertificateDer;
 
-use super::reader::{Intake, Reader};
+use super::reader::{Intake, SocketReader};
 use super::records::Key;
 use super::socket::{Socket, Wait};
 
@@ -18,7 +18,7 @@ const INTAKE_BYTES: usize = 128 << 10;
 /// The result of a TLS handshake.
 pub struct Agreed {
     pub sending_key: Key,
-    pub reader: Reader,
+    pub reader: SocketReader,
     pub peer: Option<CertificateDer<'static>>,
 }
 
@@ -44,7 +44,7 @@ pub fn shake_hands(
     }
     let peer = tls.peer_certificates().and_then(|chain| chain.first().cloned());
     let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
-    let reader = Reader::decrypting(intake, Key::new(secrets.rx));
+    let reader = SocketReader::decrypting(intake, Key::new(secrets.rx));
     Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer })
 }
 

@@ -62,7 +62,7 @@ impl Publisher {
             // The link counts bytes on the wire, and the rest will shrink about as much as what has gone.
             let uncompressed = stats.sent_bytes + stats.compression_saved_bytes;
             let share = (stats.sent_bytes + 1) as f64 / (uncompressed + 1) as f64;
-            (stats.remaining_bytes as f64 * share) as u64
+            floor(stats.remaining_bytes as f64 * share)
         }));
     }
 

@@ -16,6 +16,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use decant_protocol::backlog::Batch;
+use decant_protocol::cast::narrow;
 use decant_protocol::compression::{Codec, Compressor, looks_compressible};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
@@ -132,7 +133,7 @@ impl Workers {
     fn work(&self, buffers: &mut Buffers) -> bool {
         let frame_bytes = self.frame_bytes();
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
-        match self.outbox.next_task(batch_pages.min(MAX_DATA_PAGES as usize) as u32) {
+        match self.outbox.next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
             Some(Task::Scan(chunks)) => self.outbox.scan(&chunks),
             Some(Task::LastScan(range)) => self.outbox.last_scan(range),
             Some(Task::AwaitDisks(ticket)) => {

@@ -12,6 +12,13 @@
 //! An agent that dies half way leaves up to four descriptors in the VMM, which nothing uses. Only a
 //! userfaultfd with decant's features counts as injected.
 
+#![allow(
+    clippy::cast_possible_truncation,
+    clippy::cast_possible_wrap,
+    clippy::cast_sign_loss,
+    reason = "a register holds a value of any type, and no page index passes through here"
+)]
+
 mod ptrace;
 mod seccomp;
 mod sigframe;

@@ -153,8 +153,8 @@ fn decompress_zstd<'a>(
     input: &[u8],
     output: &'a mut Buffer,
 ) -> Option<&'a [u8]> {
-    let size = zstd_safe::get_frame_content_size(input).ok()??;
-    let room = (size <= MAX_BODY_BYTES as u64).then(|| output.refill(0, size as usize))?;
+    let size = usize::try_from(zstd_safe::get_frame_content_size(input).ok()??).ok()?;
+    let room = (size <= MAX_BODY_BYTES).then(|| output.refill(0, size))?;
     (context.decompress(room, input) == Ok(room.len())).then_some(room)
 }
 
