@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak paging simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -54,7 +54,7 @@ microbench: rust
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,fake_agents fencing golden handshake hashers imports openapi revocation serve v1)
+		$(addprefix --test ,fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint deny sabotage
@@ -81,6 +81,10 @@ soak: build
 paging: test-packages
 	cargo build --workspace --locked
 	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored paging::
+
+# The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
+simulate: build
+	target/release/decant-lab simulate --seed $$(shuf -i 1000000-999999999999 -n 1) --runs 1000000
 
 # The link's scheduler in 2,000 fresh modelled fleets. It misses its bar: see journal/one-trial.md.
 simulate-link: rust

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::Parameters;
 
-/// How often a runner gives its machine fresh readings.
+/// How often a runner lets its machine check the timeouts.
 pub const TICK: Duration = Duration::from_millis(20);
 
 /// A longer gap between two ticks means that this host was frozen, which is not the peer's fault.

@@ -116,6 +116,24 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
     },
+    /// Run the engine's state machines through seeded faults, without root; see docs/simulator.md
+    Simulate {
+        /// The seed of the first run. Each further run takes the next
+        #[arg(long)]
+        seed: u64,
+        /// How many runs
+        #[arg(long)]
+        runs: NonZeroU64,
+        /// Stop after about this many violations
+        #[arg(long, default_value = "20")]
+        max_violations: NonZeroU64,
+        /// Print all that happens in each run, to standard error
+        #[arg(long)]
+        trace: bool,
+        /// Print the summary as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Simulate a full-size patch night, with the real controller and modelled migrations
     Night {
         /// The size of the fleet

@@ -41,6 +41,18 @@ fn execute(command: Command) -> Result<ExitCode> {
             print(&summary, summary.report.is_ok(), json)
         }
         Command::Init { caller, command } => sandbox::init(caller, &command).map(exit_code),
+        Command::Simulate { seed, runs, max_violations, trace, json } => {
+            let seeds = seed..seed.saturating_add(runs.get());
+            if trace {
+                seeds
+                    .clone()
+                    .flat_map(decant_simulator::trace)
+                    .for_each(|line| eprintln!("{line}"));
+            }
+            let threads = thread::available_parallelism()?.get();
+            let summary = decant_simulator::simulate(seeds, threads, max_violations.get());
+            print(&summary, summary.ok, json)
+        }
         Command::Night { hosts, link_share, seed, json } => {
             let report = night::simulate(hosts as usize, link_share, seed)?;
             print(&report, report.ok, json)

@@ -15,6 +15,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use decant_sabotage::Sabotage;
+
 use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
 use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 
@@ -332,7 +334,7 @@ impl Backlog {
     }
 
     fn requeue_fetched_if_drained(&mut self) {
-        if self.is_drained() {
+        if self.is_drained() && !Sabotage::FetchesTrusted.is_on() {
             self.fetched.drain(..).for_each(|span| self.pending.insert(span));
         }
     }

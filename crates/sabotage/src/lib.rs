@@ -6,7 +6,7 @@
 #[cfg(all(feature = "armed", not(debug_assertions)))]
 compile_error!("sabotage corrupts guests, so a release build cannot have it");
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 /// The environment variable that an armed build reads.
@@ -62,8 +62,9 @@ impl Sabotage {
     /// Whether this is the bug to have.
     #[inline(always)]
     pub fn is_on(self) -> bool {
-        static CHOSEN: LazyLock<Option<String>> = LazyLock::new(|| std::env::var(VARIABLE).ok());
-        cfg!(feature = "armed") && CHOSEN.as_ref().is_some_and(|it| *it == format!("{self:?}"))
+        static IS_ON: [OnceLock<bool>; 32] = [const { OnceLock::new() }; _];
+        let is_chosen = || std::env::var(VARIABLE).is_ok_and(|it| it == format!("{self:?}"));
+        cfg!(feature = "armed") && *IS_ON[self as usize].get_or_init(is_chosen)
     }
 
     /// Whether a delta on another base is taken unchecked. Either of the destination's checks would

@@ -74,7 +74,7 @@ enum Pages {
     Revealed,
 }
 
-/// See the [module](self).
+/// The destination's handover. It knows neither time nor sockets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Handover {
     step: Step,

@@ -1,10 +1,11 @@
 //! The destination's state machine: passes events between the handover and the session, and keeps time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::{Duration, Instant};
 
 use decant_api::{Parameters, Phase};
+use decant_protocol::Page;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{Demand, ToDestination, ToSource};
@@ -20,13 +21,9 @@ use crate::{Cause, Stall, Status, TooLate, recovery};
 /// How long the source has to hear the outcome and hang up.
 const LINGER: Duration = timeout::BEFORE_COMMIT;
 
-/// What no event reports. The runner reads it every [`TICK`](timeout::TICK).
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Readings {
-    /// Whether pages have been placed since the last readings. Those that were final already count,
-    /// since a source may not know which are.
-    pub has_pages: bool,
-}
+/// A source numbers its sessions one by one from the clock's microseconds. A number that is this close
+/// below another is from the same agent, and so is older, whatever the clock has done.
+const SAME_AGENT: u64 = 1000;
 
 /// Where and how to ask for a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +51,10 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
+    /// How many pages were missing after the last frame.
+    missing: u32,
+    /// The first page of each frame that has come since one last made a page final.
+    repeated: BTreeSet<Page>,
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
 }
@@ -76,6 +77,8 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
+            missing: u32::MAX,
+            repeated: BTreeSet::new(),
             resumed_at: None,
             ended_at: None,
         }
@@ -135,7 +138,10 @@ impl Destination {
         if !self.takes_pages || self.handover.is_concluded() {
             return Err(Refusal::Session);
         }
-        if lane == Lane::Control {
+        let age = self.session.as_ref().and_then(|current| current.id.checked_sub(session));
+        // A greeting that was stuck in the network must not end the session that has replaced it.
+        if lane == Lane::Control && !age.is_some_and(|age| (1..SAME_AGENT).contains(&age)) {
+            self.repeated.clear();
             self.close_session();
             self.session = Some(Session::new(session, can_fail_over));
         }
@@ -219,6 +225,23 @@ impl Destination {
         Some(FetchRoute { connection: session.route_fetch(now)?, is_bare: !session.can_fail_over })
     }
 
+    /// A frame that begins with page `first` has been placed, and so many pages are still `missing`.
+    pub fn on_pages(&mut self, first: Page, missing: u32, now: Instant) {
+        if missing < self.missing || self.handover.step() == Step::Receiving {
+            self.missing = missing;
+            self.repeated.clear();
+        }
+        // A source that does not know which pages are final sends each once more, which is progress. One
+        // that sends the same frame again and again is hearing no acknowledgement, and gets nowhere.
+        if self.repeated.insert(first) {
+            self.idle.on_progress();
+        }
+        self.was_heard = true;
+        if missing == 0 {
+            self.handle(Input::Whole, now);
+        }
+    }
+
     /// The answer to so many fetches has come on a connection.
     pub fn on_answer(&mut self, id: ConnectionId, pages: usize) {
         if let Some(session) = &mut self.session {
@@ -227,7 +250,7 @@ impl Destination {
     }
 
     /// Runs the timeouts. Call it every [`TICK`](timeout::TICK).
-    pub fn on_readings(&mut self, readings: Readings, now: Instant) {
+    pub fn on_tick(&mut self, now: Instant) {
         if self.handover.is_concluded() {
             if now - *self.ended_at.get_or_insert(now) > LINGER {
                 self.close_session();
@@ -235,14 +258,11 @@ impl Destination {
             return;
         }
         self.check_urgent(now);
-        let was_heard = take(&mut self.was_heard) || readings.has_pages;
+        let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
         }
-        if readings.has_pages
-            || (was_heard && self.are_pings_progress())
-            || self.handover.is_independent()
-        {
+        if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
         }
         self.idle.on_tick(now);

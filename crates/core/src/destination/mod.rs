@@ -11,4 +11,4 @@ mod session;
 
 pub use action::{Action, ConnectionId};
 pub use handover::{Handover, Input, Output};
-pub use machine::{Destination, FetchRoute, Readings};
+pub use machine::{Destination, FetchRoute};

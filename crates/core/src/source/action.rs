@@ -23,7 +23,8 @@ pub enum Action {
     PauseGuest,
     /// Let the guest run. Answer with `Input::Resumed`.
     ResumeGuest,
-    /// Wait for precopy's scans to stop, then end dirty tracking. Answer with `Input::Restored`.
+    /// Wait for precopy's scans to stop, then end dirty tracking. From then on the last scan must call
+    /// every page dirty. Answer with `Input::Restored`.
     RestoreGuest,
     /// End the guest's process.
     KillGuest,
@@ -40,8 +41,6 @@ pub enum Action {
     PushMissing,
     /// Send no page that is read from now on.
     ClosePages,
-    /// Serve the pages of the held copy afresh, as frozen and pushed.
-    ServeHeldPages,
     /// Whether a guest waits for this migration's pages, so that they go first on the link.
     SetUrgent(bool),
 

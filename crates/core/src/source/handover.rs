@@ -82,13 +82,13 @@ enum Vmm {
 enum Ending {
     /// The outcome is not public, and the step may still change.
     Open,
-    /// The outcome is public, and the copy is in doubt. It serves its pages once it has been restored,
+    /// The outcome is public, and the copy is in doubt. It goes on serving its pages,
     /// because a destination whose agent was down has not been counting the postcopy timeout.
     Held,
     Concluded,
 }
 
-/// See the [module](self).
+/// The source's handover. It knows neither time nor sockets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Handover {
     step: Step,
@@ -148,14 +148,8 @@ impl Handover {
 
     /// An attempt that an earlier agent concluded, leaving its copy held.
     pub fn held() -> Self {
-        let mut this = Self {
-            step: Step::InDoubt,
-            ending: Ending::Held,
-            is_committed: true,
-            ..Self::new(true)
-        };
-        this.on_restored();
-        this
+        let (step, vmm, ending) = (Step::InDoubt, Vmm::Done, Ending::Held);
+        Self { step, vmm, ending, is_committed: true, ..Self::new(true) }
     }
 
     /// Takes an event.
@@ -172,7 +166,7 @@ impl Handover {
                 self.vmm = Vmm::Running;
                 result.unwrap_or_else(|cause| self.fail(cause));
             }
-            Input::Restored => self.on_restored(),
+            Input::Restored => self.vmm = Vmm::Done,
             Input::SessionOpened => {
                 // The device state and the lists of clean pages went with the old session.
                 let cause = self.interruption.take().unwrap_or(Refusal::Session.into());
@@ -232,14 +226,6 @@ impl Handover {
         }
     }
 
-    fn on_restored(&mut self) {
-        self.vmm = Vmm::Done;
-        if self.ending == Ending::Held {
-            self.is_connected = false;
-            self.act(Action::ServeHeldPages);
-        }
-    }
-
     fn on_disconnected(&mut self, cause: Cause) {
         self.is_connected = false;
         match cause {
@@ -255,11 +241,12 @@ impl Handover {
 
     fn on_heard(&mut self, peer: Peer, cause: Cause) {
         self.is_loaded |= peer == Peer::Loaded;
+        self.end_for(Event::Heard(peer), cause);
+        self.advance();
         // A destination that says `Loaded` may be resuming the guest at this moment.
         if peer.is_over() || (peer == Peer::Loaded && Sabotage::HoldEndsAtLoaded.is_on()) {
             self.end_hold();
         }
-        self.end_for(Event::Heard(peer), cause);
     }
 
     fn fail(&mut self, cause: Cause) {
@@ -286,7 +273,7 @@ impl Handover {
         }
         self.act(Action::Record(self.step));
         // No page that a resumed guest writes may reach the destination as final.
-        if self.step.is_over() || self.order == Some(Order::Resume) {
+        if self.order.is_some_and(|order| order != Order::Pause) || self.step == Step::Lost {
             self.act(Action::ClosePages);
         }
     }
@@ -396,7 +383,7 @@ impl Handover {
 
     /// Whether the copy is in doubt, and serves its pages.
     pub fn is_serving_held(&self) -> bool {
-        self.ending == Ending::Held && self.vmm == Vmm::Done
+        self.ending == Ending::Held
     }
 
     /// Whether there is nothing more to do or to wait for.

@@ -127,8 +127,8 @@ impl Source {
         Self::with(Handover::new(parameters.postcopy != Postcopy::Never), parameters, pages, now)
     }
 
-    /// An attempt that an earlier agent left at `step`. If that is `Committed`, the runner must serve
-    /// the guest's pages as frozen and pushed.
+    /// An attempt that an earlier agent left at `step`. If that is `Committed` or `InDoubt`, the runner
+    /// must serve the guest's pages as frozen and pushed.
     pub fn recover(
         parameters: Parameters,
         pages: u32,
@@ -142,7 +142,7 @@ impl Source {
         this
     }
 
-    /// An attempt whose copy an earlier agent left held, and so serves its pages.
+    /// An attempt whose copy an earlier agent left held. The runner must serve its pages likewise.
     pub fn held(parameters: Parameters, pages: u32, now: Instant) -> Self {
         Self::with(Handover::held(), parameters, pages, now)
     }
@@ -408,9 +408,10 @@ impl Source {
             self.is_pushing = true;
             self.actions.push_back(Action::PushMissing);
         }
-        // Precopy has made the migration urgent already, if this agent ran it.
-        let is_urgent = (step == Step::Committed && self.paused_at.is_none())
-            || (self.handover.is_serving_held() && self.handover.is_connected());
+        let is_urgent = match step {
+            Step::Committed => true,
+            _ => self.handover.is_serving_held() && self.handover.is_connected(),
+        };
         if std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent {
             self.actions.push_back(Action::SetUrgent(is_urgent));
         }
@@ -441,12 +442,7 @@ impl Source {
                     self.handle(Input::Disconnected(cause), now)
                 }
                 None => match self.handover.poll_output() {
-                    Some(handover::Output::Act(action)) => {
-                        if action == Action::ServeHeldPages {
-                            self.sessions.close();
-                        }
-                        return Some(action);
-                    }
+                    Some(handover::Output::Act(action)) => return Some(action),
                     Some(handover::Output::Send(message)) => {
                         if let Some(pool) = self.pool() {
                             return Some(Action::Send(pool.control(), message));

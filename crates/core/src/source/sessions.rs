@@ -104,7 +104,11 @@ impl Sessions {
             }
             return;
         }
-        if let Some(session) = &mut self.current {
+        // The session that is being dialled would close whatever an empty pool opened meanwhile.
+        let is_dialing = self.opening == Opening::Dialing;
+        if let Some(session) =
+            self.current.as_mut().filter(|it| !(is_dialing && it.pool.is_empty()))
+        {
             session.pool.on_tick(ping_interval, now);
             session.start_if_ready(self.pages, &mut self.outputs, now);
         }
@@ -187,10 +191,8 @@ impl Sessions {
         self.outputs.push_back(Output::Act(action));
     }
 
-    /// Drops the session. Unless that was the last, the next tick opens another.
-    pub fn close(&mut self) {
-        if let Some(old) = self.current.take() {
-            self.next_id = old.pool.next_id();
+    fn close(&mut self) {
+        if self.current.take().is_some() {
             self.outputs.push_back(Output::Act(Action::CloseSession));
         }
     }

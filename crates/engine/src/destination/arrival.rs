@@ -56,8 +56,6 @@ pub struct Arrival {
     pub decompressors: Mutex<Vec<Decompressor>>,
     fetches: Mutex<Fetches>,
     guest: Guest,
-    /// Set by pages, also those that were final already: a source may not know which are.
-    has_page_activity: AtomicBool,
     /// Jobs for chunks that the guest is likely to touch soon. They run before those in `later`.
     soon: Queue,
     later: Queue,
@@ -84,7 +82,6 @@ impl Arrival {
             fetches: Mutex::default(),
             guest,
             decompressors: Mutex::default(),
-            has_page_activity: false.into(),
             soon,
             later,
             prealloc: Mutex::default(),
@@ -112,11 +109,6 @@ impl Arrival {
         if self.stage.is_whole() {
             self.machine.with(|destination| destination.handle(Input::Whole, Instant::now()));
         }
-    }
-
-    /// Whether any page has been placed since the last call.
-    pub fn take_page_activity(&self) -> bool {
-        self.has_page_activity.swap(false, Ordering::Relaxed)
     }
 
     /// The source has paused the guest.
@@ -148,11 +140,13 @@ impl Arrival {
         let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
         let placed = self.with_room(is_full, || place(&self.stage, pages, hasher))?;
         self.stage.memory().ram.check()?;
-        self.has_page_activity.store(true, Ordering::Relaxed);
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
             self.end_waits();
         }
-        self.report_if_whole();
+        if let Some((first, _)) = pages.runs().next() {
+            let missing = self.stage.missing();
+            self.machine.with(|it| it.on_pages(first.span.start, missing, Instant::now()));
+        }
         let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
         self.keep_ahead(data.map(|(run, _)| run.span.len()).sum());
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use decant_api::Phase;
-use decant_core::destination::{Action, Input, Readings};
+use decant_core::destination::{Action, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
 use decant_core::{Cause, Status};
@@ -141,13 +141,12 @@ impl Runner {
     /// Looks for what no thread reports.
     fn take_readings(&self) {
         let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
-        let has_pages = self.arrival.as_ref().is_some_and(|arrival| arrival.take_page_activity());
         self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
         self.machine.with(|destination| {
             if !is_alive {
                 destination.handle(Input::Failed(Cause::GuestExited), Instant::now());
             }
-            destination.on_readings(Readings { has_pages }, Instant::now());
+            destination.on_tick(Instant::now());
         });
         self.update_stats();
     }

@@ -82,12 +82,7 @@ pub fn recover(
         this.save();
         return Ok(());
     }
-    let serving = guest.as_ref().filter(|_| step == Step::Committed);
-    let outbox = serving.and_then(|guest| {
-        let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
-        outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
-    });
-    run(host, this, source, guest, outbox)
+    run(host, this, source, guest, matches!(step, Step::Committed | Step::InDoubt))
 }
 
 /// Serves the pages of a copy that an earlier agent left held.
@@ -98,7 +93,7 @@ pub fn serve_held(host: &Arc<Host>, this: &Move, guest: Guest) -> Result<(), Err
         return Ok(());
     }
     let source = Source::held(this.attempt().parameters, this.pages(), Instant::now());
-    run(host, this, source, Some(guest), None)
+    run(host, this, source, Some(guest), true)
 }
 
 fn run(
@@ -106,8 +101,12 @@ fn run(
     this: &Move,
     source: Source,
     guest: Option<Guest>,
-    outbox: Option<Outbox>,
+    serves_pages: bool,
 ) -> Result<(), Error> {
+    let outbox = guest.as_ref().filter(|_| serves_pages).and_then(|guest| {
+        let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
+        outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
+    });
     let machine = Machine::new(source)?;
     this.attach(Arc::<Machine>::downgrade(&machine));
     Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), guest, outbox);

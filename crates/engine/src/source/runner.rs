@@ -19,7 +19,6 @@ use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::precopy;
-use super::reader::Reader;
 use super::session::Session;
 use super::stats::Publisher;
 use super::throttle::Throttle;
@@ -154,7 +153,6 @@ impl Runner {
                 self.outbox.iter().for_each(|outbox| outbox.close());
                 flow.set_urgent(false);
             }
-            Action::ServeHeldPages => self.serve_held_pages(),
             Action::SetUrgent(is_urgent) => flow.set_urgent(is_urgent),
 
             Action::OpenSession => self.open_session(),
@@ -258,6 +256,10 @@ impl Runner {
                 }
                 Err(error) => report(Event::Input(Input::Failed(guest.cause_of(error)))),
             }
+            // Precopy may have claimed the link for a handover just after the move ended.
+            if outbox.is_closed() {
+                flow.set_urgent(false);
+            }
         }));
     }
 
@@ -273,24 +275,14 @@ impl Runner {
     }
 
     fn restore_guest(&mut self) {
-        let (guest, dialer, precopy) = (self.guest(), self.dialer.clone(), self.precopy.take());
+        let (guest, precopy) = (self.guest(), self.precopy.take());
+        self.outbox.iter().for_each(|outbox| outbox.distrust_dirty_log());
         self.background("restore", move |report| {
             // Once precopy has stopped, no scan can hide a write from the next attempt.
             precopy.map(JoinHandle::join).transpose().expect("precopy panicked");
-            dialer.flow.set_urgent(false);
             guest.restore();
             report(Event::Input(Input::Restored));
         });
-    }
-
-    fn serve_held_pages(&mut self) {
-        match Reader::new(&self.guest(), self.dialer.host.settings.zero_pages) {
-            Ok(reader) => self.outbox = Some(Outbox::paused(reader).into()),
-            Err(error) => {
-                tracing::warn!(%error, "cannot serve the held copy's pages");
-                self.on_event(Event::Input(Input::Released));
-            }
-        }
     }
 
     /// Looks for what no thread reports.

@@ -33,6 +33,8 @@ pub struct Session {
     replies: BTreeMap<StreamId, Replies>,
     /// The connections that may have messages.
     unread: BTreeSet<StreamId>,
+    /// The control connection that the status shows.
+    control: StreamId,
     next_reading: Instant,
 }
 
@@ -50,6 +52,7 @@ impl Session {
             threads: Vec::new(),
             replies: BTreeMap::new(),
             unread: BTreeSet::new(),
+            control,
             next_reading: Instant::now(),
         };
         this.add(control, Lane::Control, opening.control);
@@ -111,7 +114,7 @@ impl Session {
         }));
     }
 
-    pub fn send(&self, id: StreamId, message: &ToDestination) {
+    pub fn send(&mut self, id: StreamId, message: &ToDestination) {
         let Workers { machine, dialer, .. } = &*self.workers;
         let Some(sender) = ({ machine.lock().sender(id) }) else { return };
         match message {
@@ -120,7 +123,7 @@ impl Session {
                     sender.tell(&ToDestination::Demand(demand));
                 }
             }
-            ToDestination::MoveControl => {
+            ToDestination::MoveControl if std::mem::replace(&mut self.control, id) != id => {
                 if let Ok(address) = sender.local_address() {
                     dialer.this.add_connection(Lane::Control, address);
                 }

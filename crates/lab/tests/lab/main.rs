@@ -15,6 +15,7 @@ mod resources;
 mod rewind;
 mod rollout;
 mod sabotage;
+mod simulator;
 mod soak;
 mod stores;
 mod support;

@@ -10,7 +10,7 @@ use decant_sabotage::{Sabotage, VARIABLE};
 use crate::support::{Cores, LAB, text};
 
 /// Where `make sabotage` puts a program.
-fn armed(program: &str) -> PathBuf {
+pub fn armed(program: &str) -> PathBuf {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../sabotage/debug").join(program);
     assert!(path.exists(), "{} is missing: run `make sabotage`", path.display());
     path

@@ -66,6 +66,7 @@ pub struct Pool {
     bulk_redial: Backoff,
     urgent_redial: Backoff,
     control: StreamId,
+    has_control_moved: bool,
     /// The newest urgent connection, which is the one that the destination uses.
     urgent: Option<StreamId>,
     /// The next tick acts on the destination's report, so a flood of them queues no flood of actions.
@@ -167,6 +168,7 @@ impl Pool {
             bulk_redial: Backoff::new(now),
             urgent_redial: Backoff::new(now),
             control,
+            has_control_moved: false,
             urgent: None,
             stalled_urgent: None,
             control_down_since: None,
@@ -198,6 +200,8 @@ impl Pool {
             let waited = |since: Instant| now - since.max(self.thawed_at);
             let is_batch_late =
                 !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
+            let is_batch_late = is_batch_late
+                && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
             let is_pong_late =
                 member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > PING_TIMEOUT);
             if is_pong_late && id == self.control {
@@ -319,7 +323,7 @@ impl Pool {
         }
         // A new connection may pass small packets only, so one that has carried pages is preferred.
         if id != self.control && (is_trusted || !self.open.values().any(Member::is_trusted)) {
-            self.control = id;
+            (self.control, self.has_control_moved) = (id, true);
             self.actions.push_back(Action::MoveControl(id));
         }
         if id == self.control {
@@ -345,6 +349,8 @@ impl Pool {
         if !std::mem::take(&mut member.batches).is_empty() {
             member.is_ping_stale = member.is_pong_due;
             self.actions.push_back(Action::Retransmit(id));
+            // A latency that spanned an outage must not slow the search for a connection that works.
+            self.latest_latency = self.latest_latency.min(self.median_latency);
         }
         if std::mem::replace(&mut member.is_stalled, true) {
             return;
@@ -355,11 +361,6 @@ impl Pool {
             (true, _) => self.bulk_redial.on_failure(MAX_REDIAL, now),
         }
         self.ping(id, Duration::ZERO, now);
-        // The acknowledgement may be what is missing: a late `MoveControl` on an earlier control
-        // connection sends them all there.
-        if self.can_fail_over && self.control_down_since.is_none() {
-            self.actions.push_back(Action::MoveControl(self.control));
-        }
     }
 
     /// A replacement works, so the connection that it replaces can go. If that one has recovered
@@ -378,6 +379,11 @@ impl Pool {
         let Some(member) = self.open.get_mut(&id) else { return };
         if !member.is_pong_due && member.pinged_at.is_none_or(|at| now - at >= interval) {
             (member.pinged_at, member.is_pong_due) = (Some(now), true);
+            // A late `MoveControl` on an earlier control connection sends the destination's messages
+            // there, and nothing here would show it.
+            if id == self.control && self.has_control_moved {
+                self.actions.push_back(Action::MoveControl(id));
+            }
             self.actions.push_back(Action::Ping(id));
         }
     }
@@ -458,18 +464,26 @@ impl Pool {
             || self.dialing.keys().any(|&id| !self.is_replacement(id))
     }
 
+    /// Whether no connection is open, and none is being dialled.
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.dialing.is_empty()
+    }
+
     /// Whether this session cannot recover. As long as it can, replacements join it, since a new
     /// session would close connections that may yet come back.
     pub(super) fn needs_new_session(&self, now: Instant) -> bool {
         let Some(down_since) = self.control_down_since else { return false };
         match self.can_fail_over {
-            true => self.is_refused || self.open.is_empty(),
+            true => self.is_refused || self.is_empty(),
             false => !self.open.contains_key(&self.control) || now - down_since > 2 * PING_TIMEOUT,
         }
     }
 
     /// The connections that may take a batch now.
     pub fn carriers(&self, is_retransmission: bool, now: Instant) -> Vec<StreamId> {
+        if is_retransmission && Sabotage::RetransmitsOnUrgent.is_on() && self.can_fail_over {
+            return Vec::from_iter(self.urgent);
+        }
         // Bulk streams, or failing those the urgent connection, or failing that the control one.
         let rank = |id: StreamId, member: &Member| match member.lane {
             _ if id == self.control => self.can_fail_over.then_some(2),

@@ -1,0 +1,151 @@
+//! What the promises demand, given what the guest wrote, what the agents showed and which faults struck.
+//!
+//! A failure needs an excuse. The usual one is that pages had no way through until recently: an agent
+//! was down or frozen, a VMM or disk hung, or no connection worked and none could be made. Once there has
+//! been a way for [`RECOVERY`] with no new fault, nothing may fail for lack of one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use decant_api::{FailureKind, Phase, Postcopy, VmOutcome};
+use decant_core::{Cause, Status};
+use decant_protocol::handover::source::Step;
+use serde::Serialize;
+
+use crate::event::{Side, Socket, Time, ms};
+use crate::scenario::Scenario;
+
+/// The longest that finding a working connection may take: an RTO, the timeouts of a ping and of a batch,
+/// and a dial.
+pub const RECOVERY: Duration = ms(8_000);
+
+/// A promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// Its number, from 1 to 8. A panic counts as 0.
+    pub promise: u8,
+    /// The seed that replays the run.
+    pub seed: u64,
+    /// What was seen.
+    pub detail: String,
+}
+
+#[derive(Default)]
+pub struct Checker {
+    /// The first promise that was broken, and how.
+    pub broken: Option<(u8, String)>,
+    /// What the guest last wrote to each page, on whichever host.
+    pub truth: Vec<u32>,
+    pub allows_postcopy: bool,
+    postcopy_timeout: Option<Duration>,
+
+    pub is_committed: bool,
+    pub is_cancelled: bool,
+    /// The first outcome that each side showed. `None` within is success.
+    pub outcomes: [Option<Option<VmOutcome>>; 2],
+    pub page_placed_at: Time,
+    pub source_heard_at: Time,
+
+    /// When a fault last struck, or pages last had no way through.
+    pub disturbed_at: Time,
+    /// Whether a side has lost its guest or its records to a fault.
+    pub has_lost_data: [bool; 2],
+    pub was_rolled_back: [bool; 2],
+    /// How things stood when each side decided to end, which may be long before it shows that.
+    ends: [Option<End>; 2],
+    /// Whether either agent has ever been restarted, or an operator has asked to cancel.
+    pub may_stay: bool,
+    /// The connections that the source has had, and that no fault has broken. Closing one is no excuse,
+    /// unless a replacement was opened for it.
+    pub usable: BTreeSet<Socket>,
+    replacements: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct End {
+    was_disturbed: bool,
+    /// The time since a page last became final.
+    idle: Duration,
+}
+
+impl Checker {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            truth: vec![1; scenario.pages as usize],
+            allows_postcopy: scenario.parameters.postcopy != Postcopy::Never,
+            postcopy_timeout: scenario.parameters.postcopy_timeout_ms.map(ms),
+            may_stay: !scenario.formats_match,
+            ..Self::default()
+        }
+    }
+
+    pub fn violate(&mut self, promise: u8, detail: impl Into<String>) {
+        self.broken.get_or_insert((promise, detail.into()));
+    }
+
+    pub fn on_joined(&mut self, socket: Socket, is_open: bool, is_replacement: bool) {
+        self.usable.extend(is_open.then_some(socket));
+        self.replacements += u32::from(is_replacement);
+    }
+
+    pub fn on_closed_by_source(&mut self, socket: Socket, was_open: bool) {
+        if was_open && self.replacements > 0 {
+            self.replacements -= 1;
+            self.usable.remove(&socket);
+        }
+    }
+
+    pub fn on_cancel(&mut self, is_accepted: bool) {
+        self.may_stay = true;
+        self.is_cancelled |= is_accepted;
+    }
+
+    pub fn on_source_step(&mut self, step: Step, is_throttling: bool) {
+        self.is_committed |= step == Step::Committed;
+        if step.is_over() && is_throttling {
+            self.violate(3, "the move ended with its guest throttled");
+        }
+    }
+
+    pub fn on_end(&mut self, side: Side, now: Time) {
+        let (was_disturbed, idle) = (now - self.disturbed_at < RECOVERY, now - self.page_placed_at);
+        self.ends[side as usize].get_or_insert(End { was_disturbed, idle });
+    }
+
+    pub fn on_status(&mut self, side: Side, status: &Status) {
+        if !status.phase.is_over() || self.outcomes[side as usize].is_some() {
+            return;
+        }
+        self.outcomes[side as usize] = Some(status.failure.as_ref().map(|failure| failure.0));
+        if let Some((outcome, cause)) = &status.failure
+            && !self.is_excused(side, *outcome, cause)
+        {
+            let promise = if *outcome == VmOutcome::Stayed { 8 } else { 4 };
+            self.violate(promise, format!("{side:?} said {outcome:?} with no excuse: {cause}"));
+        }
+        if (status.phase == Phase::Completed) != status.failure.is_none() {
+            self.violate(7, "the phase and the failure disagree");
+        }
+    }
+
+    fn is_excused(&self, side: Side, outcome: VmOutcome, cause: &Cause) -> bool {
+        let End { was_disturbed, idle } = self.ends[side as usize].unwrap_or_default();
+        let has_peer_failed = self.outcomes[side.other() as usize].flatten().is_some();
+        // An agent that dies between recording the end and showing it takes the cause with it.
+        let may_be_timeout = cause.kind() == FailureKind::PeerLost || *cause == Cause::Restarted;
+        match (side, outcome) {
+            _ if self.has_lost_data.contains(&true) => true,
+            (_, VmOutcome::Stayed) => was_disturbed || self.may_stay || has_peer_failed,
+            // The destination has answered for its own outcome.
+            (Side::Source, _) if has_peer_failed => true,
+            (Side::Source, VmOutcome::InDoubt) => may_be_timeout && was_disturbed,
+            (Side::Source, VmOutcome::Lost) => false,
+            (Side::Destination, VmOutcome::InDoubt) => self.was_rolled_back[side as usize],
+            // An idle timer starts at a tick, which may come just before the last page.
+            (Side::Destination, VmOutcome::Lost) => {
+                let has_waited = |timeout| idle + ms(250) >= timeout;
+                may_be_timeout && was_disturbed && self.postcopy_timeout.is_some_and(has_waited)
+            }
+        }
+    }
+}

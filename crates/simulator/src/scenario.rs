@@ -1,0 +1,68 @@
+//! The guest, the path, the parameters and the faults of one run.
+
+use std::time::Duration;
+
+use decant_api::{Parameters, Postcopy};
+use rand::{Rng, RngExt};
+
+use crate::event::ms;
+use crate::faults::{self, Fault, pick};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub parameters: Parameters,
+    pub pages: u32,
+    pub batch_pages: u32,
+    pub rounds: u8,
+    /// The longest time between two accesses by the guest. It is idle once it has moved if not `is_busy`.
+    pub access_gap: Duration,
+    pub is_busy: bool,
+    /// Whether loading the device state reads a page.
+    pub load_faults: bool,
+    pub latency: Duration,
+    pub frame_time: Duration,
+    pub ping_interval: Duration,
+    /// The longest that a healthy VMM takes for a call.
+    pub vmm_time: Duration,
+    /// Whether these need more than one small packet.
+    pub is_state_large: bool,
+    pub is_bitmap_large: bool,
+    /// Whether both hosts have the `failover` feature, which the first release lacks.
+    pub can_fail_over: bool,
+    pub formats_match: bool,
+    /// As under libvirt: a VMM that has yet to run its guest dies with the agent, and can prove that it
+    /// never ran.
+    pub is_domain: bool,
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn draw(rng: &mut impl Rng) -> Self {
+        let postcopy_timeouts = [Some(2_000), Some(12_000), Some(12_000), Some(30_000), None];
+        Self {
+            parameters: Parameters {
+                postcopy: pick(rng, &[Postcopy::Auto, Postcopy::Auto, Postcopy::Never]),
+                max_downtime_ms: pick(rng, &[50, 50, 2000]),
+                postcopy_timeout_ms: pick(rng, &postcopy_timeouts),
+                streams: pick(rng, &[1, 1, 2, 3, 6, 16]),
+                ..Parameters::default()
+            },
+            pages: rng.random_range(4..=48),
+            batch_pages: rng.random_range(2..=6),
+            rounds: rng.random_range(1..=3),
+            access_gap: ms(pick(rng, &[4, 20, 100])),
+            is_busy: rng.random_bool(0.75),
+            load_faults: rng.random(),
+            latency: Duration::from_micros(pick(rng, &[50, 500, 5_000, 25_000])),
+            frame_time: ms(pick(rng, &[1, 8, 30])),
+            ping_interval: ms(pick(rng, &[20, 100])),
+            vmm_time: ms(pick(rng, &[1, 10, 150])),
+            is_state_large: rng.random(),
+            is_bitmap_large: rng.random(),
+            can_fail_over: rng.random_bool(0.93),
+            formats_match: rng.random_bool(0.99),
+            is_domain: rng.random_bool(0.3),
+            faults: faults::draw(rng),
+        }
+    }
+}

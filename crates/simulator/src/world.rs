@@ -1,0 +1,451 @@
+//! One run: two hosts, a guest, a controller and the faults, checked after every event.
+
+use std::time::Duration;
+
+use decant_api::VmOutcome;
+use decant_core::LocalState;
+use decant_core::timeout::BEFORE_COMMIT;
+use decant_protocol::handshake::Lane;
+use decant_protocol::{Span, StreamId};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::checker::RECOVERY;
+use crate::destination::DestinationHost;
+use crate::environment::Environment;
+use crate::event::{Event, Packet, Side, Socket, Time, Wakeup, ms};
+use crate::faults::{FOR_EVER, Kind, Records, Targets, Trigger};
+use crate::host::{Host, Process};
+use crate::network::{Lanes, Loss};
+use crate::source::SourceHost;
+
+const WATCH_INTERVAL: Duration = ms(100);
+
+/// With a way for its pages and no new fault, a move must end within this.
+const COMPLETION: Duration = ms(20_000);
+
+pub struct World {
+    pub env: Environment,
+    source: SourceHost,
+    destination: DestinationHost,
+    pub faults_fired: u32,
+    /// Until when each side's agent is down or frozen.
+    away_until: [Time; 2],
+    /// When the last fault that ends does so.
+    faults_end: Time,
+    /// Since when the guest has waited for its page.
+    waiting_since: Time,
+    is_over: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let mut env = Environment::new(seed, is_traced);
+        let (source, destination) = (SourceHost::new(&mut env), DestinationHost::new(&mut env));
+        env.after(Time::ZERO, Event::Access);
+        env.after(WATCH_INTERVAL, Event::Watch);
+        for index in 0..env.scenario.faults.len() {
+            if env.scenario.faults[index].trigger == Trigger::Start {
+                env.arm(index);
+            }
+        }
+        let (away_until, faults_end, waiting_since) = Default::default();
+        Self {
+            env,
+            source,
+            destination,
+            faults_fired: 0,
+            away_until,
+            faults_end,
+            waiting_since,
+            is_over: false,
+        }
+    }
+
+    pub fn run(&mut self) {
+        while !self.is_over && self.env.checker.broken.is_none() {
+            self.strike_imminent();
+            let event = self.env.next_event();
+            self.on_event(event);
+            self.check_safety();
+        }
+    }
+
+    /// What became of the VM.
+    pub fn has_moved(&self) -> bool {
+        self.destination.host.process == Process::Running && self.destination.is_whole()
+    }
+
+    pub fn has_stayed(&self) -> bool {
+        self.source.host.process == Process::Running
+    }
+
+    fn host(&mut self, side: Side) -> &mut Host {
+        if side == Side::Source { &mut self.source.host } else { &mut self.destination.host }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        match event {
+            Event::Transmit(socket, to) => {
+                match self.env.network.transmit(socket, to, self.env.now) {
+                    // Nothing listens on the port.
+                    Some(Packet::Hello { .. }) if !self.destination.is_up => {
+                        self.env.close(socket, to)
+                    }
+                    Some(packet) => self.wake(to, Wakeup::Packet(socket, packet)),
+                    None => {}
+                }
+            }
+            Event::Agent(side, number, wakeup) => {
+                if number == self.host(side).agent_number {
+                    self.wake(side, wakeup);
+                }
+            }
+            Event::Vmm(side, number, call) => {
+                self.env.log(format_args!("{side:?}'s VMM does {call:?}"));
+                self.host(side).carry_out(call);
+                self.on_event(Event::Agent(side, number, Wakeup::Done(call)));
+            }
+            Event::Access => self.access(),
+            Event::Fault(index) => self.strike(index),
+            Event::Restart(side) if self.env.now == self.away_until[side as usize] => {
+                self.env.log(format_args!("{side:?}'s agent starts"));
+                match side {
+                    Side::Source => self.source.restart(&mut self.env),
+                    Side::Destination => self.destination.restart(&mut self.env),
+                }
+            }
+            Event::Thaw(side) if self.env.now == self.away_until[side as usize] => {
+                self.env.log(format_args!("{side:?}'s agent thaws"));
+                self.host(side).is_frozen = false;
+                self.act(side);
+                let (number, deferred) =
+                    (self.host(side).agent_number, std::mem::take(&mut self.host(side).deferred));
+                deferred.into_iter().for_each(|it| self.on_event(Event::Agent(side, number, it)));
+            }
+            Event::Restart(_) | Event::Thaw(_) => {}
+            Event::Watch => self.watch(),
+        }
+    }
+
+    fn wake(&mut self, side: Side, wakeup: Wakeup) {
+        if self.host(side).is_frozen {
+            return self.host(side).deferred.push(wakeup);
+        }
+        if let Wakeup::Packet(socket, packet) = &wakeup {
+            self.env.log(format_args!("{side:?} gets on {}: {packet:?}", socket.0));
+        }
+        match side {
+            Side::Source => self.source.on_wakeup(&mut self.env, wakeup),
+            Side::Destination => self.destination.on_wakeup(&mut self.env, wakeup),
+        }
+        self.act(side);
+    }
+
+    /// Lets an agent carry out its actions. A fault may come between any two.
+    fn act(&mut self, side: Side) {
+        while !self.host(side).is_frozen
+            && match side {
+                Side::Source => self.source.act(&mut self.env),
+                Side::Destination => self.destination.act(&mut self.env),
+            }
+        {
+            self.check_safety();
+            self.strike_imminent();
+        }
+    }
+
+    /// The guest reads a page and then writes it, wherever it runs.
+    fn access(&mut self) {
+        let Self { env, source, destination, .. } = self;
+        let page = env.rng.random_range(0..env.scenario.pages);
+        let gap = env.up_to(env.scenario.access_gap);
+        env.after(gap, Event::Access);
+        let ram = if source.host.process == Process::Running {
+            source.dirty.iter_mut().for_each(|dirty| dirty.insert(Span::page(page)));
+            &mut source.host.ram
+        } else if destination.host.process != Process::Running
+            || destination.waiting.is_some()
+            || !env.scenario.is_busy
+        {
+            return;
+        } else if destination.is_final(page) {
+            &mut destination.host.ram
+        } else {
+            (destination.waiting, self.waiting_since) = (Some(page), env.now);
+            return self.wake(Side::Destination, Wakeup::PageFault);
+        };
+        let (seen, truth) = (&mut ram[page as usize], &mut env.checker.truth[page as usize]);
+        let is_stale = seen != truth;
+        *truth += 1;
+        *seen = *truth;
+        if is_stale {
+            env.checker.violate(2, format!("the guest read a stale copy of page {page}"));
+        }
+    }
+}
+
+/// The faults.
+impl World {
+    fn strike_imminent(&mut self) {
+        while let Some(index) = self.env.imminent.pop() {
+            self.strike(index);
+        }
+    }
+
+    fn strike(&mut self, index: usize) {
+        let (fault, now) = (self.env.scenario.faults[index].clone(), self.env.now);
+        let until = now + fault.length;
+        self.env.log(format_args!("FAULT {:?} for {:?}", fault.kind, fault.length));
+        self.faults_fired += 1;
+        self.env.checker.disturbed_at = now;
+        self.faults_end = self.faults_end.max(if fault.length == FOR_EVER { now } else { until });
+        match fault.kind {
+            Kind::Lose { targets, later, towards, only_large } => {
+                let (sockets, later) =
+                    (self.choose(targets), (self.env.network.next_socket(), later));
+                self.env.network.losses.push(Loss { sockets, later, towards, only_large, until });
+            }
+            Kind::Reset(targets) => {
+                for socket in self.choose(targets) {
+                    self.env.checker.usable.remove(&socket);
+                    self.env.network.reset(socket, now);
+                }
+            }
+            Kind::NoConnect => {
+                self.env.network.no_connect_until = until.max(self.env.network.no_connect_until)
+            }
+            Kind::FreezeAgent(side) if now >= self.away_until[side as usize] => {
+                self.host(side).is_frozen = true;
+                self.away_until[side as usize] = until;
+                self.env.at(until, Event::Thaw(side));
+            }
+            Kind::FreezeAgent(_) => {}
+            Kind::KillAgent(side, records) => self.kill_agent(side, records, true, until),
+            Kind::Reboot(side, records) => {
+                self.host(side).discard();
+                self.env.checker.has_lost_data[side as usize] = true;
+                let (sockets, later) = (Vec::new(), (Socket(0), Lanes::ALL));
+                self.env.network.losses.push(Loss {
+                    sockets,
+                    later,
+                    towards: None,
+                    only_large: false,
+                    until,
+                });
+                self.kill_agent(side, records, false, until);
+            }
+            Kind::HangVmm(side) => {
+                let host = self.host(side);
+                host.vmm_busy_until = host.vmm_busy_until.max(until);
+            }
+            Kind::KillVmm(side) => {
+                self.host(side).process = Process::Dead;
+                self.env.checker.has_lost_data[side as usize] = true;
+            }
+            Kind::HangDisks => self.source.disks_hung = (now, until),
+            Kind::Preempt => self.source.preempted_until = until,
+            Kind::Cancel(side) => self.wake(side, Wakeup::Cancel),
+            Kind::ForcePostcopy => self.wake(Side::Source, Wakeup::ForcePostcopy),
+        }
+        if self.env.scenario.faults.get(index + 1).is_some_and(|it| it.trigger == Trigger::Previous)
+        {
+            self.env.arm(index + 1);
+        }
+    }
+
+    fn kill_agent(&mut self, side: Side, records: Records, has_kernel: bool, until: Time) {
+        let Self { env, source, destination, .. } = self;
+        env.network.close_all(side, has_kernel, env.now);
+        env.checker.usable.clear();
+        env.checker.may_stay = true;
+        env.checker.was_rolled_back[side as usize] |= records == Records::RolledBack;
+        env.checker.has_lost_data[side as usize] |= records == Records::Lost;
+        if side == Side::Source {
+            source.agent = None;
+            source.host.on_agent_died(env, records);
+        } else {
+            (destination.agent, destination.is_up) = (None, false);
+            destination.host.on_agent_died(env, records);
+            if env.scenario.is_domain && !destination.host.has_run {
+                destination.host.process = Process::Dead;
+            }
+        }
+        self.away_until[side as usize] = until;
+        env.at(until, Event::Restart(side));
+    }
+
+    fn choose(&mut self, targets: Targets) -> Vec<Socket> {
+        let Environment { network, rng, .. } = &mut self.env;
+        let mut open = Vec::from_iter(network.sockets().filter(|&socket| network.is_open(socket)));
+        open.shuffle(rng);
+        match targets {
+            Targets::Lanes(lanes) => open.retain(|&socket| lanes.has(network.lane(socket))),
+            Targets::One => open.truncate(1),
+            Targets::AllButOne => _ = open.pop(),
+            Targets::Half => open.truncate(open.len().div_ceil(2)),
+        }
+        self.env.log(format_args!("  on {open:?}"));
+        open
+    }
+}
+
+/// The checks that need both hosts.
+impl World {
+    /// What must hold at every moment.
+    fn check_safety(&mut self) {
+        let (here, there, is_whole) =
+            (&self.source.host, &self.destination.host, self.destination.is_whole());
+        let checker = &mut self.env.checker;
+        let said = |outcome| checker.outcomes.contains(&Some(outcome));
+        let broken = if there.has_run && here.process == Process::Running {
+            Some((6, "the source's copy runs, though the destination's has"))
+        } else if there.has_run && (said(Some(VmOutcome::Stayed)) || checker.is_cancelled) {
+            Some((7, "the guest ran on the destination, though it was said to stay"))
+        } else if there.has_run && !checker.is_committed {
+            Some((3, "the guest ran on the destination with no commit"))
+        } else if said(None) && !(there.has_run && is_whole) {
+            Some((7, "the move was said to be complete too soon"))
+        } else if said(None) && there.is_alive() && there.ram != checker.truth {
+            Some((1, "a page is wrong after the move"))
+        } else if checker.is_committed && !checker.allows_postcopy && !is_whole {
+            Some((3, "pages were missing at the commit, though postcopy was forbidden"))
+        } else if checker.outcomes[Side::Destination as usize] == Some(Some(VmOutcome::Lost))
+            && there.is_alive()
+        {
+            Some((4, "the destination reported a guest lost that still lives"))
+        } else {
+            None
+        };
+        if let Some((promise, detail)) = broken {
+            checker.violate(promise, detail);
+        }
+    }
+
+    /// Whether pages could get through now, if the agents did everything right.
+    fn has_way(&self) -> bool {
+        let (Environment { network, checker, scenario, now, .. }, source) =
+            (&self.env, &self.source);
+        let slack = scenario.vmm_time;
+        let are_hosts_well = self.away_until.iter().all(|until| now >= until)
+            && [&source.host, &self.destination.host]
+                .iter()
+                .all(|it| *now + slack >= it.vmm_busy_until)
+            && *now >= source.disks_hung.1.max(source.preempted_until);
+        // A real path cannot tell lanes apart, so one that lets only some be dialled is no way.
+        let can_start_afresh = [Lane::Control, Lane::Bulk(StreamId(0))]
+            .into_iter()
+            .all(|lane| network.can_connect(lane, true, *now));
+        are_hosts_well
+            && match scenario.can_fail_over {
+                true => {
+                    can_start_afresh
+                        || checker.usable.iter().any(|&it| network.could_carry_pages(it, *now))
+                }
+                false => network.is_flawless(*now),
+            }
+    }
+
+    /// Checks that the move makes progress, plays the controller, and ends the run.
+    fn watch(&mut self) {
+        let now = self.env.now;
+        self.env.after(WATCH_INTERVAL, Event::Watch);
+        if !self.has_way() {
+            self.env.checker.disturbed_at = now;
+        }
+        let are_awake = self.away_until.iter().all(|&until| now > until + WATCH_INTERVAL);
+        if are_awake {
+            self.resolve_held_copy();
+        }
+        let (env, is_running) = (&mut self.env, self.destination.host.process == Process::Running);
+        let undisturbed = now - env.checker.disturbed_at;
+        let has_source = !env.checker.has_lost_data[Side::Source as usize];
+        if is_running
+            && has_source
+            && self.destination.waiting.is_some()
+            && undisturbed.min(now - self.waiting_since) > RECOVERY
+        {
+            env.checker.violate(8, "the guest waits for a page that could get through");
+        }
+        let silence =
+            now - env.checker.source_heard_at.max(self.away_until[Side::Source as usize].min(now));
+        if silence > ms(1000) && self.source.agent.as_ref().is_some_and(|agent| agent.is_throttling)
+        {
+            env.checker.violate(3, "the guest is throttled while its pages cannot be sent");
+        }
+        // Even with no way for pages, every timeout has run out by then. Faults that come after a move
+        // has ended get their turn too.
+        let timeout = env.scenario.parameters.postcopy_timeout_ms.map(ms);
+        let deadline =
+            self.faults_end + 2 * timeout.unwrap_or_default() + BEFORE_COMMIT + COMPLETION;
+        let has_ended = self.source.is_finished() && self.destination.is_finished();
+        let is_calm = are_awake
+            && now
+                > self
+                    .faults_end
+                    .max(self.source.host.vmm_busy_until)
+                    .max(self.destination.host.vmm_busy_until)
+                    + WATCH_INTERVAL;
+        if has_ended && is_calm {
+            self.check_end();
+        } else if now > deadline
+            || (undisturbed > COMPLETION && has_source && now > self.faults_end + COMPLETION)
+        {
+            let shows_end = |host: &Host| host.status.as_ref().is_none_or(|it| it.phase.is_over());
+            if shows_end(&self.source.host) && shows_end(&self.destination.host) {
+                // A held copy waits for its destination, or for an operator.
+                self.check_end();
+            } else if (timeout.is_some() && env.scenario.can_fail_over)
+                || !env.checker.is_committed
+                || (undisturbed > COMPLETION && has_source)
+            {
+                env.checker.violate(8, "the move has not ended");
+            }
+            self.is_over = true;
+        }
+    }
+
+    /// The controller hears from both agents, even if they cannot reach each other.
+    fn resolve_held_copy(&mut self) {
+        let there = self.destination.host.status.as_ref().filter(|status| status.phase.is_over());
+        let Some(there) = there.filter(|_| self.source.host.entry() == Some(LocalState::Held))
+        else {
+            return;
+        };
+        match there.failure.as_ref().map(|failure| failure.0) {
+            Some(VmOutcome::Stayed) => self.source.release(&mut self.env),
+            Some(VmOutcome::Lost) | None => {
+                self.source.host.discard();
+                self.source.host.set_entry(LocalState::Gone);
+            }
+            Some(VmOutcome::InDoubt) => {}
+        }
+    }
+
+    fn check_end(&mut self) {
+        self.is_over = true;
+        let (is_somewhere, is_whole) =
+            (self.has_moved() || self.has_stayed(), self.destination.is_whole());
+        let (there, checker) = (&self.destination.host, &mut self.env.checker);
+        let was_lost = checker.outcomes.contains(&Some(Some(VmOutcome::Lost)));
+        // A destination whose records were rolled back cannot vouch, so an operator must decide.
+        let is_in_doubt = self.source.host.is_alive()
+            && checker.was_rolled_back[Side::Destination as usize]
+            && !there.has_run;
+        if !checker.is_committed && !checker.has_lost_data[Side::Source as usize] && !is_somewhere {
+            checker.violate(3, "the guest does not run on the source, though there was no commit");
+        } else if !checker.is_committed && self.source.host.process == Process::Paused {
+            checker.violate(3, "the guest was left paused, though there was no commit");
+        } else if there.is_alive() && !is_whole {
+            checker.violate(4, "a copy with missing pages outlived its move");
+        } else if was_lost && is_somewhere {
+            checker.violate(7, "the VM was reported lost, and runs");
+        } else if !(is_somewhere
+            || was_lost
+            || is_in_doubt
+            || checker.has_lost_data.contains(&true))
+        {
+            checker.violate(8, "the VM runs nowhere, and was not reported lost");
+        }
+    }
+}
