@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak libvirt-soak paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -76,6 +76,15 @@ sabotage: rust
 # The independent check of the promises: six fleets side by side, on fresh seeds. See docs/promises.md.
 soak: build
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --logs target/soak/{}
+
+# Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and vhost-net. About 45 minutes.
+libvirt-soak: build test-packages
+	$(SUDO) target/release/decant-lab libvirt --moves 50
+	$(SUDO) target/release/decant-lab libvirt --moves 10 --debian trixie-backports
+	$(SUDO) target/release/decant-lab libvirt drain
+	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
+	cargo build --workspace --locked
+	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored libvirt::
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
 paging: test-packages

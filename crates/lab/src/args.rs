@@ -83,9 +83,22 @@ pub enum Command {
         #[command(flatten)]
         testbed: Testbed,
     },
-    /// Hosts that run libvirt
-    #[command(subcommand, hide = true)]
-    Libvirt(Libvirt),
+    /// Start Linux domains with virsh, and move them to and fro while they check themselves; see docs/lab.md
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+    Libvirt {
+        #[command(subcommand)]
+        other: Option<Libvirt>,
+        /// How many moves
+        #[arg(long, required = true)]
+        moves: Option<NonZeroU64>,
+        #[command(flatten)]
+        domains: Domains,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Compare decant with QEMU's own migration; see docs/bench.md
     #[command(args_conflicts_with_subcommands = true)]
     Bench {
@@ -229,23 +242,66 @@ pub enum Soak {
 
 #[derive(Subcommand)]
 pub enum Libvirt {
+    /// Drain a host of unlike domains with one command, then patch three hosts with a rollout
+    Drain {
+        /// How many domains
+        #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..=100))]
+        count: u8,
+        /// The suite of Debian that a host has once it is patched
+        #[arg(long, value_name = "SUITE")]
+        upgrade: Option<String>,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Move domains while agents and libvirtd are killed, links are cut, and virsh interferes
+    Faults {
+        /// The seed of the faults
+        #[arg(long)]
+        seed: u64,
+        /// How many moves
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+        moves: u16,
+        /// The kinds of domain, which take turns [default: all that decant's engine moves]
+        #[arg(long, value_name = "KINDS", value_enum, value_delimiter = ',')]
+        domains: Vec<libvirt::Kind>,
+        /// Print the summary as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Start hosts with libvirt and domains, and leave them for use by hand
     Up {
         /// How many hosts
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=4))]
         hosts: u8,
-        /// The domains to boot on the first host
-        #[arg(long, value_enum, value_delimiter = ',', default_value = "plain")]
-        domains: Vec<libvirt::Kind>,
-        /// Each domain's RAM
-        #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(384..=65536))]
-        memory_mib: u64,
+        #[command(flatten)]
+        domains: Domains,
         /// Start no agent, to start and add them by hand
         #[arg(long)]
         no_agents: bool,
         #[command(flatten)]
         testbed: Testbed,
     },
+}
+
+#[derive(Args)]
+pub struct Domains {
+    /// The kind of each domain
+    #[arg(
+        long,
+        value_name = "KINDS",
+        value_enum,
+        value_delimiter = ',',
+        default_value = "plain,numa"
+    )]
+    domains: Vec<libvirt::Kind>,
+    /// Each domain's RAM
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(384..=65536))]
+    memory_mib: u64,
 }
 
 #[derive(Subcommand)]
@@ -318,6 +374,14 @@ pub struct Testbed {
     /// Keep the daemons' logs in this directory
     #[arg(long, value_name = "DIRECTORY")]
     logs: Option<PathBuf>,
+}
+
+impl Domains {
+    pub fn list(&self) -> Vec<libvirt::Domain> {
+        libvirt::Domain::series(&self.domains, self.memory_mib, 2)
+            .take(self.domains.len())
+            .collect()
+    }
 }
 
 impl Subject {

@@ -89,10 +89,12 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = qemu::to_and_fro(&rig, guest, memory_mib, moves.get());
             print(&report, report.ok, json)
         }
-        Command::Libvirt(Libvirt::Up { hosts, domains, memory_mib, no_agents, testbed }) => {
-            let domain = |(number, kind)| libvirt::Domain::new(number, kind, memory_mib, 2);
-            let domains: Vec<_> = (0..).zip(domains).map(domain).collect();
-            match libvirt::up(hosts.into(), &domains, !no_agents, testbed.options()?)? {}
+        Command::Libvirt { other: Some(command), .. } => execute_libvirt(command),
+        Command::Libvirt { other: None, moves, domains, json, testbed } => {
+            let domains = domains.list();
+            let rig = libvirt::Rig::start(2, libvirt::Domain::gbit(&domains), testbed.options()?)?;
+            let report = libvirt::to_and_fro(&rig, domains, moves.map_or(0, u64::from));
+            print(&report, report.ok, json)
         }
         Command::Bench {
             other: Some(Bench::Stalls { memory_gib, repeats, json, testbed }),
@@ -121,6 +123,35 @@ fn execute(command: Command) -> Result<ExitCode> {
     }
 }
 
+fn execute_libvirt(command: Libvirt) -> Result<ExitCode> {
+    use libvirt::{Domain, Kind, Rig};
+    match command {
+        Libvirt::Drain { count, upgrade, json, testbed } => {
+            let domains: Vec<_> =
+                Domain::series(&Kind::available(), 384, 1).take(count.into()).collect();
+            let rig = Rig::start(3, Domain::gbit(&domains), testbed.options()?)?;
+            let report = libvirt::drain_and_patch(&rig, domains, upgrade.as_deref());
+            print(&report, report.ok, json)
+        }
+        Libvirt::Faults { seed, moves, domains, json, testbed } => {
+            let by_decant = |kind: &Kind| kind.engine() == decant_api::MigrationEngine::Decant;
+            let kinds = if domains.is_empty() {
+                Kind::available().into_iter().filter(by_decant).collect()
+            } else {
+                domains
+            };
+            let domains: Vec<_> = Domain::series(&kinds, 384, 2).collect();
+            let trials = libvirt::strikes::Trial::draw_many(seed, moves.into());
+            let rig = Rig::start(3, Domain::gbit(&domains), testbed.options()?)?;
+            let summary = libvirt::faults::run(&rig, &trials, domains);
+            print(&summary, summary.ok, json)
+        }
+        Libvirt::Up { hosts, domains, no_agents, testbed } => {
+            match libvirt::up(hosts.into(), domains.list(), !no_agents, testbed.options()?)? {}
+        }
+    }
+}
+
 /// Passes on the sandbox's exit code. On Ctrl-C and the like, returns only once it has been cleared away.
 fn start_again_in_sandbox(command: &Command) -> Result<ExitCode> {
     if !rustix::process::geteuid().is_root() {
@@ -142,7 +173,11 @@ fn start_again_in_sandbox(command: &Command) -> Result<ExitCode> {
     // That is the only way in which `up` ends well.
     let stopped = status.signal().is_some() || status.code() == Some(128 + Signal::SIGINT as i32);
     Ok(match command {
-        Command::Up { .. } | Command::Libvirt(Libvirt::Up { .. }) if stopped => ExitCode::SUCCESS,
+        Command::Up { .. } | Command::Libvirt { other: Some(Libvirt::Up { .. }), .. }
+            if stopped =>
+        {
+            ExitCode::SUCCESS
+        }
         _ if stopped => ExitCode::from(128 + Signal::SIGINT as u8),
         _ => exit_code(status),
     })

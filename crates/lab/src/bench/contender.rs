@@ -1,5 +1,6 @@
-//! What the two contenders, decant and QEMU's own migration, have in common.
+//! What the contenders, decant and QEMU's own migration, have in common.
 
+use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,7 +24,7 @@ pub const PRECOPY_TIME: Duration = Duration::from_secs(30);
 /// A way to move the guest from host `a` to `b`, ready to go.
 pub trait Contender {
     /// Starts the destination's QEMU and the move. Returns that QEMU's events, from before it resumes.
-    fn start(&mut self) -> Result<Monitor>;
+    fn start(&mut self) -> Result<Box<dyn Events>>;
 
     /// Waits until the source may be switched off. Returns the time from the start of the copying
     /// until then, and the guest's mailbox.
@@ -31,6 +32,35 @@ pub trait Contender {
 
     /// The processor time that it has used so far, vCPUs left out.
     fn cpu(&self) -> Seconds;
+}
+
+/// What one QEMU says of itself.
+pub trait Events {
+    /// Waits for the next event of that name. `None` means that none came in time.
+    fn time_of_next(&mut self, name: &str, patience: Duration) -> Result<Option<Seconds>>;
+}
+
+impl Events for Monitor {
+    fn time_of_next(&mut self, name: &str, patience: Duration) -> Result<Option<Seconds>> {
+        self.allow(patience);
+        match self.await_event(|event| event["event"] == name) {
+            Err(error) if error.kind() == std::io::ErrorKind::TimedOut => Ok(None),
+            event => time_of(&event?).map(Some),
+        }
+    }
+}
+
+/// Reads the answer to QEMU's `gpa2hva`.
+pub fn mailbox_address(answer: &str) -> Result<u64> {
+    let (_, address) = answer.rsplit_once("0x").context("the mailbox is not in RAM")?;
+    Ok(u64::from_str_radix(address.trim(), 16)?)
+}
+
+/// With BBR QEMU's single stream is slower, and with larger buffers its faults wait longer.
+pub fn tune_tcp() -> std::io::Result<()> {
+    fs::write("/proc/sys/net/ipv4/tcp_congestion_control", "reno")?;
+    fs::write("/proc/sys/net/ipv4/tcp_rmem", "4096 65536 1048576")?;
+    fs::write("/proc/sys/net/ipv4/tcp_wmem", "4096 65536 1048576")
 }
 
 /// Gives a booting guest its contents and its orders.

@@ -4,6 +4,7 @@
 //! outside. `docs/bench.md` says what each figure means, and what favours each side gets.
 
 mod contender;
+mod domain;
 mod native;
 mod plot;
 mod results;
@@ -62,12 +63,12 @@ pub fn bench(
     options: &Options,
 ) -> Result<Results> {
     let trials = trials(memory_mib, selection.prealloc).chain(real_trials(memory_mib, selection));
-    let trials = trials.filter(|trial| selection.has(trial));
+    let trials = trials.chain(domain_trials(memory_mib)).filter(|trial| selection.has(trial));
     let mut rows: Vec<_> =
         trials.map(|trial| Row { trial, samples: Vec::new(), unfinished: 0 }).collect();
     anyhow::ensure!(
         !rows.is_empty(),
-        "no row matches: cases begin with quiet, hot, reading, overrun, small or real, and movers are \
+        "no row matches: cases begin with quiet, hot, reading, overrun, small, real or domain, and movers are \
          named as in `decant, TLS` or `QEMU postcopy, plain`"
     );
     let cores = std::thread::available_parallelism()?.get();
@@ -119,6 +120,7 @@ fn trials(memory_mib: u64, prealloc: bool) -> impl Iterator<Item = Trial> {
             contents: Contents::Random,
             cores: 0,
             gbit,
+            is_domain: false,
             mover,
             tls,
             prealloc,
@@ -141,6 +143,7 @@ fn real_trials(memory_mib: u64, selection: &Selection) -> Vec<Trial> {
             contents: selection.contents.clone().into(),
             cores: selection.cores,
             gbit: Some(gbit),
+            is_domain: false,
             mover,
             tls,
             prealloc: selection.prealloc,
@@ -148,6 +151,25 @@ fn real_trials(memory_mib: u64, selection: &Selection) -> Vec<Trial> {
         }));
     }
     trials
+}
+
+/// The hot guest as a libvirt domain. `virsh` has QEMU's default limit on the pause, and a tight one.
+fn domain_trials(memory_mib: u64) -> [Trial; 4] {
+    use Mover::{Decant, Multifd};
+    [(Decant, true), (Decant, false), (Multifd(300), false), (Multifd(30), false)].map(
+        |(mover, tls)| Trial {
+            case: "domain, hot, 25 Gbit".into(),
+            work: Work::new(memory_mib, memory_mib / 4, 2.0),
+            contents: Contents::Random,
+            cores: 0,
+            gbit: Some(25.0),
+            is_domain: true,
+            mover,
+            tls,
+            prealloc: false,
+            postcopy: decant_api::Postcopy::Auto,
+        },
+    )
 }
 
 /// Each run has fresh hosts, in a sandbox of its own.

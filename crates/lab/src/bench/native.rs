@@ -12,7 +12,10 @@ use decant_vmm::Monitor;
 use rustix::process::Pid;
 use serde_json::json;
 
-use super::contender::{Contender, connect, events_socket, fill, listen_at, time_of, unpin_vcpus};
+use super::contender::{
+    Contender, Events, connect, events_socket, fill, listen_at, mailbox_address, time_of, tune_tcp,
+    unpin_vcpus,
+};
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
 use crate::qemu::Rig;
@@ -61,7 +64,7 @@ impl<'a> Native<'a> {
 }
 
 impl Contender for Native<'_> {
-    fn start(&mut self) -> Result<Monitor> {
+    fn start(&mut self) -> Result<Box<dyn Events>> {
         let host = self.rig.testbed.host("b");
         let reserve = self.reserve.take();
         let mut destination = Qemu::launch(self.rig, host, self.trial, &self.incoming, reserve)?;
@@ -76,7 +79,7 @@ impl Contender for Native<'_> {
             await_first_pass(monitor, self.trial.work.pages())?;
             monitor.call("migrate-start-postcopy", json!({}))?;
         }
-        Ok(events)
+        Ok(Box::new(events))
     }
 
     fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)> {
@@ -125,8 +128,7 @@ impl Qemu {
         let vcpu_threads = unpin_vcpus(host, &mut monitor)?;
         let question = json!({ "command-line": format!("gpa2hva {MAILBOX}") });
         let answer = monitor.call("human-monitor-command", question)?;
-        let (_, address) = answer.as_str().and_then(|it| it.rsplit_once("0x")).context("no RAM")?;
-        let mailbox_address = u64::from_str_radix(address.trim(), 16)?;
+        let mailbox_address = mailbox_address(answer.as_str().unwrap_or_default())?;
         Ok(Self { pid, monitor, vcpu_threads, mailbox_address })
     }
 
@@ -171,13 +173,6 @@ fn prepare_tls(rig: &Rig, host: &Host, endpoint: &str) -> Result<String> {
          sanity-check=off,priority=NORMAL:-CIPHER-ALL:+AES-128-GCM",
         certs.display()
     ))
-}
-
-/// With BBR its single stream is slower, and with larger buffers its faults wait longer.
-fn tune_tcp() -> std::io::Result<()> {
-    fs::write("/proc/sys/net/ipv4/tcp_congestion_control", "reno")?;
-    fs::write("/proc/sys/net/ipv4/tcp_rmem", "4096 65536 1048576")?;
-    fs::write("/proc/sys/net/ipv4/tcp_wmem", "4096 65536 1048576")
 }
 
 fn configure(monitor: &mut Monitor, trial: &Trial) -> Result<()> {

@@ -39,6 +39,8 @@ pub struct Trial {
     pub cores: usize,
     /// The links' rate, if they have one.
     pub gbit: Option<f64>,
+    /// Whether it is a libvirt domain. QEMU's migration is then started by `virsh`.
+    pub is_domain: bool,
     /// Who moves it.
     pub mover: Mover,
     /// Mutual TLS, or else plain TCP.
@@ -106,6 +108,7 @@ impl Trial {
     pub(super) fn label(&self) -> String {
         let mover = match self.mover {
             Mover::Decant => "decant".into(),
+            Mover::Multifd(limit) if self.is_domain => format!("virsh --parallel, {limit} ms"),
             Mover::Multifd(limit) => format!("QEMU multifd, {limit} ms"),
             Mover::AutoConverge(_) => "QEMU auto-converge".into(),
             Mover::Zstd { channels } => format!("QEMU zstd, {channels} channels"),

@@ -11,17 +11,18 @@ use decant_vmm::Monitor;
 use rustix::process::Pid;
 
 use super::contender::{
-    Contender, PRECOPY_TIME, events_socket, fill, listen_at, time_of, unpin_vcpus,
+    Contender, Events, PRECOPY_TIME, events_socket, fill, listen_at, unpin_vcpus,
 };
+use super::domain::Domain;
 use super::native::Native;
 use super::{Mover, Sample, Trial};
 use crate::clock::{self, Seconds};
-use crate::corpus;
 use crate::qemu::metal::{self, Mailbox};
 use crate::qemu::{Rig, poll, reached};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
 use crate::testbed::{Host, Options, cpu};
+use crate::{corpus, libvirt};
 
 /// A precopy that throttles the guest is given longer, since that takes many rounds.
 const THROTTLED_PRECOPY_TIME: Duration = Duration::from_secs(120);
@@ -35,47 +36,51 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Option<Sample>> {
     let hosts: [(_, &[&str]); 2] = [("a", &[&monitor]), ("b", &[&monitor])];
     let options = Options { plaintext, unthrottled, ..options };
     corpus::load(DIRECTORY.as_ref(), [&trial.contents])?;
+    if trial.is_domain {
+        let rig = Arc::new(libvirt::Rig::start(2, trial.gbit.unwrap_or(1.0), options)?);
+        let (mut domain, mailbox, events) = Domain::boot(rig.clone(), trial)?;
+        return measure(rig.testbed.host("a"), events, trial, mailbox, &mut domain);
+    }
     let rig = Rig::start_pinned(&hosts, trial.gbit.unwrap_or(1.0), trial.cores, options)?;
+    let source = rig.testbed.host("a");
     match trial.mover {
         Mover::Decant => {
-            let (mailbox, source) =
-                (metal::launch(&rig, trial.work.memory_mib)?, rig.testbed.host("a"));
+            let mailbox = metal::launch(&rig, trial.work.memory_mib)?;
             unpin_vcpus(source, &mut connect_to_events(source)?)?;
             fill(&mailbox, trial)?;
             let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
             let parameters = Parameters { postcopy: trial.postcopy, ..Parameters::default() };
-            measure(&rig, trial, mailbox, &mut Decant { rig: &rig, parameters, reserve, id: None })
+            let mut decant = Decant { rig: &rig, parameters, reserve, id: None };
+            measure(source, connect_to_events(source)?, trial, mailbox, &mut decant)
         }
         _qemu => {
             let (mut native, mailbox) = Native::boot(&rig, trial)?;
-            measure(&rig, trial, mailbox, &mut native)
+            measure(source, connect_to_events(source)?, trial, mailbox, &mut native)
         }
     }
 }
 
 fn measure(
-    rig: &Rig,
+    host: &Host,
+    mut source_events: impl Events,
     trial: &Trial,
     source: Mailbox,
     contender: &mut impl Contender,
 ) -> Result<Option<Sample>> {
-    let sent_bytes = || rig.testbed.host("a").with_link(|link| link.sent_bytes());
-    let mut source_events = connect_to_events(rig.testbed.host("a"))?;
+    let sent_bytes = || host.with_link(|link| link.sent_bytes());
     let (cpu_before, sent_before) = (contender.cpu(), sent_bytes()?);
     source.take_longest_stall()?;
     let (started, written_before) = (clock::now(), source.written_gb()?);
     let mut destination_events = contender.start()?;
 
     let may_throttle = trial.postcopy == Postcopy::Never;
-    source_events.allow(if may_throttle { THROTTLED_PRECOPY_TIME } else { PRECOPY_TIME });
-    let paused = match source_events.await_event(|event| event["event"] == "STOP") {
-        Err(error) if error.kind() == std::io::ErrorKind::TimedOut => return Ok(None),
-        event => time_of(&event?)?,
-    };
+    let patience = if may_throttle { THROTTLED_PRECOPY_TIME } else { PRECOPY_TIME };
+    let Some(paused) = source_events.time_of_next("STOP", patience)? else { return Ok(None) };
     let dirty_gb_s = (source.written_gb()? - written_before) / (paused - started);
     let stall_ms = source.take_longest_stall()? * 1e3;
     drop(source);
-    let resumed = time_of(&destination_events.await_event(|event| event["event"] == "RESUME")?)?;
+    let resumed = destination_events.time_of_next("RESUME", 20 * PRECOPY_TIME)?;
+    let resumed = resumed.context("the guest did not resume")?;
     let (copying, destination) = contender.finish()?;
     let (cpu_s, wire_bytes) = (contender.cpu() - cpu_before, sent_bytes()? - sent_before);
 
@@ -102,7 +107,7 @@ struct Decant<'a> {
 }
 
 impl Contender for Decant<'_> {
-    fn start(&mut self) -> Result<Monitor> {
+    fn start(&mut self) -> Result<Box<dyn Events>> {
         if let Some(reserve) = self.reserve.take() {
             reserve.release(Arc::clone(&self.rig.testbed));
         }
@@ -112,7 +117,7 @@ impl Contender for Decant<'_> {
         if self.rig.testbed.fleet.hosts.iter().any(|host| host.cores > 0) {
             unpin_vcpus(destination, &mut events)?;
         }
-        Ok(events)
+        Ok(Box::new(events))
     }
 
     fn finish(&mut self) -> Result<(Range<Seconds>, Mailbox)> {

@@ -30,6 +30,7 @@ pub fn inject<'a>(
         Kind::Crash => host.power_off(Harm::Crashed, None),
         Kind::Rollback => host.power_off(Harm::Crashed, old.records.cloned()),
         Kind::AgentCrash => host.kill_agent(),
+        Kind::LibvirtdCrash => host.kill_libvirtd(),
         Kind::AgentRollback => {
             let injected = host.kill_agent()?;
             old.records.map_or(Ok(()), |records| host.rewind(records)).map(|()| injected)

@@ -15,4 +15,5 @@ pub(crate) mod rollout;
 mod scheduler;
 
 pub(crate) use bursts::Bursts;
+pub(crate) use inject::{Snapshot, inject};
 pub use scheduler::Faults;

@@ -1,13 +1,20 @@
 //! The lab's domains, as libvirt's XML. All are like a cloud's, and each kind differs in one way.
 
+use std::fs;
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use decant_api::MigrationEngine;
+
+use crate::progress::progress;
 use crate::qemu::{BRIDGE, linux};
 use crate::testbed::Libvirtd;
 
 /// What is added to a running [`Kind::HotAdded`] domain.
 pub const DIMM_MIB: u64 = 128;
+
+/// Enough for a few copies of a [`Kind::Hugetlb`] domain.
+const HUGE_PAGES: u64 = 2048;
 
 /// How a domain differs from the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -32,6 +39,41 @@ pub enum Kind {
     IoThread,
     /// A second disk that another process serves by vhost-user, which only libvirt can move
     VhostUser,
+    /// Under KVM, with the kernel writing its packets into RAM
+    VhostNet,
+}
+
+impl Kind {
+    /// Every kind that this machine can run. It has huge pages only if its owner has allowed some.
+    pub fn available() -> Vec<Self> {
+        let allows = |setting| {
+            let pages = fs::read_to_string(format!("/proc/sys/vm/{setting}")).unwrap_or_default();
+            pages.trim().parse().is_ok_and(|pages: u64| pages >= HUGE_PAGES)
+        };
+        let mut kinds = <Self as clap::ValueEnum>::value_variants().to_vec();
+        if !allows("nr_hugepages") && !allows("nr_overcommit_hugepages") {
+            progress(format_args!(
+                "NOT TESTED: hugetlbfs, which needs `sysctl vm.nr_overcommit_hugepages={HUGE_PAGES}`"
+            ));
+            kinds.retain(|kind| *kind != Self::Hugetlb);
+        }
+        if !Path::new("/dev/vhost-net").exists() || !Path::new("/dev/kvm").exists() {
+            progress("NOT TESTED: vhost-net, which this machine lacks");
+            kinds.retain(|kind| *kind != Self::VhostNet);
+        }
+        kinds
+    }
+
+    /// The links that suit it. Under decant's engine an emulated guest, whose pages compress well,
+    /// meets missing pages only on a slow one. libvirt's precopy converges only on a fast one.
+    fn gbit(self) -> f64 {
+        if self.engine() == MigrationEngine::Decant { 0.4 } else { 10.0 }
+    }
+
+    /// Who should move it.
+    pub fn engine(self) -> MigrationEngine {
+        if self == Self::VhostUser { MigrationEngine::Libvirt } else { MigrationEngine::Decant }
+    }
 }
 
 /// One domain.
@@ -56,6 +98,17 @@ impl Domain {
         Self { name, kind, memory_mib, vcpus, number }
     }
 
+    /// Domains of these kinds in turn, for as long as the guests' network has addresses.
+    pub fn series(kinds: &[Kind], memory_mib: u64, vcpus: u64) -> impl Iterator<Item = Self> {
+        let kinds = (0..=u8::MAX - 3).zip(kinds.iter().cycle());
+        kinds.map(move |(number, &kind)| Self::new(number, kind, memory_mib, vcpus))
+    }
+
+    /// The fastest links that any of them needs.
+    pub fn gbit(domains: &[Self]) -> f64 {
+        domains.iter().map(|domain| domain.kind.gbit()).fold(0.0, f64::max)
+    }
+
     /// Its address on the guests' network.
     pub fn address(&self) -> Ipv4Addr {
         linux::address(self.number)
@@ -74,6 +127,8 @@ impl Domain {
         let (general, firmware, cells, devices) =
             (self.general(), self.firmware(), self.cells(), self.devices());
         let machine = if *kind == Kind::I440fx { "pc-i440fx-10.0" } else { "pc-q35-10.0" };
+        // libvirt gives vhost-net to every domain under KVM, and to no other.
+        let accelerator = if *kind == Kind::VhostNet { "kvm" } else { "qemu" };
         let io = match kind {
             Kind::I440fx => "io='threads'",
             Kind::IoThread => "io='io_uring' iothread='1'",
@@ -82,7 +137,7 @@ impl Domain {
         let cmdline = linux::cmdline(self.address(), self.checked_mib());
         let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
         format!(
-            "<domain type='qemu'>
+            "<domain type='{accelerator}'>
                <name>{name}</name>
                <uuid>{number:08x}-d0a1-4000-8000-000000000000</uuid>
                <memory unit='MiB'>{memory_mib}</memory>

@@ -4,27 +4,26 @@ use std::convert::Infallible;
 
 use anyhow::{Context, Result};
 
-use super::{Domain, Rig};
+use super::domain::Domain;
+use super::guest::Guest;
+use super::rig::Rig;
 use crate::progress::progress;
-use crate::qemu::Guest;
 use crate::sandbox::pid_from_outside;
-use crate::testbed::Options;
+use crate::testbed::{Libvirtd, Options};
 use crate::up::Door;
 
 /// Boots the domains on the first host, and runs until the sandbox is ended. Standard output is
 /// for a shell to evaluate.
-pub fn up(hosts: usize, domains: &[Domain], agents: bool, options: Options) -> Result<Infallible> {
+pub fn up(
+    hosts: usize,
+    domains: Vec<Domain>,
+    agents: bool,
+    options: Options,
+) -> Result<Infallible> {
     let door = Door::open()?;
-    let rig = Rig::start(hosts, Guest::Linux.gbit(), options)?;
-    let mut guests = Vec::new();
-    for domain in domains {
-        progress(format_args!(
-            "booting {}, whose console is {:?}",
-            domain.name,
-            domain.file("console")
-        ));
-        guests.push(rig.boot("a", domain)?);
-    }
+    let rig = Rig::start(hosts, Domain::gbit(&domains), options)?;
+    progress(format_args!("starting {} domains with virsh", domains.len()));
+    let _guests = Guest::boot_all(&rig, "a", domains)?;
     if agents {
         rig.testbed.start_agents()?;
     }
@@ -36,6 +35,9 @@ pub fn up(hosts: usize, domains: &[Domain], agents: bool, options: Options) -> R
             "on_{name}() {{ nsenter -t {sandbox} -m -p nsenter -t {inhabitant} -m -n -u -C \"$@\"; }}"
         );
     }
-    progress(format_args!("`on_a virsh list` runs a command on host a"));
+    progress(format_args!(
+        "`on_a virsh list` runs a command on host a. Disks and consoles are in {:?}",
+        Libvirtd::shared_directory()
+    ));
     door.serve(&rig.testbed)
 }

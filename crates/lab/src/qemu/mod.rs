@@ -31,7 +31,7 @@ pub(crate) const BRIDGE: &str = "guests";
 const LAB_ADDRESS: &str = "10.232.0.1/24";
 
 /// Emulation on a busy machine is slow.
-const PATIENCE: Seconds = 300.0;
+pub(crate) const PATIENCE: Seconds = 300.0;
 
 /// Hosts that can run QEMU, and one VM.
 pub struct Rig {

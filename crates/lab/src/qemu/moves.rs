@@ -7,10 +7,11 @@ use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
 use serde::Serialize;
 
 use super::Rig;
-use super::linux::Linux;
+use super::linux::{Linux, Tally};
 use super::metal::{self, Mailbox, Work};
 use crate::clock::{self, Seconds};
 use crate::progress::progress;
+use crate::testbed::Testbed;
 
 /// What runs in the VM.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -62,23 +63,46 @@ pub fn to_and_fro(rig: &Rig, guest: Guest, memory_mib: u64, moves: u64) -> Repor
         Guest::Linux => report.move_linux(rig, memory_mib, moves),
         Guest::Metal => report.move_metal(rig, memory_mib, moves),
     };
-    report.errors.extend(outcome.err().map(|error| format!("{error:#}")));
-    report.errors.extend(rig.testbed.log.read().mishaps.clone());
-    report.ok = report.errors.is_empty() && report.guest_check_failures == 0;
-    report
+    report.conclude(outcome, &rig.testbed)
 }
 
 impl Report {
+    /// Counts a completed move.
+    pub(crate) fn count(&mut self, migration: &Migration) {
+        let Migration { vm, destination, parameters, stats, .. } = migration;
+        let pause_ms = stats.downtime_us.map_or(f64::NAN, |us| us as f64 / 1e3);
+        self.moves += 1;
+        self.postcopy_moves += u64::from(reached(migration, Milestone::Postcopy).is_some());
+        self.remote_faults += stats.remote_faults;
+        self.pauses_ms.push(pause_ms);
+        progress(format_args!(
+            "move {}, {vm} to {destination}, postcopy {:?}: paused {pause_ms:.1} ms, {} remote faults",
+            self.moves, parameters.postcopy, stats.remote_faults
+        ));
+    }
+
+    /// Adds a Linux guest's verdict.
+    pub(crate) fn add(&mut self, tally: Tally) {
+        self.guest_checks += tally.checks;
+        self.guest_check_failures += tally.failures.len() as u64;
+        self.errors.extend(tally.failures);
+    }
+
+    /// Says whether all went well.
+    pub(crate) fn conclude(mut self, outcome: Result<()>, testbed: &Testbed) -> Self {
+        self.errors.extend(outcome.err().map(|error| format!("{error:#}")));
+        self.errors.extend(testbed.log.read().mishaps.clone());
+        self.ok = self.errors.is_empty() && self.guest_check_failures == 0;
+        self
+    }
+
     fn move_linux(&mut self, rig: &Rig, memory_mib: u64, moves: u64) -> Result<()> {
         let mut linux = Linux::boot(rig, memory_mib)?;
         for _ in 0..moves {
             self.move_once(rig)?;
             linux.await_progress()?;
         }
-        let tally = linux.finish()?;
-        (self.guest_checks, self.guest_check_failures) =
-            (tally.checks, tally.failures.len() as u64);
-        self.errors.extend(tally.failures);
+        self.add(linux.finish()?);
         Ok(())
     }
 
@@ -108,16 +132,7 @@ impl Report {
         rig.until(id, |migration| migration.phase == Phase::Completed)?;
         ensure!(rig.settle()? == (VmState::Running, to.into()), "the VM does not run on {to}");
         let migration = rig.until(id, |_| true)?;
-        let (faults, downtime_us) = (migration.stats.remote_faults, migration.stats.downtime_us);
-        let pause_ms = downtime_us.map_or(f64::NAN, |us| us as f64 / 1e3);
-        self.moves += 1;
-        self.postcopy_moves += u64::from(reached(&migration, Milestone::Postcopy).is_some());
-        self.remote_faults += faults;
-        self.pauses_ms.push(pause_ms);
-        progress(format_args!(
-            "move {} to {to}, postcopy {postcopy:?}: paused {pause_ms:.1} ms, {faults} remote faults",
-            self.moves
-        ));
+        self.count(&migration);
         Ok(migration)
     }
 }

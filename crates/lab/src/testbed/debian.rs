@@ -47,7 +47,10 @@ impl Debian {
         // The guests' images are in `target` too.
         let programs = [&options.decant, &options.lab].into_iter();
         let programs = programs.filter_map(|it| it.ancestors().nth(2));
-        let kept = programs.chain([Path::new(DIRECTORY)]).map(PathBuf::from).collect();
+        let is_covered =
+            |path: &&Path| ["/etc", "/run", "/var"].iter().any(|it| path.starts_with(it));
+        let kept =
+            programs.chain([Path::new(DIRECTORY)]).filter(is_covered).map(PathBuf::from).collect();
         let (host, disk, suite) = (host.into(), disk.into(), Mutex::new(suite.into()));
         Ok(Self {
             host,
@@ -76,7 +79,7 @@ impl Debian {
         let handles = self.kept.iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
         mount("debian", "/usr", "overlay", MountFlags::RDONLY, &*layers)?;
         mount_own_directories(&self.disk)?;
-        for (path, handle) in self.kept.iter().zip(handles).filter(|(path, _)| !path.exists()) {
+        for (path, handle) in self.kept.iter().zip(handles) {
             fs::create_dir_all(path)?;
             mount_bind_recursive(format!("/proc/self/fd/{}", handle.as_raw_fd()), path)?;
         }

@@ -240,6 +240,12 @@ impl Host {
         Ok(Injected { acted: self.agent.kill()?, heal })
     }
 
+    /// Kills its libvirtd alone.
+    pub fn kill_libvirtd(&self) -> Result<Injected<'_>> {
+        let acted = self.libvirtd.as_ref().map_or(Ok(false), |it| it.daemon.kill())?;
+        Ok(Injected { acted, heal: Box::new(|| self.start_libvirtd()) })
+    }
+
     /// Stops all the host's processes with SIGSTOP.
     pub fn freeze(&self) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
@@ -337,7 +343,7 @@ impl Host {
     }
 
     /// Starts those of libvirt's daemons that do not run.
-    pub fn start_libvirtd(&self) -> Result<()> {
+    fn start_libvirtd(&self) -> Result<()> {
         self.libvirtd.iter().try_for_each(|libvirtd| self.enter(|| libvirtd.start()))
     }
 

@@ -14,7 +14,6 @@ use crate::sandbox::DIRECTORY;
 /// The user and group that Debian gives QEMU.
 pub const QEMU_UID: u32 = 64055;
 
-const MEMORY_BACKING: &str = "/var/lib/libvirt/qemu/ram";
 const HUGETLBFS: &str = "/run/hugepages";
 
 /// libvirt's daemons on one host.
@@ -26,6 +25,9 @@ pub struct Libvirtd {
 }
 
 impl Libvirtd {
+    /// Its `memory_backing_dir`, which is a tmpfs with huge pages.
+    pub const MEMORY_BACKING: &str = "/var/lib/libvirt/qemu/ram";
+
     /// A directory that every host sees, and that libvirt takes for shared storage.
     pub fn shared_directory() -> PathBuf {
         Path::new(DIRECTORY).join("shared")
@@ -72,8 +74,8 @@ impl Libvirtd {
 
     /// What a host does once as it boots. The calling thread must be on the host.
     pub(super) fn mount_memory() -> Result<()> {
-        fs::create_dir_all(MEMORY_BACKING)?;
-        mount("ram", MEMORY_BACKING, "tmpfs", MountFlags::empty(), c"huge=always,mode=0755")?;
+        fs::create_dir_all(Self::MEMORY_BACKING)?;
+        mount("ram", Self::MEMORY_BACKING, "tmpfs", MountFlags::empty(), c"huge=always,mode=0755")?;
         fs::create_dir(HUGETLBFS)?;
         Ok(mount("hugetlbfs", HUGETLBFS, "hugetlbfs", MountFlags::empty(), c"pagesize=2M")?)
     }

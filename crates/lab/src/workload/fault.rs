@@ -36,6 +36,8 @@ pub enum Kind {
     Rollback,
     /// Kills a host's agent.
     AgentCrash,
+    /// Kills a host's libvirtd.
+    LibvirtdCrash,
     /// Kills a host's agent and restores older records, while its guests live on.
     AgentRollback,
     /// Kills every controller.
@@ -196,6 +198,7 @@ impl fmt::Display for Fault {
             Kind::Crash => f.write_str("crash of"),
             Kind::Rollback => f.write_str("crash and rollback of"),
             Kind::AgentCrash => f.write_str("agent crash on"),
+            Kind::LibvirtdCrash => f.write_str("libvirtd crash on"),
             Kind::ControllerCrash => f.write_str("controller crash"),
             Kind::GuestExit => f.write_str("guest exit on"),
             Kind::Freeze => f.write_str("freeze of"),

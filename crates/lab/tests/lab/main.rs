@@ -5,6 +5,7 @@ mod checker;
 mod cli;
 mod contents;
 mod leaks;
+mod libvirt;
 mod links;
 mod monitoring;
 mod multi_host;

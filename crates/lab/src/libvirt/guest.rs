@@ -1,0 +1,181 @@
+//! A Linux domain from its start by `virsh` until its verdict.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use decant_api::MigrationEngine;
+use rustix::mount::{UnmountFlags, unmount};
+
+use super::domain::{DIMM_MIB, Domain, Kind};
+use super::inspection::{self, Invariants};
+use super::rig::Rig;
+use crate::qemu::linux::{self, Linux, Tally};
+
+/// A running domain, whose guest checks its memory, its disk and a TCP connection.
+pub struct Guest<'a> {
+    rig: &'a Rig,
+    /// What it is.
+    pub domain: Domain,
+    /// Where it was last found.
+    pub host: &'static str,
+    linux: Linux<'static>,
+    invariants: Invariants,
+}
+
+impl<'a> Guest<'a> {
+    /// Defines and starts a domain, and returns once all its checks are running.
+    pub fn boot(rig: &'a Rig, host: &'static str, domain: Domain) -> Result<Self> {
+        for part in ["kernel", "initrd"] {
+            fs::copy(rig.images.join("linux").with_extension(part), domain.file(part))?;
+        }
+        make_disk(rig, host, &domain.file("qcow2"))?;
+        if domain.kind == Kind::VhostUser {
+            linux::make_disk(&domain.file("raw"))?;
+        }
+        rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
+        fs::write(domain.file("xml"), domain.xml())?;
+        rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
+        rig.virsh(host, &format!("start {}", domain.name))?;
+        let console = linux::follow(File::open(domain.file("console"))?);
+        let linux = Linux::watch(domain.address(), console)?;
+        alter(rig, host, &domain)?;
+        let invariants = Invariants::of(rig, host, &domain)?;
+        Ok(Self { rig, domain, host, linux, invariants })
+    }
+
+    /// Boots them side by side.
+    pub fn boot_all(rig: &'a Rig, host: &'static str, domains: Vec<Domain>) -> Result<Vec<Self>> {
+        side_by_side(domains, |domain| {
+            let name = domain.name.clone();
+            Self::boot(rig, host, domain).with_context(|| format!("booting {name}"))
+        })
+    }
+
+    /// Waits until it has come to rest, and returns whether it lives. If so, it must be as it was.
+    pub fn follow(&mut self) -> Result<bool> {
+        let Self { rig, domain, invariants, .. } = self;
+        let Some(host) = rig.settle(&domain.name)? else { return Ok(false) };
+        self.host = host;
+        self.linux.await_progress()?;
+        rig.retry(&format!("{} to be an ordinary domain on {host}", domain.name), || {
+            inspection::check_definitions(rig, host, &domain.name)?;
+            let now = Invariants::of(rig, host, domain)?;
+            ensure!(now == *invariants, "it was {invariants:?}, and is {now:?}");
+            Ok(true)
+        })
+    }
+
+    /// The same, for a domain that must be on `host`.
+    pub fn expect_on(&mut self, host: &str) -> Result<()> {
+        ensure!(self.follow()?, "{} is dead: {}", self.domain.name, self.last_words());
+        ensure!(self.host == host, "{} is on {}, not on {host}", self.domain.name, self.host);
+        Ok(())
+    }
+
+    /// The end of its console, and of its QEMU's log on each host.
+    pub fn last_words(&self) -> String {
+        let log = format!("/var/log/libvirt/qemu/{}.log", self.domain.name);
+        let logs = self.rig.hosts().iter().map(|host| self.rig.read(host, &log).ok());
+        let texts = [fs::read_to_string(self.domain.file("console")).ok()].into_iter().chain(logs);
+        let end = |text: String| {
+            let lines: Vec<_> = text.lines().collect();
+            lines[lines.len().saturating_sub(3)..].join(" / ")
+        };
+        texts.flatten().map(end).collect::<Vec<_>>().join("\n")
+    }
+
+    /// For a domain that has just been moved. What libvirt's own migration moves stays as it was.
+    pub fn expect_huge_mappings(&self) -> Result<()> {
+        let Self { rig, domain, host, .. } = self;
+        if domain.kind.engine() == MigrationEngine::Libvirt {
+            return Ok(());
+        }
+        rig.retry(&format!("{} to have huge mappings", domain.name), || {
+            inspection::check_huge_mappings(rig, host, domain)
+        })
+    }
+
+    /// Has it check all its memory once more, tries its console, and removes the domain.
+    pub fn finish(self) -> Result<Tally> {
+        let Self { rig, domain, host, linux, .. } = self;
+        let name = &domain.name;
+        let mut tally = linux.finish().with_context(|| format!("asking {name} for its verdict"))?;
+        tally.failures.iter_mut().for_each(|failure| *failure = format!("{name}: {failure}"));
+        inspection::check_console(rig, host, name)?;
+        rig.virsh(host, &format!("destroy {name}"))?;
+        ensure!(rig.settle(name)?.is_none(), "{name} outlives `virsh destroy`");
+        clear_away(rig, &domain).map(|()| tally)
+    }
+
+    /// Removes it with no verdict, in whatever state it is.
+    pub fn bury(self) -> Result<()> {
+        for host in self.rig.hosts() {
+            let _ = self.rig.virsh(host, &format!("destroy {}", self.domain.name));
+        }
+        clear_away(self.rig, &self.domain)
+    }
+}
+
+fn clear_away(rig: &Rig, domain: &Domain) -> Result<()> {
+    for host in rig.hosts() {
+        // Most hosts do not know it.
+        let _ = rig.virsh(host, &format!("undefine --nvram {}", domain.name));
+    }
+    Ok(unmount(domain.file("qcow2"), UnmountFlags::DETACH)?)
+}
+
+/// Does `work` for each item on a thread of its own.
+pub fn side_by_side<T: Send, U: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
+    })
+}
+
+/// Starts what a domain needs on a host, after each of that host's boots.
+pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
+    if domain.kind == Kind::VhostUser {
+        let (disk, socket) = (domain.file("raw"), domain.vhost_user_socket());
+        let serve = format!(
+            "qemu-storage-daemon --daemonize --blockdev file,node-name=disk,filename={},locking=off \
+             --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path={socket},writable=on",
+            disk.display()
+        );
+        rig.run(host, &serve)?;
+        rig.run(host, &format!("chmod 666 {socket}"))?;
+    }
+    Ok(())
+}
+
+fn make_disk(rig: &Rig, host: &str, path: &Path) -> Result<()> {
+    linux::make_disk(path)?;
+    rig.run(host, &format!("qemu-img create -f qcow2 {} {}", path.display(), linux::DISK_BYTES))
+        .map(drop)
+}
+
+/// Makes the changes that a domain of its kind has had since it booted.
+fn alter(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
+    let name = &domain.name;
+    match domain.kind {
+        Kind::HotAdded => {
+            let (dimm, disk) = (domain.file("dimm"), domain.file("added"));
+            let target =
+                format!("<target><size unit='MiB'>{DIMM_MIB}</size><node>0</node></target>");
+            fs::write(&dimm, format!("<memory model='dimm'>{target}</memory>"))?;
+            rig.virsh(host, &format!("attach-device {name} {} --live", dimm.display()))?;
+            make_disk(rig, host, &disk)?;
+            let how = "--live --subdriver qcow2 --cache none";
+            rig.virsh(host, &format!("attach-disk {name} {} vdb {how}", disk.display()))?;
+        }
+        Kind::Ballooned => {
+            rig.virsh(host, &format!("setmem {name} {}M --live", domain.memory_mib - 32))?;
+        }
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,173 @@
+//! Hosts that run libvirt, and what the lab does to them as an operator would.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use decant_api::controller::MigrateVm;
+use decant_api::{Migration, MigrationId, Parameters, Postcopy, VmState};
+
+use crate::clock::{self, Seconds};
+use crate::qemu::{build_images, lay_network};
+use crate::testbed::{Libvirtd, Options, Testbed};
+use crate::workload::Fleet;
+
+/// The release of Debian whose libvirt and QEMU the hosts run, unless they are told otherwise.
+const STABLE: &str = "trixie";
+
+/// The hosts' names, as far as there are hosts.
+pub const HOSTS: [&str; 4] = ["a", "b", "c", "d"];
+
+/// How long the fleet may take to come to rest, on a busy machine.
+const PATIENCE: Seconds = 180.0;
+
+/// Hosts that run libvirt.
+pub struct Rig {
+    /// The hosts. Their agents start with [`Testbed::start_agents`].
+    pub testbed: Arc<Testbed>,
+    /// Where the guests are.
+    pub images: PathBuf,
+}
+
+impl Rig {
+    /// Starts that many hosts, with links of `gbit`, and no agent yet.
+    pub fn start(hosts: usize, gbit: f64, mut options: Options) -> Result<Self> {
+        let (images, mut fleet) = (build_images()?, String::from("drain = []\n"));
+        for name in &HOSTS[..hosts] {
+            fleet +=
+                &format!("[[host]]\nname = '{name}'\ncapacity_mib = 131072\nlink_gbit = {gbit}\n");
+        }
+        if options.debian.is_empty() {
+            options.debian.push(STABLE.into());
+        }
+        options.libvirt = Some(toml::toml! {
+            [libvirt]
+            inject = true
+            directories = [(Libvirtd::shared_directory().display().to_string())]
+            fallback_uri = "qemu+tcp://{host}/system"
+        });
+        let testbed = Testbed::without_agents(Fleet::parse(&fleet, Path::new(""))?, options)?;
+        lay_network(&testbed)?;
+        let names = testbed.hosts.iter().map(|it| format!("{} {}\n", it.address.ip(), it.name));
+        let names = format!("127.0.0.1 localhost\n{}", String::from_iter(names));
+        let rig = Self { testbed, images };
+        for host in &rig.testbed.hosts {
+            host.enter(|| Ok(fs::write("/etc/hosts", &names)?))?;
+            rig.await_libvirtd(&host.name)?;
+        }
+        Ok(rig)
+    }
+
+    /// The hosts' names.
+    pub fn hosts(&self) -> &'static [&'static str] {
+        &HOSTS[..self.testbed.hosts.len()]
+    }
+
+    /// Runs `virsh` on a host, and returns what it printed.
+    pub fn virsh(&self, host: &str, arguments: &str) -> Result<String> {
+        self.run(host, &format!("virsh --quiet {arguments}"))
+    }
+
+    /// Runs a command, whose words have no spaces, on a host. Returns what it printed.
+    pub fn run(&self, host: &str, command: &str) -> Result<String> {
+        let mut limited = Command::new("timeout");
+        limited.arg(PATIENCE.to_string()).args(command.split_whitespace());
+        limited.stdin(Stdio::null()).env("LC_ALL", "C");
+        let output = self.testbed.host(host).enter(|| Ok(limited.output()?))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{command}` failed on {host}: {}", complaint.trim());
+        Ok(String::from_utf8_lossy(&output.stdout).trim().into())
+    }
+
+    /// Reads a file as a host sees it.
+    pub fn read(&self, host: &str, path: &str) -> Result<String> {
+        self.testbed.host(host).enter(|| fs::read_to_string(path).with_context(|| path.to_string()))
+    }
+
+    /// The process of a domain's QEMU on a host.
+    pub fn pid(&self, host: &str, name: &str) -> Result<u32> {
+        Ok(self.read(host, &format!("/run/libvirt/qemu/{name}.pid"))?.trim().parse()?)
+    }
+
+    /// Waits until a host's libvirtd answers.
+    pub fn await_libvirtd(&self, host: &str) -> Result<()> {
+        self.retry("libvirtd to answer", || self.virsh(host, "list").map(drop))
+    }
+
+    /// Moves a domain by libvirt's own live migration.
+    pub fn migrate_natively(&self, name: &str, from: &str, to: &str) -> Result<()> {
+        let manner = "--live --p2p --persistent --undefinesource --timeout 3 --timeout-suspend";
+        self.virsh(from, &format!("migrate {manner} {name} qemu+tcp://{to}/system")).map(drop)
+    }
+
+    /// Has decant start a move. With postcopy forbidden, it pauses for whatever one round leaves.
+    pub fn send(&self, name: &str, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
+        let parameters = Parameters { postcopy, max_downtime_ms: 8000, ..Parameters::default() };
+        let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
+        Ok(self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id)
+    }
+
+    /// Waits until the controller says that a move is over.
+    pub fn await_end(&self, id: MigrationId) -> Result<Migration> {
+        self.retry("the move to end", || {
+            let migration = self.testbed.runtime.block_on(self.testbed.api.migration(id))?;
+            ensure!(migration.phase.is_over(), "it is at {migration:?}");
+            Ok(migration)
+        })
+    }
+
+    /// Waits until libvirt, the kernel and the controller agree on where a domain runs, and no other
+    /// copy is left. `None` means that it is dead.
+    pub fn settle(&self, name: &str) -> Result<Option<&'static str>> {
+        self.retry(&format!("{name} to settle"), || {
+            let Testbed { api, runtime, .. } = &*self.testbed;
+            let hosts = runtime.block_on(api.hosts())?;
+            ensure!(hosts.iter().all(|host| host.reachable), "a host is unreachable: {hosts:?}");
+            let moves = runtime.block_on(api.migrations())?;
+            let moving = moves.iter().find(|it| it.vm == name && !it.phase.is_over());
+            ensure!(moving.is_none(), "it is still on the move: {moving:?}");
+            let listed = runtime.block_on(api.vms())?.into_iter().find(|vm| vm.spec.name == name);
+            let claim = listed.as_ref().map(|vm| (&*vm.host, vm.state));
+            match (&self.copies(name)?[..], claim) {
+                ([], None | Some((_, VmState::Failed))) => Ok(None),
+                ([(host, state)], Some((claimed, VmState::Running)))
+                    if state == "running" && *host == claimed =>
+                {
+                    Ok(Some(*host))
+                }
+                (copies, _) => bail!("libvirt has {copies:?}, and the controller has {listed:?}"),
+            }
+        })
+    }
+
+    /// Each host that has a QEMU for a domain, and the state that its libvirt gives.
+    fn copies(&self, name: &str) -> Result<Vec<(&'static str, String)>> {
+        let mark = format!("guest={name},");
+        let is_its = |pid| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&mark))
+        };
+        let mut copies = Vec::new();
+        for &host in self.hosts() {
+            for _ in self.testbed.host(host).processes()?.into_iter().filter(|&pid| is_its(pid)) {
+                copies.push((host, self.virsh(host, &format!("domstate {name}"))?));
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Repeats `attempt` until it succeeds. Its last error says why it never did.
+    pub fn retry<T>(&self, what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let deadline = clock::now() + PATIENCE;
+        loop {
+            if let Some(mishap) = self.testbed.log.read().mishaps.first() {
+                bail!(mishap.clone());
+            }
+            match attempt() {
+                Err(_) if clock::now() < deadline => clock::sleep_until(clock::now() + 0.05),
+                outcome => return outcome.with_context(|| format!("timed out waiting for {what}")),
+            }
+        }
+    }
+}
