@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use decant_protocol::compression::Codec;
 
-/// TCP costs about this many times what the write call does, with its timers and acknowledgements.
-const TCP_OVERHEAD: f64 = 1.5;
+/// A byte on the wire costs about this many times its share of the write call, with the qdisc's
+/// timers, TCP's acknowledgements and the destination's read.
+const TCP_OVERHEAD: f64 = 2.5;
 
 /// While the fastest codec does not pay, it is tried on one frame in so many.
 const PROBE_INTERVAL: u32 = 64;
@@ -138,14 +139,14 @@ mod tests {
 
     #[test]
     fn a_longer_backlog_or_a_shorter_frame_brings_a_stronger_codec() {
-        let chosen = [0, 500, 2000, 5000].map(|us| with_costs(2).choose(FRAME, queues(us, 0)));
+        let chosen = [0, 500, 2000, 5000].map(|us| with_costs(3).choose(FRAME, queues(us, 0)));
         assert_eq!(chosen, [None, Some(WordLz), Some(WordLzZstd), Some(Zstd)]);
         assert_eq!(ours().choose(FRAME / 16, queues(500, 0)), Some(Zstd));
     }
 
     #[test]
     fn sockets_that_are_full_because_the_destination_is_behind_are_no_backlog() {
-        assert_eq!(with_costs(2).choose(FRAME, queues(5000, 20_000)), None);
+        assert_eq!(with_costs(3).choose(FRAME, queues(5000, 20_000)), None);
     }
 
     #[test]
@@ -154,7 +155,7 @@ mod tests {
             let frames = 0..2 * PROBE_INTERVAL;
             frames.filter(|_| choice.choose(FRAME, queues(0, 0)) == Some(WordLz)).count()
         };
-        assert_eq!([ours(), with_costs(1), with_costs(2)].map(compressed), [128, 128, 2]);
+        assert_eq!([ours(), with_costs(2), with_costs(3)].map(compressed), [128, 128, 2]);
     }
 
     #[test]
