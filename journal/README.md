@@ -7,6 +7,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Atomic page install](atomic-page-install.md), and why most pages are never published.
 - [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
+- [RAM that we did not allocate](regions.md): regions, anonymous memory, balloons, huge pages and KSM.
+- [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).

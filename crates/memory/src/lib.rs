@@ -5,7 +5,8 @@
 //! what the guest sees of them from outside, through the [`GuestView`].
 //!
 //! Any other VM has [regions](Region), which both types join into one space of pages. A region that
-//! is no shared file is read through the VMM's process.
+//! is no shared file is read through the VMM's process, and a VMM that has no userfaultfd is given
+//! one by injection.
 //!
 //! Real-time scheduling, the locking of the agent's own memory and the SIMD hash for deltas are here
 //! too, because they are `unsafe`.

@@ -73,6 +73,10 @@ impl PrivateRegion {
         }
     }
 
+    pub fn has_merged_pages(&self) -> bool {
+        self.memory.unpinned.is_some()
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         if self.memory.has_failed.load(Ordering::SeqCst) { Err(Error::Exited) } else { Ok(()) }
     }

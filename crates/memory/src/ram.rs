@@ -191,6 +191,14 @@ impl Ram {
     }
 }
 
+impl Part {
+    /// Whether `MADV_COLLAPSE` would do good. It would give the guest a copy of each page that KSM
+    /// has merged, and the host may have no room for those.
+    pub fn is_collapsible(&self) -> bool {
+        !(self.is_hugetlb || matches!(&self.access, Access::Private(it) if it.has_merged_pages()))
+    }
+}
+
 impl Piece<'_, Part> {
     fn file(&self) -> &SharedFile {
         match &self.region.access {

@@ -215,7 +215,7 @@ impl GuestView {
     /// released or revealed. Holes stay holes.
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
-        for region in self.layout.regions().filter(|it| !it.region.is_hugetlb) {
+        for region in ram.regions().filter(|it| it.region.is_collapsible()) {
             let data = ram.data_in(region.span())?;
             for extent in data.into_iter().flat_map(|extent| self.split(extent)) {
                 for piece in extent.local.split(PIECE_PAGES) {

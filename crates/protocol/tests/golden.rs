@@ -100,6 +100,7 @@ fn the_handshake() {
         Refusal::Unknown,
         Refusal::Format { ours: "in words".into(), theirs: "in words".into() },
         Refusal::Size { ours: 512, theirs: 1024 },
+        Refusal::Layout { ours: "in words".into(), theirs: "in words".into() },
         Refusal::Session,
     ];
     assert_greetings("refusals", &refusals.map(Reply::Err));

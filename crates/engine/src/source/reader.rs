@@ -75,7 +75,7 @@ impl Reader {
                 }
             });
         } else {
-            // One system call for the batch is three times as fast as one for each page.
+            // One system call for the batch is five times as fast as one for each page.
             let spans: Vec<_> = data.collect();
             GATHERED.with_borrow_mut(|gathered| {
                 gathered.resize(spans.iter().map(|span| span.bytes().len()).sum(), 0);

@@ -97,6 +97,12 @@ impl Anonymous {
         this
     }
 
+    fn view(&self) -> GuestView {
+        let (userfaultfd, regions) = (create_userfaultfd().unwrap(), [self.region.clone()]);
+        GuestView::of_regions(this_process().as_fd(), userfaultfd.as_fd(), &regions, &self.ram)
+            .unwrap()
+    }
+
     fn bytes(&self, span: Span) -> std::ops::Range<usize> {
         let start = usize::try_from(self.region.address - self.mapping.address()).unwrap();
         start + span.bytes().start..start + span.bytes().end
@@ -121,13 +127,10 @@ impl Anonymous {
 
     /// Holes stay exact and no write is forgotten, whatever `disturb` has the kernel do.
     fn assert_survives(is_exact: bool, disturb: impl Fn(&Self)) {
-        let (guest, userfaultfd) = (Self::new(), create_userfaultfd().unwrap());
+        let guest = Self::new();
         disturb(&guest);
         assert_eq!(guest.ram.data().unwrap(), [DATA]);
-        let regions = std::slice::from_ref(&guest.region);
-        let view =
-            GuestView::of_regions(this_process().as_fd(), userfaultfd.as_fd(), regions, &guest.ram);
-        let view = Arc::new(view.unwrap());
+        let view = Arc::new(guest.view());
         let tracker = Tracker::new(view.clone(), getpid().as_raw_pid()).unwrap();
         tracker.arm(DATA).unwrap();
 
@@ -192,17 +195,24 @@ fn swap_migration_and_ksm_hide_no_anonymous_page_and_no_write() {
         };
         // A page that KSM merges loses its protection, and so counts as dirty.
         Anonymous::assert_survives(false, |_| await_merge());
-        reading_leaves_pages_merged(await_merge);
+        reading_and_collapsing_leave_pages_merged(await_merge);
     });
 }
 
 /// A host that relies on KSM may have no room for a copy of every page.
-fn reading_leaves_pages_merged(await_merge: impl Fn()) {
+fn reading_and_collapsing_leave_pages_merged(await_merge: impl Fn()) {
     let mut guest = Anonymous::new();
     await_merge();
     guest.ram = Ram::of_process(this_process().as_fd(), &[guest.region.clone()]).unwrap();
-    let copies = || kernel::vmstat().unwrap()["cow_ksm"];
-    let before = copies();
+    kernel::set("/sys/kernel/mm/ksm/run", "0").unwrap();
+    let merged_kib = || -> u64 {
+        let sums = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap();
+        let size = sums.lines().find_map(|line| line.strip_prefix("KSM:")).unwrap();
+        size.trim_end_matches("kB").trim().parse().unwrap()
+    };
+    let before = merged_kib();
     assert!(DATA.pages().all(|page| guest.read(page) == 1));
-    assert_eq!(copies(), before);
+    guest.view().collapse(&guest.ram).unwrap();
+    // All but the first page, which shows that the process lives.
+    assert!(before >= 2048 && merged_kib() + 4 >= before, "{} of {before} KiB", merged_kib());
 }
