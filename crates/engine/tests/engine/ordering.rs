@@ -134,8 +134,17 @@ fn zeros_overwrite_staged_data_and_holes_stay_holes() {
 fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
     let (pair, harmed) = (Pair::new(Postcopy::Never), Flag::default());
     let is_victim = move |frame: &Frame| frame.copy_of(PAGE).is_some() && harmed.raise();
-    let (out, _) = pair
-        .moved(&pair.start(move |frame| if is_victim(frame) { harm(frame) } else { Fate::Pass }));
+    // So small a move could otherwise be over before the replacement has been dialled.
+    let replaced = Flag::default();
+    let may_pause = replaced.clone();
+    *pair.old.on_pause.lock() = Some(Box::new(move |_| {
+        may_pause.wait("the stream is replaced");
+        Ok(())
+    }));
+    let moves = pair.start(move |frame| if is_victim(frame) { harm(frame) } else { Fate::Pass });
+    until("the stream is replaced", || moves.out.migration().stats.streams_replaced >= 1);
+    replaced.raise();
+    let (out, _) = pair.moved(&moves);
     assert!(out.stats.streams_replaced >= 1, "{:?}", out.stats);
     pair.assert_differs_in(&[]);
 }
