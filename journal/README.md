@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
+- [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md).

@@ -199,7 +199,7 @@ impl Agent {
         }
     }
 
-    /// Places a frame as `Arrival::place` and the driver do, and says how many pages were stale.
+    /// Places a frame as `Arrival::place` and the runner do, and says how many pages were stale.
     fn place(&self, round: Round, pages: &[(Page, u8)], marks: &[Run]) -> u32 {
         let mut body = Builder::default();
         for &(page, byte) in pages {

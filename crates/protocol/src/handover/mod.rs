@@ -12,7 +12,7 @@
 //!   Completed
 //! ```
 //!
-//! Each side is one function from a step and an event to the next step and an action. Its driver
+//! Each side is one function from a step and an event to the next step and an action. `decant-core`
 //! **records the step, then acts, then tells the peer**, and after a crash starts from the record
 //! with a `Restarted` event, which repeats the action.
 //!

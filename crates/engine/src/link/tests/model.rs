@@ -311,7 +311,7 @@ impl World<'_> {
         run.outcome.readings.push((self.time, queue, reported));
     }
 
-    /// Does as `source::precopy` and `source::driver`. Says whether no new frame is to be built.
+    /// Does as `source::precopy` and `source::runner`. Says whether no new frame is to be built.
     fn hand_over(&mut self, id: FlowId, plan: &Move, run: &mut Run) -> bool {
         if self.time < plan.handover_at || self.scenario.is_plain_tcp {
             return false;

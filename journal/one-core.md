@@ -1,0 +1,72 @@
+# One state machine for each side, and a simulator that runs it
+
+## The problem
+
+Two reviews in a row found VMs lost or hung with both hosts alive (F3 to F5, A1 to A5, S1, S2). All were in the threads round the handover: two
+drivers, the session, the held copy. The model check ran the 25-line tables of steps, and a hand-kept copy of the rest. The copy had drifted, and had no
+time and no single connection in it, so none of those bugs could have shown there. Each was found by a person who thought of the right faults.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Run the threaded engine under a deterministic scheduler, with fake sockets and clock | No redesign; sees thread races too | Every `Instant::now`, socket and lock needs a double. Not built. |
+| One machine for each side, time and connections included, run by all three | One description | Clocks and connection ids make the model check's states endless. |
+| **The same, with a part that knows no time (`Handover`) inside it** | The model check runs that part, and may take any timeout at any moment. The simulator runs the whole. | The model check does not see sessions. |
+
+We took the third. `crates/core` has both machines, `status()` on each, and `recovery`.
+
+## What changed in the engine
+
+- The source's driver and its session thread became one runner, which polls the sockets. A step from the destination no longer crosses a thread.
+- Every call to the VMM has a thread of its own. Before, the driver waited inside `pause`, so no timeout ran meanwhile, and a second thread had to end the throttle.
+  A pause that hangs now ends the move after 10 s, and the guest is resumed when the VMM answers.
+- Cancelling takes the machine's lock, so the latch between cancel and commit went. So did the bounded inboxes: a message is handled where it is read.
+- A held copy keeps its session. It used to close every connection and dial again, which loses a guest if no new connection can be made. Its last scan may now
+  come after tracking has ended, and then calls every page dirty.
+
+The code did not shrink. The two drivers, the held copy, recovery and the destination's session had about 1,500 lines. `crates/core` has about 2,600 without the pool, which it took over,
+and the runners 600. Every input and action is named and documented, where a driver used to call a method.
+
+## What the simulator found
+
+It was first run on machines that had passed the engine's tests and 40 chaos runs. All five bugs were in the old drivers too. Rates are of the first mix of faults.
+
+| bug | effect | rate | fix |
+| --- | --- | --- | --- |
+| A `MoveControl` that was stuck on an old control connection arrives after a newer one. The destination then tells its steps on a connection that the source has given up. | The guest stays paused for 10 s, and the move fails. | 1 in 60,000 | It was repeated only at a stall. Once control has moved, every ping repeats it. |
+| An acknowledgement that spanned an outage set the batch timeout to its cap. Sixteen dead streams were then tried for 3 s each. | VM lost | 1 in 60,000 | A stall resets the latency to the median. |
+| The greeting of a dial that had timed out arrives late, and ends the session that had replaced it. | The guest hangs if no new connection can be made. | 1 in 900,000 | A destination refuses a session number just below its current one. |
+| With every connection reset, the source dialled replacements and a new session at once. The session closed the replacements, and then its own reply was lost. | The move fails. | 1 in 900,000 | A new session waits until the replacements have failed. |
+| A held copy whose acknowledgements are lost sends the same frame for ever, and the destination took that for progress. | The move never ends. | 1 in 150,000 | A frame that makes no page final counts once. |
+
+Still true: dead streams are found one at a time, 0.3 s each. And a destination whose source has no `failover` takes pings for progress, so that move can hang.
+
+## The old bugs, put back
+
+Each is a `Sabotage` of a line or two. None has a scenario. "Runs" is about how many it takes to find it.
+
+| bug | switch | runs |
+| --- | --- | --- |
+| F3 | `RedialsEndSession` | 250 |
+| F4 | `FetchesTrusted` | 360 |
+| F5 | `PingsAreProgress` | 100 |
+| A1 | `AnyMessageIsPong` | 170 |
+| A2 | `SessionWaitsForFinals` | 14,000 |
+| A3 | `TimeoutCloses` | 70 |
+| S1 | `HoldEndsAtLoaded` | 12,000 |
+| S2 | `RetransmitsOnUrgent` | 80 |
+| Two copies | `OldRecordTrusted` | 140 |
+
+The machines no longer have the shape in which those bugs were written, so each switch restores the bug's rule, not its text. A1's second half, a watchdog that ran only
+after a pong, has nothing left to attach to. A2 is the wait for the bitmap alone.
+
+## Wrong guesses
+
+- **That even faults would do.** A2 and S1 first showed in 3 of 200,000 runs, since most faults ended a move before its commit. Each run now draws its own mix and its own
+  window of the handover, as in swarm testing, and they show six times as often.
+- **That a new session is needless while the destination knows the old one.** We first removed that trigger, and the simulator agreed. An engine test, whose network resets
+  every connection that joins the old session, lost its VM. The trigger is back, behind the replacements.
+- **That the checker would be the easy part.** Most early reports were its own: it counted a socket as usable that a dead agent had accepted, judged a failure when it was
+  shown and not when it was decided, and expected a move to cope with a path that lets only control connections be dialled, which no real path can tell apart.
+- **That reading and acting on one thread would change no test.** One test of floods stopped the driver and wrote to the control connection, which now nobody reads. It became two.
