@@ -109,20 +109,19 @@ impl Handover {
     /// An attempt that an earlier agent left at `step`. `failure` is why the memory of a guest in
     /// postcopy could not be taken over.
     pub fn recover(step: Step, has_guest: bool, failure: Option<Cause>) -> Self {
-        // Only its guest can vouch for a record from before the commit, which may be an old one.
-        let is_uncommitted = matches!(step, Step::Receiving | Step::Loaded) && has_guest;
         let mut this = Self {
             step,
             told: step,
             vmm: if has_guest { Vmm::Running } else { Vmm::Absent },
-            is_committed: !(is_uncommitted || step == Step::Renounced),
+            // Only the VMM can vouch for a record from before the commit, which may be an old one.
+            is_committed: step != Step::Renounced,
             ..Self::default()
         };
         match failure {
             Some(cause) => this.end_for(Event::Failed, cause),
             None if step.is_over() && !has_guest => this.is_concluded = true,
             None if !has_guest => this.take_step(Event::Restarted(Found::Nothing)),
-            None if is_uncommitted => this.call(Vmm::Probing, Action::ProbeGuest),
+            None if matches!(step, Step::Receiving | Step::Loaded) => this.call(Vmm::Probing, Action::ProbeGuest),
             // The VMM is not asked, since it may be waiting for a page.
             None => this.take_step(Event::Restarted(Found::Started)),
         }
@@ -133,7 +132,10 @@ impl Handover {
     /// Takes an event.
     pub fn handle(&mut self, input: Input) {
         match input {
-            Input::Probed(found) => self.take_step(Event::Restarted(found)),
+            Input::Probed(found) => {
+                self.is_committed = found != Found::Waiting;
+                self.take_step(Event::Restarted(found));
+            }
             Input::Killed { never_ran } => self.on_killed(never_ran),
             Input::Restored => self.vmm = Vmm::Done,
             // Until the VMM has answered, this host cannot promise that the guest never ran.
