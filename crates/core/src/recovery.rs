@@ -30,7 +30,7 @@ pub struct Marker {
 }
 
 /// What a new agent finds where a record says that the guest's RAM is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ram {
     /// The RAM has been removed.
     Gone,

@@ -12,7 +12,7 @@ use super::action::Action;
 use crate::{Cause, LocalState, TooLate};
 
 /// What can happen to a destination's handover.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     /// The source told its step.
     Heard(Peer, Option<Reason>),

@@ -14,7 +14,7 @@ use super::action::Action;
 use crate::{Cause, LocalState, TooLate};
 
 /// What can happen to a source's handover.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     /// Precopy has converged, and the destination answers: pause the guest.
     Switchover,

@@ -39,7 +39,7 @@ fn destination_completes(input: &[u8]) -> bool {
     use destination::{Action, Event::*, Found, Step};
     let restarts = [Found::Nothing, Found::Waiting, Found::Started].map(Restarted);
     let events =
-        [&source::Step::ALL.map(Heard)[..], &[Loaded, Whole, Cancel, Failed], &restarts].concat();
+        [&source::Step::ALL.map(Heard)[..], &[Loaded, Whole, Failed], &restarts].concat();
     let (mut step, mut loaded, mut committed) = (Step::Receiving, false, false);
     let (mut ran, mut killed) = (false, false);
     for event in input.iter().map(|&byte| events[usize::from(byte) % events.len()]) {

@@ -43,9 +43,8 @@ pub enum Event {
     Whole,
     /// The source told its step.
     Heard(Peer),
-    /// An operator cancelled.
-    Cancel,
-    /// The guest's process ended, its memory failed, or the source has been silent for too long.
+    /// The attempt was cancelled, the guest's process ended, its memory failed, or the source has been
+    /// silent for too long.
     Failed,
     /// The guest's process has ended, and there is proof that it never ran the guest.
     NeverRan,
@@ -81,7 +80,7 @@ impl Step {
             (Receiving, Event::Loaded) => (Loaded, None),
             (Loaded, Event::Heard(Peer::Committed)) => (Running, Some(Resume)),
             (Receiving | Loaded, Event::Heard(Peer::Precopy | Peer::Pausing)) => (self, None),
-            (Receiving | Loaded, Event::Heard(_) | Event::Cancel | Event::Failed) => {
+            (Receiving | Loaded, Event::Heard(_) | Event::Failed) => {
                 (Renounced, Some(Kill))
             }
             // A record may come from an old disk. Only the process can vouch that it never ran.

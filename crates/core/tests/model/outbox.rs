@@ -1,5 +1,6 @@
 //! The engine's `outbox` and `worker`, around the real backlog.
 
+use decant_core::source::Input;
 use decant_protocol::backlog::{Backlog, Batch};
 use decant_protocol::handover::source::Step;
 use decant_protocol::pages::{Fill, MAX_DATA_PAGES, Run};
@@ -58,8 +59,8 @@ impl Outbox {
 
 impl World {
     pub fn outbox_work(&self, scenario: &Scenario) -> Option<Work> {
-        let agent = self.source.agent.as_ref().filter(|_| self.wire.session == Session::Up)?;
-        let Outbox { backlog, unscanned, .. } = agent.outbox.as_ref()?;
+        let runner = self.source.agent.runner().filter(|_| self.wire.session == Session::Up)?;
+        let Outbox { backlog, unscanned, .. } = runner.outbox.as_ref()?;
         let precopy = backlog.round().is_precopy();
         if backlog.peek().is_some() {
             Some(Work::Send)
@@ -68,14 +69,14 @@ impl World {
         } else if precopy {
             (backlog.round().0 < scenario.rounds).then_some(Work::NextRound)
         } else {
-            let may_push = agent.step == Step::Committed || !scenario.postcopy;
+            let may_push = runner.handover.step() != Step::Pausing || !scenario.postcopy;
             (may_push && !backlog.pending().is_empty()).then_some(Work::Push)
         }
     }
 
     pub fn outbox_does(&mut self, scenario: &Scenario, work: Work) {
-        let (source, alive) = (self.source.agent.as_mut(), self.source.host.is_alive());
-        let outbox = source.and_then(|agent| agent.outbox.as_mut()).expect("it has work");
+        let (source, alive) = (self.source.agent.runner_mut(), self.source.host.is_alive());
+        let outbox = source.and_then(|runner| runner.outbox.as_mut()).expect("it has work");
         let (Outbox { backlog, unscanned, cursor, .. }, dirty_log) =
             (outbox, &mut self.source.dirty_log);
         match work {
@@ -120,13 +121,17 @@ impl World {
 
     pub fn placed(&mut self, scenario: &Scenario, batch: BatchId, refused: &[Page]) {
         let refused = if scenario.has(Bug::RefusalIgnored) { &[] } else { refused };
-        if self.source.outbox().backlog.on_partial_ack(batch, refused).is_none() {
+        let Some(Outbox { backlog, .. }) = self.source.outbox() else { return };
+        if backlog.on_partial_ack(batch, refused).is_none() {
             self.rare = Some(Rare::AcknowledgedTooLate);
+        } else if backlog.is_settled() && !scenario.postcopy {
+            // A handover that allows postcopy never looks at this.
+            self.source.runner().report(Input::Settled);
         }
     }
 
     pub fn fetch(&mut self, scenario: &Scenario, page: Page) {
-        let (span, outbox) = (Span::page(page), self.source.outbox());
+        let (span, Some(outbox)) = (Span::page(page), self.source.outbox()) else { return };
         self.rare = (!outbox.backlog.is_last_scan_done()).then_some(Rare::FetchedBeforeVerdict);
         outbox.backlog.fetched(span);
         outbox.cursor = page;
@@ -136,12 +141,16 @@ impl World {
         self.wire.send(Packet::Pages(answer));
     }
 
+    fn open_outbox(&mut self) -> &mut Outbox {
+        self.source.outbox().expect("a closed outbox sends nothing")
+    }
+
     /// Reads the pages at once, since that gives the oldest copy that a stream could send.
     fn launch(&mut self, scenario: &Scenario, batch: Batch) {
         let first = batch.runs.first().map_or(0, |run| run.span.start / scenario.stride);
         let stream = StreamId((first + u32::from(batch.round.0)) % scenario.streams);
         let frame = self.encode(scenario, &batch);
-        let id = self.source.outbox().backlog.on_sent(stream, batch);
+        let id = self.open_outbox().backlog.on_sent(stream, batch);
         self.wire.send(Packet::Pages(Frame { batch: Some((stream, id)), ..frame }));
     }
 
@@ -153,7 +162,7 @@ impl World {
                 let first = deltas.len();
                 deltas.extend(span.pages().filter_map(|page| {
                     let copy = self.source.host.ram[page as usize];
-                    self.source.outbox().bases.encode(batch, page, copy)
+                    self.open_outbox().bases.encode(batch, page, copy)
                 }));
                 let rest = span.without(deltas[first..].iter().map(|delta| Span::page(delta.page)));
                 whole.runs.extend(rest.map(|span| Run { span, fill }));

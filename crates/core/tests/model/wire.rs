@@ -35,6 +35,10 @@ impl Packet {
         matches!(self, Self::DestinationStep(_) | Self::Placed(..) | Self::Fetch(_))
     }
 
+    pub fn is_handover(&self) -> bool {
+        matches!(self, Self::State | Self::SourceStep(_) | Self::DestinationStep(_))
+    }
+
     /// Whether it carries pages, as opposed to a verdict on them.
     pub fn is_copy(&self) -> bool {
         matches!(self, Self::Pages(frame) if frame.runs.iter().all(|it| it.0.fill != Fill::Keep))

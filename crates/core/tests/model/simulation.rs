@@ -1,13 +1,13 @@
 //! Random walks through large worlds. A seed decides everything, so it replays a failure:
 //!
 //! ```text
-//! DECANT_SEEDS=17..18 cargo test -p decant-protocol --test model every_seed -- --nocapture
+//! DECANT_SEEDS=17..18 cargo test -p decant-core --test model every_seed -- --nocapture
 //! ```
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use decant_protocol::handover::source::Event;
+use decant_core::source::Input;
 use decant_protocol::handshake::ZeroPages;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -37,7 +37,7 @@ const CALM: usize = 20_000;
 struct Run {
     rng: Rng,
     scenario: Scenario,
-    /// Uneven, so that some runs have a slow network, others a slow driver or a busy guest.
+    /// Uneven, so that some runs have a slow network, others a slow runner or a busy guest.
     weights: [f64; 5],
     /// Faults wait for this part of the move, or else they would all be spent on its beginning.
     target: fn(&World) -> bool,
@@ -108,7 +108,7 @@ impl Run {
         let [source, destination, network, guest, faults] = self.weights;
         let (faults, hot) = (if (self.target)(world) { faults } else { 0.0 }, &self.scenario.hot);
         let weight = |action: &Action| match action {
-            Action::Source(Work::Apply(Event::Switchover)) => source / 200.0,
+            Action::Source(Work::Give(Input::Switchover)) => source / 200.0,
             Action::Source(_) | Action::Outbox(_) | Action::Release => source,
             Action::Destination(_) => destination,
             Action::Deliver(_) => network / 10.0,

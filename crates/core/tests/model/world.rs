@@ -2,7 +2,6 @@
 
 use decant_protocol::Page;
 use decant_protocol::handover::destination::Step as DestinationStep;
-use decant_protocol::handover::source::Step as SourceStep;
 
 use crate::destination::{self, Destination};
 use crate::faults::Fault;
@@ -28,6 +27,8 @@ pub struct World {
     pub committed: bool,
     /// Whether the source was ever resumed.
     pub resumed: bool,
+    /// Whether either host has accepted a cancellation, or ever recorded that the guest stays.
+    pub called_off: bool,
     /// Whether anything has happened that may make the move fail.
     pub excused: bool,
     /// The rare branch that the last action took.
@@ -63,21 +64,22 @@ impl World {
             truth: scenario.ram.clone(),
             committed: false,
             resumed: false,
+            called_off: false,
             excused: false,
             rare: None,
         }
     }
 
     pub fn has_ended(&self) -> bool {
-        self.source.is_done() && self.destination.is_done()
+        self.source.agent.is_idle() && self.destination.agent.is_idle()
     }
 
     /// What the agents and the network do by themselves.
     pub fn progress(&self, scenario: &Scenario) -> Vec<Action> {
         let deliverable = self.wire.packets().filter(|packet| self.can_deliver(packet));
-        (self.source_work(scenario).into_iter().map(Action::Source))
+        (self.source_work().into_iter().map(Action::Source))
             .chain(self.outbox_work(scenario).map(Action::Outbox))
-            .chain(self.destination_work(scenario).into_iter().map(Action::Destination))
+            .chain(self.destination_work().into_iter().map(Action::Destination))
             .chain(deliverable.cloned().map(Action::Deliver))
             .collect()
     }
@@ -89,9 +91,8 @@ impl World {
             let accesses = scenario.hot.iter().flat_map(|&page| self.accesses(page));
             actions.extend(accesses.map(Action::Guest));
         }
-        if self.source.idle_at() == Some(SourceStep::InDoubt)
-            && self.source.host.guest == Process::Paused
-            && self.destination.answer() == Some(DestinationStep::Renounced)
+        if self.source.is_held()
+            && self.destination.greeting() == Some(Ok(DestinationStep::Renounced))
         {
             actions.push(Action::Release);
         }
@@ -99,7 +100,7 @@ impl World {
             actions.extend(self.network_faults().into_iter().map(Action::Fault));
         }
         if self.faults_left > 0 && scenario.hosts_fail {
-            actions.extend(self.host_faults(scenario).into_iter().map(Action::Fault));
+            actions.extend(self.host_faults().into_iter().map(Action::Fault));
         }
         actions
     }
@@ -118,26 +119,20 @@ impl World {
                 self.accesses_left -= 1;
                 self.access(access);
             }
-            Action::Release => {
-                self.resume_source();
-                self.rare = Some(Rare::HeldCopyReleased);
-            }
+            Action::Release => self.release(),
             Action::Fault(fault) => {
                 self.faults_left -= 1;
                 self.suffer(scenario, fault);
             }
         }
+        self.source.poll();
+        self.destination.poll();
     }
 
-    /// Pages and acknowledgements are handled by their own threads; the rest waits for a driver.
     pub fn can_deliver(&self, packet: &Packet) -> bool {
-        match packet {
-            Packet::Placed(..) | Packet::Fetch(_) => true,
-            Packet::Pages(_) => self.destination.agent.is_some(),
-            Packet::State | Packet::SourceStep(_) => self.destination.idle_at().is_some(),
-            Packet::DestinationStep(_) => {
-                self.wire.session != Session::Down && self.source.idle_at().is_some()
-            }
+        match packet.is_for_source() {
+            true => self.wire.session != Session::Down,
+            false => !self.destination.agent.is_dead(),
         }
     }
 
@@ -153,10 +148,12 @@ impl World {
         let there = &self.destination;
         let runs_there = there.host.guest == Process::Running && there.waiting.is_none();
         let loads = there.is_loading() && there.waiting.is_none();
+        let agent = &self.source.agent;
+        let is_closed = agent.is_idle() || agent.runner().is_some_and(|it| it.outbox.is_none());
         let newer = Access::Write(page, self.truth[page as usize].wrapping_add(1));
         match self.source.host.guest {
             // Nothing is copied any more, so a write would tell nothing.
-            Process::Running if self.source.is_done() => Vec::new(),
+            Process::Running if is_closed => Vec::new(),
             Process::Running if self.truth[page as usize] == 0 => vec![newer],
             Process::Running => vec![newer, Access::Write(page, 0)],
             _ if runs_there && there.is_final(page) => vec![newer],

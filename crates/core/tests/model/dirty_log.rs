@@ -20,7 +20,8 @@ impl DirtyLog {
         Self { holes, armed: none.clone(), written: none }
     }
 
-    /// Nobody will ask again, so states that differ only here are one.
+    /// Ends the tracking. A last scan then calls every page dirty, and states that differed only here
+    /// are one.
     pub fn forget(&mut self) {
         *self = Self::new(PageSet::empty(self.holes.bounds().end));
     }

@@ -1,5 +1,6 @@
 //! What must hold in every state, and what must happen in some.
 
+use decant_core::recovery::Step::{Destination, Source};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::ZeroPages;
 
@@ -16,15 +17,16 @@ pub const MISMATCH_REFUSED: &str = "5: no page moves between mismatched hosts";
 pub const ONE_COPY: &str = "6: the source never runs once the destination has";
 pub const SOURCE_MAY_GO: &str = "7: a completed move needs nothing of the source";
 pub const NEVER_RAN: &str = "a guest that is said to have stayed never ran at the destination";
+pub const CANCEL_HOLDS: &str = "a guest whose move was cancelled or given up never runs at the destination";
 pub const NO_POSTCOPY: &str = "with postcopy forbidden, no page is missing at the commit";
 pub const NO_HANG: &str = "a run that has not ended can go on";
 pub const RECOVERS: &str = "a move completes in spite of lost streams, cuts and late restarts";
 
 type Check = fn(&Scenario, &World) -> bool;
 
-pub const PROMISES: [(&str, Check); 11] = [
+pub const PROMISES: [(&str, Check); 12] = [
     (EVERY_PAGE_RIGHT, |_, world| {
-        world.destination.host.record() != Some(destination::Step::Completed)
+        !world.destination.host.says(Destination(destination::Step::Completed))
             || world.destination.host.ram == world.truth
     }),
     (NO_STALE_PAGE, |_, world| {
@@ -41,16 +43,15 @@ pub const PROMISES: [(&str, Check); 11] = [
     (SOURCE_RUNS_ON, |_, world| {
         let here = &world.source;
         world.committed
-            || !here.is_done()
+            || !here.agent.is_idle()
             || (matches!(here.host.guest, Process::Running | Process::Struck)
                 && here.host.ram == world.truth)
     }),
     (FAILURE_STOPS, |_, world| {
         let there = &world.destination;
-        let said_stayed_or_moved = matches!(
-            world.source.host.record(),
-            Some(source::Step::Stayed | source::Step::Completed)
-        );
+        let said_stayed_or_moved = [source::Step::Stayed, source::Step::Completed]
+            .iter()
+            .any(|&step| world.source.host.says(Source(step)));
         !(world.has_ended() && there.has_run && !there.is_whole())
             || (!there.host.is_alive() && !said_stayed_or_moved)
     }),
@@ -62,20 +63,21 @@ pub const PROMISES: [(&str, Check); 11] = [
         !(world.destination.has_run && world.source.host.guest == Process::Running)
     }),
     (SOURCE_MAY_GO, |_, world| {
-        world.source.host.record() != Some(source::Step::Completed)
+        !world.source.host.says(Source(source::Step::Completed))
             || (world.destination.has_run && world.destination.is_whole())
     }),
     (NEVER_RAN, |_, world| {
-        let said = world.source.host.record() == Some(source::Step::Stayed)
-            || world.destination.host.record() == Some(destination::Step::Renounced);
+        let said = world.source.host.says(Source(source::Step::Stayed))
+            || world.destination.host.says(Destination(destination::Step::Renounced));
         !(said && world.destination.has_run)
     }),
+    (CANCEL_HOLDS, |_, world| !(world.called_off && world.destination.has_run)),
     (NO_POSTCOPY, |scenario, world| {
         scenario.postcopy || !world.committed || world.destination.is_whole()
     }),
     (NO_HANG, |scenario, world| world.has_ended() || !world.progress(scenario).is_empty()),
     (RECOVERS, |_, world| {
-        let moved = world.source.host.record() == Some(source::Step::Completed)
+        let moved = world.source.host.says(Source(source::Step::Completed))
             && world.source.host.guest == Process::Killed
             && world.destination.host.guest == Process::Running;
         !world.has_ended() || world.excused || moved
@@ -110,7 +112,15 @@ rare![
     DestinationRestartedBeforeResuming,
     DestinationRestartedInPostcopy,
     OldRecordDeniesRun,
+    OldRecordDeniesCommit,
+    ProbeFoundThatItRan,
+    SourceSalvaged,
+    DestinationSalvaged,
+    PausedAfterTheEnd,
+    CancelLostToCommit,
+    RenouncedAfterCommit,
     ResumedOnRenunciation,
+    CompletedByHeldCopy,
     HeldCopyReleased,
     OutlivedItsSource,
     DeltaPlaced,

@@ -25,7 +25,8 @@ pub struct Scenario {
     pub bug: Option<Bug>,
 }
 
-/// A mistake that is made on purpose, to show that the checks would find it.
+/// A mistake that is made on purpose, to show that the checks would find it. Those of the handover
+/// tamper with the real one's inputs or outputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     LastCopyToArriveWins,
@@ -47,8 +48,9 @@ pub enum Bug {
     DeltaOnWrongBase,
     PatchedPageUnchecked,
     RefusalIgnored,
-    /// Not a mistake in the code, but a breach of what it assumes: records last as long as guests.
-    SourceRecordRolledBackUnderItsGuest,
+    MarkerIgnored,
+    ProofForged,
+    CancelAnsweredLate,
 }
 
 impl Scenario {
