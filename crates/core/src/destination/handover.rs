@@ -121,7 +121,9 @@ impl Handover {
             Some(cause) => this.end_for(Event::Failed, cause),
             None if step.is_over() && !has_guest => this.is_concluded = true,
             None if !has_guest => this.take_step(Event::Restarted(Found::Nothing)),
-            None if matches!(step, Step::Receiving | Step::Loaded) => this.call(Vmm::Probing, Action::ProbeGuest),
+            None if matches!(step, Step::Receiving | Step::Loaded) => {
+                this.call(Vmm::Probing, Action::ProbeGuest)
+            }
             // The VMM is not asked, since it may be waiting for a page.
             None => this.take_step(Event::Restarted(Found::Started)),
         }

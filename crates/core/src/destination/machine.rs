@@ -314,19 +314,14 @@ impl Destination {
     /// The next thing for the runner to do. Whatever came before it must have been done.
     pub fn poll_action(&mut self) -> Option<Action> {
         loop {
-            let message = if take(&mut self.must_tell_step) {
-                self.handover.step_message()
-            } else if take(&mut self.must_tell_urgent_stalled) {
-                ToSource::UrgentStalled
-            } else {
-                match self.handover.poll_output() {
-                    Some(Output::Act(action)) => return Some(action),
-                    Some(Output::Tell(_)) => self.handover.step_message(),
-                    None if take(&mut self.must_repeat_faults) => {
-                        return Some(Action::RepeatFaults);
-                    }
-                    None => return self.actions.pop_front(),
-                }
+            // The handover comes first, since a peer can raise the flags again as fast as they are taken.
+            let message = match self.handover.poll_output() {
+                Some(Output::Act(action)) => return Some(action),
+                Some(Output::Tell(_)) => self.handover.step_message(),
+                None if take(&mut self.must_tell_step) => self.handover.step_message(),
+                None if take(&mut self.must_tell_urgent_stalled) => ToSource::UrgentStalled,
+                None if take(&mut self.must_repeat_faults) => return Some(Action::RepeatFaults),
+                None => return self.actions.pop_front(),
             };
             if let Some(control) = self.session.as_ref().and_then(Session::control) {
                 return Some(Action::Send(control, message));
@@ -391,5 +386,24 @@ impl Destination {
     /// get none, since their ids mean other batches now.
     pub fn route_ack(&self, id: ConnectionId) -> Option<ConnectionId> {
         self.session.as_ref().filter(|session| session.lane(id).is_some())?.control()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellation() {
+        let now = Instant::now();
+        let mut destination = Destination::new(Parameters::default(), now);
+        let [first, second] =
+            [Lane::Control, Lane::Urgent].map(|lane| destination.on_hello(1, lane, true).unwrap());
+        destination.cancel().unwrap();
+        let actions = [first, second].map(|id| {
+            destination.on_message(id, ToDestination::MoveControl, now);
+            destination.poll_action()
+        });
+        assert_eq!(actions, [Action::Record(Step::Renounced), Action::KillGuest].map(Some));
     }
 }
