@@ -31,6 +31,8 @@ impl<T: Read + Write + Send> Duplex for T {}
 
 pub struct Peer {
     stream: Box<dyn Duplex>,
+    /// What `stream` runs on.
+    socket: TcpStream,
     pub label: Label,
 }
 
@@ -67,9 +69,18 @@ impl Peer {
     pub fn on(socket: TcpStream, tls: Option<Tls>, label: Label) -> Self {
         socket.set_nodelay(true).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        let Some((config, host)) = tls else { return Self { stream: Box::new(socket), label } };
+        let plain = socket.try_clone().unwrap();
+        let Some((config, host)) = tls else {
+            return Self { stream: Box::new(plain), socket, label };
+        };
         let tls = ClientConnection::new(config, Principal::Host(host.into()).server_name());
-        Self { stream: Box::new(StreamOwned::new(tls.unwrap(), socket)), label }
+        Self { stream: Box::new(StreamOwned::new(tls.unwrap(), plain)), socket, label }
+    }
+
+    /// Gives up, and says so, if the other end has stopped reading.
+    pub fn write_unless_full(&mut self, bytes: &[u8]) -> bool {
+        self.socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        self.stream.write_all(bytes).is_ok()
     }
 
     /// Being hung up on shows when it next listens.
