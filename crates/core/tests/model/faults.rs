@@ -136,7 +136,9 @@ impl World {
                 self.source.handle(here::Input::Heard(destination::Step::Renounced, None))
             }
             Fault::SourceSuffers(input) => self.source.handle(input),
-            Fault::DestinationFails => self.destination.handle(there::Input::Failed(crate::destination::SOME_CAUSE)),
+            Fault::DestinationFails => {
+                self.destination.handle(there::Input::Failed(crate::destination::SOME_CAUSE))
+            }
             Fault::CancelAtSource => {
                 let is_accepted = self.source.runner().handover.cancel().is_ok();
                 self.rare = (!is_accepted && !self.committed).then_some(Rare::CancelLostToCommit);

@@ -17,7 +17,8 @@ pub const MISMATCH_REFUSED: &str = "5: no page moves between mismatched hosts";
 pub const ONE_COPY: &str = "6: the source never runs once the destination has";
 pub const SOURCE_MAY_GO: &str = "7: a completed move needs nothing of the source";
 pub const NEVER_RAN: &str = "a guest that is said to have stayed never ran at the destination";
-pub const CANCEL_HOLDS: &str = "a guest whose move was cancelled or given up never runs at the destination";
+pub const CANCEL_HOLDS: &str =
+    "a guest whose move was cancelled or given up never runs at the destination";
 pub const NO_POSTCOPY: &str = "with postcopy forbidden, no page is missing at the commit";
 pub const NO_HANG: &str = "a run that has not ended can go on";
 pub const RECOVERS: &str = "a move completes in spite of lost streams, cuts and late restarts";

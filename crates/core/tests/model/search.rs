@@ -94,14 +94,19 @@ fn is_beside_a_record(world: &World, action: &Action) -> bool {
 fn is_input_to_busy_runner(world: &World, action: &Action) -> bool {
     use {destination::Work as There, source::Work as Here};
     let is_source_busy = world.source.agent.runner().is_some_and(|it| it.output.is_some());
-    let is_destination_busy = world.destination.agent.runner().is_some_and(|it| it.output.is_some());
+    let is_destination_busy =
+        world.destination.agent.runner().is_some_and(|it| it.output.is_some());
     match action {
         Action::Source(Here::Report(_) | Here::Give(_) | Here::Connect | Here::NoticeCut)
         | Action::Fault(Fault::SourceSuffers(_) | Fault::FailOver) => is_source_busy,
         Action::Destination(There::Report(_) | There::Give(_))
         | Action::Fault(Fault::DestinationFails) => is_destination_busy,
         Action::Deliver(packet) | Action::Fault(Fault::Replay(packet)) if packet.is_handover() => {
-            if packet.is_for_source() { is_source_busy } else { is_destination_busy }
+            if packet.is_for_source() {
+                is_source_busy
+            } else {
+                is_destination_busy
+            }
         }
         _ => false,
     }
