@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
-use decant_engine::stage::{self, Stage};
+use decant_engine::stage::{self, Publish, Stage};
 use decant_memory::{Error, Ram, fastest_hasher, hashers};
 use decant_protocol::backlog::Batch;
 use decant_protocol::delta::{BLOCK_BYTES, Key};
@@ -203,7 +203,7 @@ impl Precopy {
             read(&self.source, frame, &mut body, encoder, prefetch);
             let (body, encoded) = (body.finish(), Instant::now());
             let pages = Pages::parse(body, self.round, GUEST.end).unwrap();
-            let refused = self.stage.place(&pages, Some(&hasher)).unwrap().refused;
+            let refused = self.stage.place(&pages, Some(&hasher), Publish::Now).unwrap().refused;
             times = [times[0] + (encoded - started), times[1] + encoded.elapsed()];
             // A changed block that kept its tag. The page goes whole, as in a move.
             for page in refused {

@@ -22,7 +22,7 @@ use super::latency::Waits;
 use super::machine::Machine;
 use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
-use super::stage::{self, Stage};
+use super::stage::{self, Publish, Stage};
 use crate::{Guest, Move, priority};
 
 /// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
@@ -137,8 +137,8 @@ impl Arrival {
     /// Stores a frame of pages. Returns the pages whose deltas were refused.
     pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, stage::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
-        let place = if self.publishes_ahead() { Stage::place } else { Stage::place_hidden };
-        let placed = self.with_room(is_full, || place(&self.stage, pages, hasher))?;
+        let publish = if self.publishes_ahead() { Publish::Now } else { Publish::Later };
+        let placed = self.with_room(is_full, || self.stage.place(pages, hasher, publish))?;
         self.stage.memory().ram.check()?;
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
             self.end_waits();

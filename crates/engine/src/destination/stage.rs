@@ -68,12 +68,21 @@ pub enum Error {
 pub struct Placement {
     /// Pages that became final, and that wait for [`Stage::publish_rest`].
     pub kept: Vec<Span>,
-    /// Final pages to publish at once. `None` if nothing is published at once.
-    filled: Option<Vec<Span>>,
+    /// Final pages to publish at once.
+    filled: Vec<Span>,
     /// How many pages were dropped, because a newer or final copy was there.
     pub stale: u32,
     /// Pages whose deltas did not fit the copies that were there.
     pub refused: Vec<Page>,
+}
+
+/// When the pages that a frame makes final are published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Publish {
+    /// As they are placed, but for those that the frame only calls clean.
+    Now,
+    /// When the guest faults on them, or by [`Stage::publish_rest`].
+    Later,
 }
 
 /// See the [module](self).
@@ -133,32 +142,31 @@ impl<M: Memory> Stage<M> {
         self.missing.load(Ordering::Acquire)
     }
 
-    /// Stores a frame, and publishes the final pages that it carries. Deltas need the session's
-    /// `hasher`.
-    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
-        let mut placed = Placement { filled: Some(Vec::new()), ..Placement::default() };
-        let outcome = self.place_runs(pages, hasher, &mut placed);
+    /// Stores a frame. Deltas need the session's `hasher`.
+    pub fn place(
+        &self,
+        pages: &Pages,
+        hasher: Option<&Hasher>,
+        publish: Publish,
+    ) -> Result<Placement, Error> {
+        let mut placed = Placement::default();
+        let outcome = self.place_runs(pages, hasher, publish, &mut placed);
         // Publish even if the frame failed half way, since no later copy of a final page is
         // accepted.
-        self.memory.publish_all(&placed.filled.take().unwrap_or_default())?;
+        self.memory.publish_all(&std::mem::take(&mut placed.filled))?;
         outcome.map(|()| placed)
-    }
-
-    /// Like [`Self::place`], but publishes nothing.
-    pub fn place_hidden(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Placement, Error> {
-        let mut placed = Placement::default();
-        self.place_runs(pages, hasher, &mut placed).map(|()| placed)
     }
 
     fn place_runs(
         &self,
         pages: &Pages,
         hasher: Option<&Hasher>,
+        publish: Publish,
         placed: &mut Placement,
     ) -> Result<(), Error> {
         let round = pages.round();
         for (run, contents) in pages.runs().filter(|(run, _)| run.fill != Fill::Delta) {
-            self.place_run(run, round, contents, placed)?;
+            self.place_run(run, round, contents, publish, placed)?;
         }
         let mut copy = [0; PAGE_BYTES];
         let mut deltas = pages.deltas().peekable();
@@ -177,7 +185,8 @@ impl<M: Memory> Stage<M> {
                     }
                     match hasher.patch(&mut copy, delta, blocks) {
                         Ok(()) => {
-                            self.place_run(Run { span, fill: Fill::Data }, round, &copy, placed)?
+                            let run = Run { span, fill: Fill::Data };
+                            self.place_run(run, round, &copy, publish, placed)?
                         }
                         Err(_) => placed.refused.push(page),
                     }
@@ -201,19 +210,18 @@ impl<M: Memory> Stage<M> {
         run: Run,
         round: Round,
         contents: &[u8],
+        publish: Publish,
         placed: &mut Placement,
     ) -> Result<(), Error> {
         for span in run.span.split(CHUNK_PAGES) {
             let contents = |span: Span| &contents[offset(run.span, span)..][..span.bytes().len()];
-            let is_hidden = run.fill == Fill::Keep || placed.filled.is_none();
+            let is_hidden = run.fill == Fill::Keep || publish == Publish::Later;
             let (claims, allocated) = self.fill(Run { span, ..run }, round, is_hidden, contents)?;
             placed.stale += span.len() - claims.iter().map(|claim| claim.span.len()).sum::<u32>();
             // A hole cannot be published. The guest's first fault on it gives it memory.
-            for claim in claims.iter().filter(|_| allocated && round == Round::FINAL) {
-                match &mut placed.filled {
-                    Some(filled) if !is_hidden => filled.push(claim.span),
-                    _ => placed.kept.push(claim.span),
-                }
+            if allocated && round == Round::FINAL {
+                let finals = if is_hidden { &mut placed.kept } else { &mut placed.filled };
+                finals.extend(claims.iter().map(|claim| claim.span));
             }
         }
         Ok(())

@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 use shuttle::{Config, FailurePersistence, Runner};
 
+use crate::story::Variant;
+
 const SEED: u64 = 1;
 const SCHEDULES: usize = 40_000;
 
@@ -58,6 +60,7 @@ enum Rare {
     DeltaRefused,
     DeltaSuperseded,
     DeltaAfterKill,
+    AwaitedPageLeftHidden,
 }
 
 thread_local! {
@@ -68,6 +71,7 @@ thread_local! {
 impl Rare {
     const COUNT: usize = Self::DeltaPlaced as usize;
     const COUNT_WITH_DELTAS: usize = Self::DeltaAfterKill as usize + 1;
+    const COUNT_OF_ALL: usize = Self::AwaitedPageLeftHidden as usize + 1;
 
     fn if_so(self, happened: bool) {
         if happened {
@@ -78,15 +82,15 @@ impl Rare {
 
 /// Half the schedules switch threads all the time, and half at a few points only.
 fn explore(bug: Option<Bug>) {
-    explore_story(bug, false);
+    explore_story(bug, Variant::default());
 }
 
-fn explore_story(bug: Option<Bug>, has_deltas: bool) {
+fn explore_story(bug: Option<Bug>, variant: Variant) {
     let mut config = Config::new();
     if bug.is_some() {
         config.failure_persistence = FailurePersistence::None;
     }
-    let story = move || story::run(bug, has_deltas);
+    let story = move || story::run(bug, variant);
     Runner::new(RandomScheduler::new_from_seed(SEED, SCHEDULES / 2), config.clone()).run(story);
     Runner::new(PctScheduler::new_from_seed(SEED, 4, SCHEDULES / 2), config).run(story);
 }
@@ -101,9 +105,16 @@ fn the_guest_sees_only_right_pages_in_every_order_tried() {
 
 #[test]
 fn deltas_that_race_with_their_bases_and_with_a_kill_leave_only_right_pages() {
-    explore_story(None, true);
+    explore_story(None, Variant { has_deltas: true, publishes_late: false });
     let reached = REACHED.take();
     assert_eq!(reached.len(), Rare::COUNT_WITH_DELTAS, "only these happened: {reached:?}");
+}
+
+#[test]
+fn pages_that_are_published_late_are_right_and_leave_no_thread_waiting() {
+    explore_story(None, Variant { has_deltas: true, publishes_late: true });
+    let reached = REACHED.take();
+    assert_eq!(reached.len(), Rare::COUNT_OF_ALL, "only these happened: {reached:?}");
 }
 
 #[test]

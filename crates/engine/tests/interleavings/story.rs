@@ -10,7 +10,7 @@ use shuttle::sync::mpsc;
 use shuttle::thread;
 
 use crate::machine::{ALL, Handle, Machine};
-use crate::stage::{Placement, Stage};
+use crate::stage::{Placement, Publish, Stage};
 use crate::{Bug, Rare};
 
 /// Sent in round 2 and not written since, so the verdict keeps it.
@@ -35,10 +35,18 @@ pub const ONLY_FINAL: u8 = 4;
 /// What the guest writes once it runs.
 const NEW: u8 = 9;
 
-pub fn run(bug: Option<Bug>, has_deltas: bool) {
+/// What else is in a story.
+#[derive(Clone, Copy, Default)]
+pub struct Variant {
+    pub has_deltas: bool,
+    /// Whether about half the frames are placed with [`Publish::Later`], as just after the pause.
+    pub publishes_late: bool,
+}
+
+pub fn run(bug: Option<Bug>, variant: Variant) {
     let machine = Arc::new(Machine::default());
     let handle = || Handle { machine: machine.clone(), bug };
-    let mut agent = Agent(Stage::fresh(handle()));
+    let mut agent = Agent { stage: Stage::fresh(handle()), variant };
     agent.place(Round(2), &[(CLEAN, 2), (DIRTY, 2), (CLEARED, 2)], &[]);
     agent.place(Round(2), &[], &[Run { span: REST, fill: Fill::Zero }]);
 
@@ -52,10 +60,10 @@ pub fn run(bug: Option<Bug>, has_deltas: bool) {
         thread::spawn(move || guest(&machine, pages))
     });
 
-    agent.serve(true, has_deltas);
+    agent.serve(true);
     if machine.lock().is_agent_dead() {
-        agent = succeed(handle());
-        agent.serve(false, has_deltas);
+        agent = succeed(handle(), variant);
+        agent.serve(false);
     }
     guests.into_iter().for_each(|guest| guest.join().unwrap());
 
@@ -65,7 +73,7 @@ pub fn run(bug: Option<Bug>, has_deltas: bool) {
     for (page, _) in AT_PAUSE {
         assert_eq!(*machine.lock().page(page), [NEW; 2], "wrong contents in page {page}");
     }
-    assert!(agent.0.is_whole(), "a page was miscounted");
+    assert!(agent.stage.is_whole(), "a page was miscounted");
 }
 
 /// A thread that reads and writes pages of its own, which the kernel may unmap in between.
@@ -85,7 +93,7 @@ fn guest(machine: &Machine, pages: &[Page]) {
 }
 
 /// Starts the next agent.
-fn succeed(memory: Handle) -> Agent {
+fn succeed(memory: Handle, variant: Variant) -> Agent {
     memory.machine.change(|state| {
         Rare::KilledInMidCopy.if_so(state.has_torn_page());
         Rare::KilledBeforePublishing
@@ -99,20 +107,23 @@ fn succeed(memory: Handle) -> Agent {
             state.finals = PageSet::empty(ALL.end);
         }
     });
-    Agent(Stage::recovered(memory))
+    Agent { stage: Stage::recovered(memory), variant }
 }
 
 fn at_pause(page: Page) -> u8 {
     AT_PAUSE.iter().find(|it| it.0 == page).expect("the guest uses no other").1
 }
 
-/// The threads of `arrival` and `session`, without their sockets.
-struct Agent(Stage<Handle>);
+/// The threads of `arrival` and `connection`, without their sockets.
+struct Agent {
+    stage: Stage<Handle>,
+    variant: Variant,
+}
 
 impl Agent {
     /// Returns when the guest has finished or the agent is dead. Only the `first` agent can get
     /// frames of precopy and a verdict.
-    fn serve(&self, first: bool, has_deltas: bool) {
+    fn serve(&self, first: bool) {
         let (fetch, fetches) = mpsc::channel();
         thread::scope(|scope| {
             if first {
@@ -120,7 +131,7 @@ impl Agent {
                 scope.spawn(|| self.straggle(Round(3), &[(DIRTY, 3), (CLEARED_UNSEEN, 3)]));
                 scope.spawn(|| self.judge());
             }
-            if has_deltas {
+            if self.variant.has_deltas {
                 scope.spawn(|| self.push_deltas(first));
             }
             scope.spawn(|| self.push());
@@ -142,7 +153,7 @@ impl Agent {
 
     fn push(&self) {
         let some: Vec<_> = AT_PAUSE.into_iter().filter(|_| thread_rng().gen_bool(0.7)).collect();
-        let is_written = |page| *self.0.memory().machine.lock().page(page) == [NEW; 2];
+        let is_written = |page| *self.stage.memory().machine.lock().page(page) == [NEW; 2];
         Rare::PushAfterGuestWrote.if_so(some.iter().any(|&(page, _)| is_written(page)));
         self.place(Round::FINAL, &some, &[]);
     }
@@ -167,7 +178,7 @@ impl Agent {
     }
 
     fn serve_faults(&self, fetch: mpsc::Sender<Page>) {
-        while let Some(page) = self.0.memory().machine.fault() {
+        while let Some(page) = self.stage.memory().machine.fault() {
             if !self.answer(page) {
                 fetch.send(page).unwrap();
             }
@@ -178,14 +189,14 @@ impl Agent {
         for page in fetches {
             let stale = self.place(Round::FINAL, &[(page, at_pause(page))], &[]);
             Rare::FetchOvertaken.if_so(stale > 0);
-            if self.0.memory().bug != Some(Bug::FetchNotAnswered) {
+            if self.stage.memory().bug != Some(Bug::FetchNotAnswered) {
                 self.answer(page);
             }
         }
     }
 
     fn answer(&self, page: Page) -> bool {
-        let answered = self.0.answer(page).unwrap();
+        let answered = self.stage.answer(page).unwrap();
         if answered {
             self.maybe_publish_rest(page);
         }
@@ -195,7 +206,7 @@ impl Agent {
     /// A job, which may be put off for any time.
     fn maybe_publish_rest(&self, page: Page) {
         if thread_rng().gen_bool(0.5) {
-            self.0.publish_rest(page).unwrap();
+            self.stage.publish_rest(page).unwrap();
         }
     }
 
@@ -210,10 +221,19 @@ impl Agent {
     }
 
     fn place_body(&self, round: Round, mut body: Builder, hasher: Option<&Hasher>) -> Placement {
-        let placed =
-            self.0.place(&Pages::parse(body.finish(), round, ALL.end).unwrap(), hasher).unwrap();
-        if self.0.is_whole() {
-            self.0.memory().change(|state| {
+        let is_late = self.variant.publishes_late && thread_rng().gen_bool(0.5);
+        let publish = if is_late { Publish::Later } else { Publish::Now };
+        let pages = Pages::parse(body.finish(), round, ALL.end).unwrap();
+        let placed = self.stage.place(&pages, hasher, publish).unwrap();
+        if is_late {
+            let state = self.stage.memory().machine.lock();
+            let is_awaited = |span: &Span| span.pages().any(|page| state.waiting.contains(&page));
+            // A verdict's pages are never published at once.
+            let has_data = pages.runs().any(|(run, _)| run.fill == Fill::Data);
+            Rare::AwaitedPageLeftHidden.if_so(has_data && placed.kept.iter().any(is_awaited));
+        }
+        if self.stage.is_whole() {
+            self.stage.memory().change(|state| {
                 Rare::ReleasedUnderTheGuest.if_so(state.guest_threads > 0);
                 state.released = true;
             });

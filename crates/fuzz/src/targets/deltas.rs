@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 
 use arbitrary::{Arbitrary, Unstructured};
-use decant_engine::stage::{Memory, Stage};
+use decant_engine::stage::{Memory, Publish, Stage};
 use decant_memory::Error;
 use decant_protocol::delta::{BLOCK_BYTES, BLOCKS, Hasher};
 use decant_protocol::pages::{Builder, Pages};
@@ -120,7 +120,10 @@ fn place(
         }
     }
     let pages = Pages::parse(body.finish(), round, GUEST.end).expect("it is valid");
-    assert_eq!(stage.place(&pages, Some(hasher)).expect("it is valid").refused, refused);
+    assert_eq!(
+        stage.place(&pages, Some(hasher), Publish::Now).expect("it is valid").refused,
+        refused
+    );
     taken
 }
 

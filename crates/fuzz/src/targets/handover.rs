@@ -38,8 +38,7 @@ fn source_completes(input: &[u8]) -> bool {
 fn destination_completes(input: &[u8]) -> bool {
     use destination::{Action, Event::*, Found, Step};
     let restarts = [Found::Nothing, Found::Waiting, Found::Started].map(Restarted);
-    let events =
-        [&source::Step::ALL.map(Heard)[..], &[Loaded, Whole, Failed], &restarts].concat();
+    let events = [&source::Step::ALL.map(Heard)[..], &[Loaded, Whole, Failed], &restarts].concat();
     let (mut step, mut loaded, mut committed) = (Step::Receiving, false, false);
     let (mut ran, mut killed) = (false, false);
     for event in input.iter().map(|&byte| events[usize::from(byte) % events.len()]) {

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Range;
 
 use arbitrary::{Arbitrary, Unstructured};
-use decant_engine::stage::{self, Memory, Stage};
+use decant_engine::stage::{self, Memory, Publish, Stage};
 use decant_memory::Error;
 use decant_protocol::pages::{Builder, Fill, Pages, Run};
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
@@ -20,6 +20,7 @@ const ROUNDS: [Round; 5] = [Round::FINAL, Round::FIRST, Round(2), Round(3), Roun
 #[derive(Arbitrary, Debug)]
 enum Event {
     Frame {
+        /// Its top bit puts off the publishing.
         round: u8,
         runs: [Option<Piece>; 4],
     },
@@ -58,8 +59,9 @@ pub fn feed(input: &[u8]) -> Option<()> {
     while !input.is_empty() {
         match input.arbitrary().ok()? {
             Event::Frame { round, runs } => {
+                let publish = if round < 0x80 { Publish::Now } else { Publish::Later };
                 let round = ROUNDS[usize::from(round) % ROUNDS.len()];
-                place(&stage, &mut model, round, runs.iter().flatten())?;
+                place(&stage, &mut model, round, publish, runs.iter().flatten())?;
             }
             Event::Write { page, byte } => write(&stage, &mut model, inside(page), byte)?,
             Event::Allocate { page } => stage.allocate(inside(page)).ok()?,
@@ -82,6 +84,7 @@ fn place<'a>(
     stage: &Stage<&Ram>,
     model: &mut [Expected],
     round: Round,
+    publish: Publish,
     pieces: impl Iterator<Item = &'a Piece>,
 ) -> Option<()> {
     let (mut body, mut sent) = (Builder::default(), Vec::new());
@@ -97,9 +100,19 @@ fn place<'a>(
         sent.extend(span.pages().map(|page| (page as usize, byte)));
     }
     let pages = Pages::parse(body.finish(), round, GUEST.end).expect("it is valid");
-    let refused = match stage.place(&pages, None) {
+    let before = stage.memory().pages.borrow().clone();
+    let outcome = stage.place(&pages, None, publish);
+    let any_page = |has_changed: fn(&Held, &Held) -> bool| {
+        before.iter().zip(&*stage.memory().pages.borrow()).any(|(old, new)| has_changed(old, new))
+    };
+    assert!(publish == Publish::Now || !any_page(|old, new| new.published && !old.published));
+    let refused = match outcome {
         Ok(placed) => {
             placed.kept.into_iter().try_for_each(|span| stage.publish_rest(span.start)).ok()?;
+            // A page of zeros may be a hole, which cannot be published.
+            assert!(!any_page(|old, new| {
+                new.is_final && !old.is_final && new.byte != 0 && !new.published
+            }));
             false
         }
         Err(stage::Error::Frame(_)) => true,

@@ -80,9 +80,7 @@ impl Step {
             (Receiving, Event::Loaded) => (Loaded, None),
             (Loaded, Event::Heard(Peer::Committed)) => (Running, Some(Resume)),
             (Receiving | Loaded, Event::Heard(Peer::Precopy | Peer::Pausing)) => (self, None),
-            (Receiving | Loaded, Event::Heard(_) | Event::Failed) => {
-                (Renounced, Some(Kill))
-            }
+            (Receiving | Loaded, Event::Heard(_) | Event::Failed) => (Renounced, Some(Kill)),
             // A record may come from an old disk. Only the process can vouch that it never ran.
             (Receiving | Loaded, Event::Restarted(Found::Waiting)) => (Renounced, Some(Kill)),
             (Receiving | Loaded, Event::Restarted(_)) => (Unknown, Some(Kill)),
