@@ -25,13 +25,23 @@ fn anonymous_and_shared_regions() {
     [ANONYMOUS, MIXED].into_iter().for_each(every_scenario);
 }
 
-/// Linux 6.12 forgets some writes to pages that are then discarded. It also has a pool of huge pages.
 #[test]
-fn all_kinds_of_region_on_debians_kernel() {
+fn anonymous_regions_on_debians_kernel() {
     helper::play_role();
-    decant_nested::test("hugepages=256", || {
-        [ANONYMOUS, MIXED, HUGETLB].into_iter().for_each(every_scenario);
-    });
+    decant_nested::test("", || every_scenario(ANONYMOUS));
+}
+
+#[test]
+fn shared_regions_on_debians_kernel() {
+    helper::play_role();
+    decant_nested::test("", || every_scenario(MIXED));
+}
+
+/// Linux 6.12 forgets a write to a huge page that is then discarded.
+#[test]
+fn hugetlbfs_regions_on_debians_kernel() {
+    helper::play_role();
+    decant_nested::test("hugepages=256", || every_scenario(HUGETLB));
 }
 
 fn every_scenario(kinds: Kinds) {
