@@ -38,6 +38,10 @@ const MIN_RETRIAL: Duration = Duration::from_millis(250);
 const MAX_UNDERUSE: Duration = Duration::from_millis(300);
 const FULL_RATE: f64 = 0.88;
 
+/// Two fast paths count as equal if one's rate is at least this share of the other's. A busy host
+/// can lower a reading that far.
+const SAME_LINK: f64 = 0.6;
+
 /// The most time that one reading of the sockets stands for.
 const MAX_READING_GAP: Duration = Duration::from_millis(10);
 
@@ -298,6 +302,13 @@ impl Path {
     pub fn is_fast(&self) -> bool {
         !(self.needs_trial || self.is_lagging)
             && self.verdict.is_some_and(|it| it.bottleneck != Bottleneck::Remote)
+    }
+
+    /// Whether both paths are fast. Not if this one's rate is so far under `other`'s that its verdict
+    /// must be wrong.
+    pub fn is_as_fast_as(&self, other: &Self) -> bool {
+        let is_far_under = self.rate().zip(other.rate()).is_some_and(|(a, b)| a < SAME_LINK * b);
+        self.is_fast() && other.is_fast() && !is_far_under
     }
 
     /// Whether the path gets clearly less than it did alone. `None` until it has had a trial.

@@ -40,10 +40,6 @@ const LONG_LINGER: Duration = Duration::from_millis(8);
 /// converge, since it would waste it.
 const MIN_LINK_SHARE: f64 = 0.25;
 
-/// Two fast paths count as equal if one's rate is at least this share of the other's. A busy host
-/// can lower a reading that far.
-const SAME_LINK: f64 = 0.6;
-
 /// The longest that each step of a switchover keeps other migrations waiting, plus two RTTs of up
 /// to 100 ms each.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
@@ -456,8 +452,8 @@ impl Scheduler {
     /// highest of their rates, unless those are so far apart that a trial must have been wrong.
     pub fn rate(&self, id: FlowId) -> Option<f64> {
         let (path, rate) = (self.path_of(id), self.path_of(id).rate()?);
-        let peers = self.paths.values().filter(|it| path.is_fast() && it.is_fast());
-        Some(peers.filter_map(Path::rate).filter(|&it| rate >= SAME_LINK * it).fold(rate, f64::max))
+        let peers = self.paths.values().filter(|it| path.is_as_fast_as(it));
+        Some(peers.filter_map(Path::rate).fold(rate, f64::max))
     }
 
     pub fn path_of(&self, id: FlowId) -> &Path {
@@ -539,15 +535,12 @@ impl Scheduler {
 
     /// The migrations that `own` must wait for whenever they are busy.
     fn rivals_ahead(&self, own: &Flow) -> impl Iterator<Item = &Flow> {
-        let is_fast = |flow: &Flow| self.paths[&flow.to].is_fast();
+        let is_peer = |other: &Flow| self.paths[&own.to].is_as_fast_as(&self.paths[&other.to]);
         self.flows.values().filter(move |it| {
             // A capped migration cannot fill the link, so nobody waits for it.
             (!own.is_urgent && it.id != own.id && it.cap().is_none())
                 && self.rank(it) < self.rank(own)
-                && (it.to == own.to
-                    || self.needs_link(it)
-                    || self.is_on_trial(it)
-                    || is_fast(it) && is_fast(own))
+                && (it.to == own.to || self.needs_link(it) || self.is_on_trial(it) || is_peer(it))
         })
     }
 
