@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | meets the goal, or there is none | until the waste is a third |
 //! | is over it, and the guest writes faster than the link | until the waste is a half |
-//! | is over it, and the guest is slower than the link | for as long as the forecast falls |
+//! | is over it, and the guest is slower than the link | for as long as the forecast falls, or until a round gains little with half the goal met |
 
 use std::time::Duration;
 
@@ -32,6 +32,12 @@ const MAX_LOAD: f64 = 0.9;
 /// Precopy has made progress if the missing pages fall below this share of their lowest count so
 /// far.
 const GAIN: f64 = 0.9;
+
+/// A round has gained little if it leaves more than this share of the pages that were missing.
+const POOR_ROUND: f64 = 0.8;
+
+/// After such a round, a brownout of up to this share of the goal will do.
+const FLOOR_ALLOWANCE: f64 = 0.5;
 
 /// Rounds after which postcopy starts whatever the rates say.
 const MAX_ROUNDS: u8 = 64;
@@ -132,6 +138,8 @@ impl Forecast {
 pub struct Brownout {
     goal: Option<Duration>,
     best: Option<Best>,
+    /// The number of this round, and the missing pages as it began.
+    round: (u8, u64),
 }
 
 /// The moment at which the fewest pages were missing.
@@ -145,7 +153,7 @@ struct Best {
 
 impl Brownout {
     pub fn new(goal: Option<Duration>) -> Self {
-        Self { goal, best: None }
+        Self { goal, best: None, round: (0, u64::MAX) }
     }
 
     pub fn decide(
@@ -155,18 +163,32 @@ impl Brownout {
         stats: &PrecopyStats,
     ) -> Option<Reason> {
         let is_stuck = self.is_stuck(now, meter, stats);
+        let is_at_floor = self.is_at_floor(stats);
         match self.goal {
             _ if stats.round_over && now.rest <= BRIEF => Some(Reason::Converged),
             _ if stats.round >= MAX_ROUNDS => Some(Reason::NoProgress),
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
             Some(goal) if now.rest <= allowance(goal, stats.scan) => Some(Reason::GoalMet),
+            Some(goal) if is_at_floor && now.brownout <= goal.mul_f64(FLOOR_ALLOWANCE) => {
+                Some(Reason::GoalMet)
+            }
             Some(_) if now.load_alone > MAX_LOAD && now.waste > BREAK_EVEN_WASTE => {
                 Some(Reason::Outrun)
             }
             // Precopy may progress again between bursts of writes, so give up only during one.
             Some(_) => (is_stuck && now.waste > MAX_LOAD).then_some(Reason::NoProgress),
         }
+    }
+
+    /// Whether a round has just ended that gained little. Its scans take as long however few pages
+    /// are dirty, so further rounds would gain still less.
+    fn is_at_floor(&mut self, stats: &PrecopyStats) -> bool {
+        if stats.round == self.round.0 {
+            return false;
+        }
+        let (_, before) = std::mem::replace(&mut self.round, (stats.round, stats.missing));
+        !stats.yielded && stats.missing as f64 > POOR_ROUND * before as f64
     }
 
     /// Whether the missing pages have not fallen for two rounds' time. The cause may be a burst of

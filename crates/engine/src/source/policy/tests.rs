@@ -117,6 +117,13 @@ fn a_guest_that_can_converge_keeps_to_its_goal_and_a_looser_goal_shortens_the_dr
 }
 
 #[test]
+fn rounds_that_gain_little_end_once_half_the_goal_is_met() {
+    let outcome = run(Model { writes: |_| 0.85, sampled: 0.85, ..HOT }, goal(200));
+    assert_eq!(outcome.reason, Reason::GoalMet);
+    assert!((0.07..=0.1).contains(&outcome.rest), "{outcome:?}");
+}
+
+#[test]
 fn a_guest_that_outruns_the_link_switches_within_the_first_round() {
     let outcome = run(OVERRUN, Parameters::default());
     assert_eq!(outcome.reason, Reason::Outrun);
