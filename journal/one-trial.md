@@ -1,6 +1,6 @@
 # Judging a path by one trial, and sharing a destination
 
-**Not all of it is met.** `fault-storm`'s fault p99 is about 780 us against a bar of 700, and in the model a move starves in 1.7% of fresh fleets against a bar of 1%.
+**Not all of it is met.** `fault-storm`'s fault p99 is about 780 us against a bar of 700. In the model a move starved in 1.7% of fresh fleets against a bar of 1%, until [five causes were mended](starvation.md).
 A source can also still crawl for its first 3 s at a fresh destination that has others.
 Unless they say otherwise, figures are from a 32-core EPYC with TLS, three runs each.
 
@@ -69,7 +69,7 @@ after that no 3 s was under 75. The likely cause of both, not traced: a host tha
 [The simulation](link-simulation.md) modelled CUBIC and each writer thread in 1,560 lines, and those threads are gone. `link/tests/model.rs` has 410: FIFO queues, and TCP as a window, for several sources at once. Each hand-made
 case of the simulation is kept with its limits. The drawn test keeps its measure and now fails above 1%. **The model is kinder:** it has no loss, no foreign traffic, no late threads, and RTTs of at most 20 ms. So its figures cannot be compared with the old 6.4%.
 
-A move starves in 1 or 2 of the 200 fleets of `make test`, which were used in tuning, and in 34 of 2,000 fresh ones, so `make simulate-link` fails. Of ten that were read, four were sources that were slow to find room at a shared destination
+A move starves in 1 or 2 of the 200 fleets of `make test`, which were used in tuning, and in 34 of 2,000 fresh ones, so `make simulate-link` failed ([it is now 0.9%](starvation.md)). Of ten that were read, four were sources that were slow to find room at a shared destination
 whose rate swung. The others waited behind a path that passed for fast, or were paced at a rate that had since risen. A quicker increase, with a veto on fast verdicts far under the best rate, gave 25 of 1,500 and was dropped.
 
 ## Wrong guesses
