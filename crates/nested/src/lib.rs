@@ -8,12 +8,13 @@
 pub mod kernel;
 
 use std::fs::{self, File};
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
 /// The nested machine's CPUs, half of them on each NUMA node.
 pub const CPUS: usize = 4;
@@ -23,6 +24,10 @@ const SWAP_BYTES: u64 = 1 << 30;
 
 /// This only turns a hang into a failure.
 const TIMEOUT: &str = "20m";
+
+/// A boot takes about ten seconds.
+const BOOT_TIMEOUT: Duration = Duration::from_secs(150);
+const BOOTS: u32 = 3;
 
 /// Set inside the nested machine.
 const VARIABLE: &str = "DECANT_NESTED";
@@ -58,29 +63,53 @@ pub fn run(kernel_args: &str, script: &str) -> Result<String> {
     fs::write(job.path().join("script"), format!("{preamble}\n{script}\n"))?;
     File::create(job.path().join("swap"))?.set_len(SWAP_BYTES)?;
 
-    let boot = || qemu(&images, job.path(), kernel_args).output().context("cannot start QEMU");
-    let mut ended = boot()?;
-    // QEMU 10.0 can fail an assertion of its own (`iotlb_to_section`) while the machine boots. A
-    // script that has begun is never run again.
-    if ended.status.signal().is_some() && !job.path().join("output").exists() {
-        eprintln!("booting again: {}", String::from_utf8_lossy(&ended.stderr));
-        ended = boot()?;
+    // On a busy host QEMU 10.0 can hang while the machine boots, or fail an assertion of its own
+    // (`iotlb_to_section`). A script that has begun is never run again.
+    let mut ended = boot(&images, job.path(), kernel_args)?;
+    for _ in 1..BOOTS {
+        if !has_begun(job.path()) {
+            eprintln!("booting again after {ended}:\n{}", console(job.path()));
+            ended = boot(&images, job.path(), kernel_args)?;
+        }
     }
     let read = |name| fs::read(job.path().join(name)).unwrap_or_default();
     let output = String::from_utf8_lossy(&read("output")).into_owned();
     ensure!(
         read("status") == b"0\n",
-        "the script failed or never ended; QEMU's {}\n{output}\nconsole:\n{}",
-        ended.status,
-        String::from_utf8_lossy(&[ended.stdout, ended.stderr].concat())
+        "the script failed or never ended; QEMU's {ended}\n{output}\nconsole:\n{}",
+        console(job.path())
     );
     Ok(output)
+}
+
+/// Runs the machine until it powers off, or has taken too long to reach the script.
+fn boot(images: &Path, job: &Path, kernel_args: &str) -> Result<ExitStatus> {
+    let (console, mut command) =
+        (File::create(job.join("console"))?, qemu(images, job, kernel_args));
+    let qemu = command.stdout(console.try_clone()?).stderr(console).spawn();
+    let (mut qemu, began) = (qemu.context("cannot start QEMU")?, Instant::now());
+    while !has_begun(job) && qemu.try_wait()?.is_none() {
+        if began.elapsed() > BOOT_TIMEOUT {
+            kill_process(Pid::from_child(&qemu), Signal::TERM)?;
+            break;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    Ok(qemu.wait()?)
+}
+
+fn has_begun(job: &Path) -> bool {
+    job.join("output").exists()
+}
+
+fn console(job: &Path) -> String {
+    String::from_utf8_lossy(&fs::read(job.join("console")).unwrap_or_default()).into_owned()
 }
 
 fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
     let mut command = Command::new("timeout");
     // In the foreground, so that an interrupt from the terminal reaches QEMU.
-    command.args(["--foreground", TIMEOUT, "qemu-system-x86_64"]);
+    command.args(["--foreground", "--kill-after=10", TIMEOUT, "qemu-system-x86_64"]);
     command.current_dir(job).stdin(Stdio::null());
     let node = |index: usize| {
         let cpus = format!("{}-{}", index * CPUS / 2, (index + 1) * CPUS / 2 - 1);
