@@ -6,7 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use decant_api::agent::Attempt;
-use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, Stats};
+use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
+use decant_api::{Parameters, Phase, Stats};
 use decant_core::recovery::{Marker, Step};
 use decant_core::{LocalState, Status, TooLate};
 use decant_protocol::cast::{micros, narrow};
@@ -50,6 +51,8 @@ struct State {
     local: LocalState,
     is_committed: bool,
     postcopy_requested: bool,
+    /// See [`Engine::send_supervised`](crate::Engine::send_supervised).
+    is_supervised: bool,
     /// Gone once the attempt has nothing more to do.
     machine: Option<Weak<dyn Cancel>>,
 }
@@ -91,6 +94,19 @@ impl Move {
         Ok(())
     }
 
+    /// Changes the limit on the downtime and on the brownout, for the rest of precopy.
+    pub fn set_max_downtime(&self, ms: u64) {
+        self.change(|state| {
+            let parameters = &mut state.record.migration.parameters;
+            (parameters.max_downtime_ms, parameters.max_brownout_ms) = (ms, ms);
+        });
+    }
+
+    /// Changes the limit on the bytes a second, for the rest of precopy.
+    pub fn set_bandwidth(&self, bandwidth: Option<u64>) {
+        self.change(|state| state.record.migration.parameters.bandwidth = bandwidth);
+    }
+
     /// Stops serving the pages of a [held](LocalState::Held) copy. Call it before that copy is resumed:
     /// no page that is read after this returns is sent.
     pub fn release(&self) {
@@ -123,6 +139,7 @@ impl Move {
             local,
             is_committed: false,
             postcopy_requested: false,
+            is_supervised: false,
             machine: None,
         };
         Self(Arc::new(Shared {
@@ -173,6 +190,19 @@ impl Move {
         );
         !(is_first_step
             && matches!(state.record.migration.phase, Phase::Setup | Phase::Queued | Phase::Active))
+    }
+
+    /// The attempt's parameters, with the limits that have been changed since.
+    pub(crate) fn parameters(&self) -> Parameters {
+        self.0.state.lock().record.migration.parameters
+    }
+
+    pub(crate) fn is_supervised(&self) -> bool {
+        self.0.state.lock().is_supervised
+    }
+
+    pub(crate) fn set_supervised(&self, is_supervised: bool) {
+        self.0.state.lock().is_supervised = is_supervised;
     }
 
     pub(crate) fn is_postcopy_requested(&self) -> bool {

@@ -167,6 +167,11 @@ impl Flow {
         self.with(|scheduler, _| scheduler.dequeue(self.id));
     }
 
+    /// Changes this migration's own bandwidth limit.
+    pub fn set_cap(&self, cap: Option<u64>) {
+        self.with(|scheduler, _| scheduler.set_cap(self.id, cap));
+    }
+
     /// Records the bytes left to send, so that the next migration in the queue can start shortly
     /// before this one ends.
     pub fn set_remaining(&self, bytes: u64) {

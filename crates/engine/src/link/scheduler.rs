@@ -173,6 +173,10 @@ impl Scheduler {
         self.last_flow
     }
 
+    pub fn set_cap(&mut self, id: FlowId, cap: Option<u64>) {
+        self.flow(id).cap = cap.map(|cap| cap.max(1) as f64);
+    }
+
     pub fn close(&mut self, id: FlowId, now: Instant) {
         self.set_urgent(id, false, now);
         self.on_disconnected(id, now);

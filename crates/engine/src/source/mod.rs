@@ -52,7 +52,12 @@ use crate::host::Host;
 use crate::record::Record;
 use crate::{Error, Guest, Move, marker};
 
-pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move, Error> {
+pub fn start(
+    host: &Arc<Host>,
+    outgoing: Outgoing,
+    guest: Guest,
+    is_supervised: bool,
+) -> Result<Move, Error> {
     let Outgoing { attempt, address } = outgoing;
     // First, so that a successor undoes the tracking even if there is no record yet.
     let step = recovery::Step::Source(Step::Precopy);
@@ -63,6 +68,7 @@ pub fn start(host: &Arc<Host>, outgoing: Outgoing, guest: Guest) -> Result<Move,
     let record = Record::new(attempt, Some(address), outbox.all().bytes().len() as u64);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine));
     let this = this.inspect_err(|_| guest.restore())?;
+    this.set_supervised(is_supervised);
     this.mark(Milestone::Started);
     Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), Some(guest), Some(outbox));
     Ok(this)

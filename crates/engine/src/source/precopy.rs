@@ -123,6 +123,7 @@ impl Precopy<'_> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / PEEKS_PER_PASS);
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
+            self.flow.set_cap(self.this.parameters().bandwidth);
             let progress = self.outbox.await_progress(due, self.round, TICK)?;
             let has_rolled_over = progress.round > self.round;
             if has_rolled_over {
@@ -159,7 +160,7 @@ impl Precopy<'_> {
     fn check_convergence(&mut self, round_over: bool) -> Result<Option<String>, Error> {
         // With postcopy forbidden the downtime must be forecast exactly, so first wait for the
         // acknowledgements, though the link idles.
-        let parameters = self.this.attempt().parameters;
+        let parameters = self.this.parameters();
         let postcopy = parameters.postcopy;
         let is_promised = postcopy == Postcopy::Never;
         let straggling = round_over && is_promised && !self.outbox.await_acks();
@@ -210,7 +211,10 @@ impl Precopy<'_> {
             yielded: self.flow.has_yielded(),
             straggling,
         };
-        let decision = self.policy.decide(stats);
+        let decision = match self.this.is_supervised() {
+            true => self.policy.decide_within(parameters, stats),
+            false => self.policy.decide(stats),
+        };
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
         }

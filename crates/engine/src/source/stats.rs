@@ -69,7 +69,7 @@ impl Publisher {
     /// Keeps a cause for missing the brownout goal only if the goal was missed.
     fn check_brownout_goal(&self, brownout: Duration) {
         let this = &self.dialer.this;
-        let parameters = this.attempt().parameters;
+        let parameters = this.parameters();
         let has_goal = parameters.max_brownout_ms > 0
             && (parameters.postcopy != Postcopy::Never || this.is_postcopy_requested());
         let is_missed = has_goal && brownout.as_millis() > parameters.max_brownout_ms.into();

@@ -136,7 +136,7 @@ impl Forecast {
 }
 
 pub struct Brownout {
-    goal: Option<Duration>,
+    pub goal: Option<Duration>,
     best: Option<Best>,
     /// The number of this round, and the missing pages as it began.
     round: (u8, u64),

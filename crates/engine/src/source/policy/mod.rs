@@ -15,6 +15,7 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use decant_api::{BrownoutMiss, Parameters, Postcopy};
+use decant_protocol::Round;
 
 use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
@@ -126,6 +127,27 @@ impl Policy {
         self.reason.map_or(Decision::Continue, |reason| {
             Decision::SwitchOver(format!("{}, with {rest:.1?} of sending left", reason.describe()))
         })
+    }
+
+    /// Decides for a supervised migration, whose `limits` may have changed. It never switches over
+    /// beyond them, and gives up only in the last round.
+    pub fn decide_within(&mut self, limits: Parameters, stats: PrecopyStats) -> Decision {
+        let max_brownout = Duration::from_millis(limits.max_brownout_ms);
+        self.never.max_downtime = Duration::from_millis(limits.max_downtime_ms);
+        self.brownout.goal = Some(max_brownout);
+        let decision = self.decide(stats);
+        let is_within_limits =
+            self.postcopy == Postcopy::Never || self.forecast.brownout <= max_brownout;
+        if matches!(decision, Decision::SwitchOver(_)) && is_within_limits {
+            return decision;
+        }
+        self.reason = None;
+        match decision {
+            _ if stats.round < Round::LAST.0 => Decision::Continue,
+            Decision::Continue if self.postcopy == Postcopy::Never => decision,
+            Decision::GiveUp { .. } => decision,
+            _ => Decision::GiveUp { downtime: self.forecast.brownout, fixed: stats.scan },
+        }
     }
 
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.

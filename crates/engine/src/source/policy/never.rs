@@ -46,7 +46,7 @@ const STEP: (f64, f64) = (0.6, 1.25);
 const FRUITLESS_ROUNDS: u32 = 8;
 
 pub struct Never {
-    max_downtime: Duration,
+    pub max_downtime: Duration,
     /// The share of the time for which the guest runs; `min_speed` is the lower limit on it.
     speed: f64,
     min_speed: f64,
