@@ -3,6 +3,7 @@
 //! Lock order: a VM's lock ([`VmLocks`]), then the host's.
 
 mod domains;
+mod proxied;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -87,6 +87,12 @@ impl Config {
         Ok(self.certs.as_ref().map(load).transpose()?)
     }
 
+    /// Where the agent listens for this host's proxy, if it has one.
+    pub fn socket_for_proxy(&self) -> Option<PathBuf> {
+        self.vmm.libvirt.as_ref()?.proxy_socket.as_ref()?;
+        Some(self.state_dir.join("proxy.sock"))
+    }
+
     /// Says which of a VMM's resources are not bounded on this host, and what to do about it.
     pub fn check_cgroups(&self) -> Result<&Cgroups, String> {
         const RISK: &str = "one VMM can use up this host's resources";

@@ -10,10 +10,12 @@ mod discovery;
 mod domains;
 mod epochs;
 mod files;
+mod grant;
 mod host;
 mod inventory;
 mod metrics;
 mod moving;
+mod proxy_socket;
 mod recovery;
 mod routes;
 mod sampler;
@@ -119,6 +121,8 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         .await
         .map_err(|cause| Error::Listen { address: config.listen, cause })?;
 
+    let for_proxy = proxy_socket::bind(&config)?;
+
     let changes = watch::Sender::new(());
     let announce = changes.clone();
     let engine = Engine::start(Settings {
@@ -147,6 +151,9 @@ pub async fn run(config: &Path) -> Result<(), Error> {
             let _in_runtime = runtime.enter();
             task(&agent)
         });
+    }
+    if let Some(listener) = for_proxy {
+        proxy_socket::serve(listener, &agent, identity.clone());
     }
     agent.resume_resolved().await;
     decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await

@@ -1,4 +1,4 @@
-//! The HTTP API: operators may read, and only controllers may command.
+//! The HTTP API: operators may read, and only controllers may command, but for one route.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Attempt, Delta, FEATURES_HEADER, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE,
+    Accepted, Attempt, Delta, FEATURES_HEADER, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE,
     QUEUED_FEATURE, Report, Resolve, Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -42,6 +42,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
+        .on(route::INCOMING_GRANTED, incoming_granted)
         .on(route::OUTGOING, outgoing)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
@@ -187,6 +188,16 @@ async fn incoming_domain(
     Json(it): Json<IncomingDomain>,
 ) -> Reply<Migration> {
     access.run(move |agent| agent.incoming_domain(&it)).await
+}
+
+/// The one command that is a host's. Its authority is the [grant](crate::grant).
+async fn incoming_granted(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    Json(it): Json<IncomingDomain>,
+) -> Reply<Accepted> {
+    caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
+    CommandAccess(agent).run(move |agent| agent.incoming_granted(&it)).await
 }
 
 async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {

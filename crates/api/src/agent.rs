@@ -225,6 +225,13 @@ pub struct IncomingDomain {
     pub offer: Offer,
 }
 
+/// A destination's answer to another host, which has no report to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// See [`Report::stream_port`].
+    pub stream_port: u16,
+}
+
 /// Tells the source to start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outgoing {

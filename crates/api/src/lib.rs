@@ -8,6 +8,7 @@ pub mod events;
 mod migration;
 pub mod overview;
 mod problem;
+pub mod proxy;
 mod revocation;
 pub mod rollout;
 pub mod stored;

@@ -24,6 +24,8 @@ pub enum Error {
     #[error(transparent)]
     Agent(#[from] decant_agent::Error),
     #[error(transparent)]
+    Proxy(#[from] decant_proxy::Error),
+    #[error(transparent)]
     Controller(#[from] controller::Error),
     #[error("{0}{hint}", hint = hint(.0))]
     Call(#[from] decant_http::Error),
@@ -47,6 +49,7 @@ impl Error {
         ExitCode::from(match self {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
             Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
+            Self::Proxy(_) => 2,
             Self::Blocked(_) => 3,
             Self::Call(Unanswered { .. }) | Self::ControllerLost(..) | Self::Unreachable(_) => 4,
             Self::Call(Refused(problem)) => match problem.kind {

@@ -9,7 +9,7 @@ mod session;
 mod show;
 mod units;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::error::{ContextKind, ContextValue};
@@ -69,6 +69,13 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run the proxy through which OpenStack and virsh migrate with decant's engine
+    #[command(after_help = "Example:\n  sudo decant proxy --config /etc/decant/agent.toml")]
+    Proxy {
+        /// The configuration of this host's agent
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Run the controller
     #[command(after_help = "Example:\n  decant controller --config /etc/decant/controller.toml")]
     Controller {
@@ -125,9 +132,27 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             logs::start()?;
             Ok(decant_agent::run(&config).await?)
         }
+        Command::Proxy { config } => {
+            logs::start()?;
+            match decant_proxy::run(proxy_settings(&config)?)? {}
+        }
         Command::Controller { config } => {
             logs::start()?;
             match Controller::bind(Config::load(&config)?).await?.run().await? {}
         }
     }
+}
+
+fn proxy_settings(path: &Path) -> Result<decant_proxy::Settings, decant_agent::Error> {
+    let config = decant_agent::Config::load(path)?;
+    let settings =
+        config.socket_for_proxy().zip(config.vmm.libvirt).and_then(|(agent, libvirt)| {
+            Some(decant_proxy::Settings {
+                listen: libvirt.proxy_socket?,
+                libvirt: libvirt.socket,
+                agent,
+            })
+        });
+    let cause = "set `proxy_socket = \"/run/decant/libvirt-sock\"` in [vmm.libvirt]".into();
+    settings.ok_or(decant_agent::Error::Config { path: path.into(), cause })
 }

@@ -137,7 +137,7 @@ async fn serve_connection(
         }
     };
     let (may_establish, _permit) = match &caller {
-        // No API has anything for a host, so its connections stay pending, and can be evicted.
+        // A host has one short request to make, so its connections stay pending, and can be evicted.
         Caller::Verified(Principal::Host(_)) => (false, None),
         Caller::Verified(Principal::Monitor(_)) => {
             let permit = server.monitors.try_acquire().ok();

@@ -26,6 +26,7 @@ const PERFORM3: Procedure = Procedure::remote(305);
 const FINISH3: Procedure = Procedure::remote(306);
 const CONFIRM3: Procedure = Procedure::remote(307);
 const REGISTER_EVENT: Procedure = Procedure::remote(316);
+const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
 const MONITOR_COMMAND: Procedure = Procedure::qemu(1);
 
 /// Which of a domain's two descriptions to get, as it would go to another host.
@@ -154,6 +155,20 @@ impl Connection {
     /// Sets the downtime goal of libvirt's own migration.
     pub fn set_max_downtime(&mut self, domain: &Domain, ms: u64) -> Result<(), Error> {
         self.call(SET_MAX_DOWNTIME, domain.encode().u64(ms).u32(0)).map(drop)
+    }
+
+    /// That goal, in milliseconds.
+    pub fn max_downtime(&mut self, domain: &Domain) -> Result<u64, Error> {
+        Ok(Decoder::new(&self.call(GET_MAX_DOWNTIME, domain.encode().u32(0))?).u64()?)
+    }
+
+    /// On the source: checks that the guest would see no difference under `xml`, and gives that as
+    /// Begin would hand it to a destination.
+    pub fn check_destination_xml(&mut self, domain: &Domain, xml: &str) -> Result<String, Error> {
+        let arguments = Parameter::encode_all(domain.encode(), &[("destination_xml", xml.into())]);
+        let reply = self.call(BEGIN3, arguments.u32(crate::flags::LIVE))?;
+        let mut reply = Decoder::new(&reply);
+        Ok(reply.bytes().and_then(|_cookie| reply.string())?)
     }
 
     /// On the source: checks that the domain can migrate. With `CHANGE_PROTECTION` it opens a job,

@@ -69,8 +69,11 @@ impl Message {
         if !(HEADER_BYTES..=MAX_BYTES).contains(&length) || version != VERSION {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "it is not libvirt's RPC"));
         }
-        let mut body = vec![0; length - HEADER_BYTES];
-        from.read_exact(&mut body)?;
+        // The buffer grows with what arrives, and not with what the header claims.
+        let (mut body, wanted) = (Vec::new(), length - HEADER_BYTES);
+        if from.take(wanted as u64).read_to_end(&mut body)? < wanted {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         Ok(Self { procedure: Procedure { program, number }, kind, serial, status, body })
     }
 

@@ -10,13 +10,20 @@ use crate::xdr::{Decoder, Encoder, Malformed};
 pub mod flags {
     pub const LIVE: u32 = 1;
     pub const PEER2PEER: u32 = 1 << 1;
+    pub const TUNNELLED: u32 = 1 << 2;
     pub const PERSIST_DEST: u32 = 1 << 3;
     pub const UNDEFINE_SOURCE: u32 = 1 << 4;
     pub const PAUSED: u32 = 1 << 5;
     pub const NON_SHARED_DISK: u32 = 1 << 6;
     pub const CHANGE_PROTECTION: u32 = 1 << 8;
     pub const UNSAFE: u32 = 1 << 9;
+    pub const COMPRESSED: u32 = 1 << 11;
+    pub const ABORT_ON_ERROR: u32 = 1 << 12;
     pub const AUTO_CONVERGE: u32 = 1 << 13;
+    pub const POSTCOPY: u32 = 1 << 15;
+    pub const TLS: u32 = 1 << 16;
+    pub const PARALLEL: u32 = 1 << 17;
+    pub const ZEROCOPY: u32 = 1 << 20;
 }
 
 /// What names a domain on every host.

@@ -40,7 +40,7 @@ impl Encoder {
 }
 
 /// Reads the body of a message. It allocates nothing that the body's own length does not bound.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Decoder<'a>(&'a [u8]);
 
 impl<'a> Decoder<'a> {

@@ -120,6 +120,14 @@ impl<'a> DomainXml<'a> {
         self.splice(edits)
     }
 
+    /// The XML without the preloading of `library`, which a caller copies from the running domain.
+    pub fn without_preload(&self, library: &str) -> String {
+        let is_ours = |it: Node<'_, '_>| it.attribute("value") == Some(library);
+        let ours = (self.all("commandline"))
+            .filter(|line| line.children().filter(Node::is_element).all(is_ours));
+        self.splice(ours.map(|it| (it.range(), String::new())).collect())
+    }
+
     pub(crate) fn root(&self) -> Node<'_, 'a> {
         self.0.root_element()
     }

@@ -8,8 +8,8 @@
 //! is no shared file is read through the VMM's process, and a VMM that has no userfaultfd is given
 //! one by injection.
 //!
-//! Real-time scheduling, the locking of the agent's own memory and the SIMD hash for deltas are here
-//! too, because they are `unsafe`.
+//! Real-time scheduling, the locking of the agent's own memory, the SIMD hash for deltas and a socket
+//! option that no safe crate offers are here too, because they are `unsafe`.
 
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
 #![cfg_attr(
@@ -29,6 +29,7 @@ mod inject;
 mod lock;
 mod mapping;
 mod pagemap;
+mod peer;
 #[cfg(target_arch = "x86_64")]
 mod polyval;
 mod private;
@@ -55,6 +56,7 @@ pub use hashers::{fastest_hasher, hashers};
 pub use inject::{check_injection, find_userfaultfd, inject_userfaultfd};
 pub use lock::lock_own_memory;
 pub use mapping::Mapping;
+pub use peer::peer_groups;
 pub use ram::Ram;
 pub use realtime::make_thread_realtime;
 pub use region::Region;

@@ -163,7 +163,7 @@ impl Agent {
         Ok((departure.clone(), Guest { vmm: departure, ram: file }))
     }
 
-    fn follow_domain(
+    pub(super) fn follow_domain(
         &self,
         name: &str,
         moving: Move,
@@ -204,7 +204,7 @@ impl Agent {
         }
     }
 
-    fn libvirt(&self) -> Result<&Libvirt, Problem> {
+    pub(super) fn libvirt(&self) -> Result<&Libvirt, Problem> {
         self.config.vmm.libvirt.as_ref().ok_or_else(no_libvirt)
     }
 

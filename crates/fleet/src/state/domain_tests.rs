@@ -1,6 +1,6 @@
 //! libvirt's domains, which others start and stop, and which may have no engine to move them.
 
-use decant_api::agent::Report;
+use decant_api::agent::{Attempt, Report};
 use decant_api::controller::MigrateVm;
 use decant_api::{DomainSettings, MigrationEngine, Vm, VmState};
 
@@ -69,5 +69,25 @@ fn a_held_domain_is_not_discarded_for_another_of_the_same_name() {
         lists(&mut script, "a", vec![domain("a", "1", engine, VmState::Held)]);
         lists(&mut script, "b", vec![domain("b", uuid, engine, VmState::Running)]);
         assert_eq!(script.step().len(), discards);
+    }
+}
+
+#[test]
+fn a_move_that_libvirts_caller_ordered_is_not_cancelled_before_its_source_reports_it() {
+    for (engine, cancels) in [(None, 0), (Some(MigrationEngine::Decant), 1)] {
+        let (mut script, copy) =
+            (with_a_domain(engine), domain("b", "1", engine, VmState::Incoming));
+        let attempt = Attempt {
+            id: decant_api::MigrationId(1),
+            ticket: String::new(),
+            vm: copy.spec.clone(),
+            epoch: 2,
+            source: "a".into(),
+            destination: "b".into(),
+            parameters: Default::default(),
+        };
+        let report = script.report("b", None, Some(attempt.unstarted(Default::default())));
+        script.fleet.handle_report(Report { vms: vec![Vm { epoch: 2, ..copy }], ..report });
+        assert_eq!(script.step().len(), cancels);
     }
 }

@@ -20,6 +20,7 @@ impl Fleet {
     pub(super) fn order_repairs(&mut self) -> Vec<Order> {
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.is_reachable(&it.attempt.source))
+            .filter(|it| !self.is_proxied(it))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
         let redirected = (self.moves.open())
             .filter(|it| it.redirected && it.is_in_precopy())
@@ -41,6 +42,13 @@ impl Fleet {
             .collect();
         self.repairing.extend(orders.iter().cloned());
         orders
+    }
+
+    /// Whether libvirt's caller ordered the move, as it must have if no controller could. Its
+    /// destination is told first too, so it looks like an orphan for a moment.
+    fn is_proxied(&self, MoveRecord { attempt, .. }: &MoveRecord) -> bool {
+        let mut copies = self.copies_of(&attempt.vm);
+        copies.any(|copy| copy.host == attempt.destination && copy.spec.engine().is_none())
     }
 
     fn is_complete_elsewhere(&self, copy: &Vm) -> bool {

@@ -14,9 +14,21 @@ mod handover;
 mod handshake;
 mod message;
 mod pages;
+mod proxy;
 mod stage;
 mod tls;
 
 /// Every target.
-pub const TARGETS: &[Target] =
-    targets![attach, compression, deltas, frame, handover, handshake, message, pages, stage, tls];
+pub const TARGETS: &[Target] = targets![
+    attach,
+    compression,
+    deltas,
+    frame,
+    handover,
+    handshake,
+    message,
+    pages,
+    proxy,
+    stage,
+    tls
+];

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Attempt, Delta, FencingToken, IncomingDomain, Offer, Outgoing, Report, Resolve, Watermark,
+    Accepted, Attempt, Delta, FencingToken, IncomingDomain, Offer, Outgoing, Report, Resolve,
+    Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
@@ -57,6 +58,9 @@ routes! {
     /// Expect a libvirt domain that decant's engine will move
     INCOMING_DOMAIN = POST "/v2/incoming-domain",
         fn incoming_domain(; takes IncomingDomain) gives Migration;
+    /// The same, from its source, which must first leave a grant in this host's libvirtd
+    INCOMING_GRANTED = POST "/v2/incoming-granted",
+        fn incoming_granted(; takes IncomingDomain) gives Accepted;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
     /// Cancel before the commit

@@ -77,6 +77,7 @@ impl Arrival {
             regions: offer.regions.iter().map(find).collect::<Result<_, _>>()?,
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
+            keeps_definition: false,
             side: Side::Destination { adds_definition, may_have_run: false },
         };
         let copy = DomainCopy::create(libvirt, file, record)?;

@@ -72,10 +72,18 @@ impl DomainCopy {
         self.record.lock().side
     }
 
-    /// Nothing changes unless the record could be saved.
     pub fn set_side(&self, side: Side) -> Result<(), Error> {
+        self.change(|record| Record { side, ..record })
+    }
+
+    pub fn keeps_definition(&self) -> bool {
+        self.record.lock().keeps_definition
+    }
+
+    /// Nothing changes unless the record could be saved.
+    pub fn change(&self, change: impl FnOnce(Record) -> Record) -> Result<(), Error> {
         let mut record = self.record.lock();
-        let changed = Record { side, ..record.clone() };
+        let changed = change(record.clone());
         changed.save(&self.file).map_err(|error| Error::failed("be recorded", error))?;
         *record = changed;
         Ok(())

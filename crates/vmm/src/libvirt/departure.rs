@@ -97,6 +97,7 @@ impl Departure {
             regions: layout.regions,
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
+            keeps_definition: false,
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
@@ -112,6 +113,11 @@ impl Departure {
             Disks::Drain
         };
         Self::start(copy, Some(job), Some(saver), disks)
+    }
+
+    /// Leaves the domain's definition on this host, as `virsh migrate` does by default.
+    pub fn keep_definition(&self) -> Result<(), Error> {
+        self.copy.change(|record| Record { keeps_definition: true, ..record })
     }
 
     pub(super) fn recover(
@@ -356,6 +362,7 @@ impl Mover for Departure {
         if self.may_run_elsewhere() {
             self.copy.await_cleanup()?;
         }
-        if end == End::Gone { self.copy.undefine() } else { Ok(()) }
+        let undefines = end == End::Gone && !self.copy.keeps_definition();
+        if undefines { self.copy.undefine() } else { Ok(()) }
     }
 }

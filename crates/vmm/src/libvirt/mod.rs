@@ -42,7 +42,7 @@ const STATUS_DIR: &str = "/run/libvirt/qemu";
 /// Holds a directory for each QEMU, and is where a QEMU may make a socket.
 const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
 /// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.
-const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
+pub const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
 
 /// The `[vmm.libvirt]` table of an agent's configuration.
 #[derive(Clone, Debug, Deserialize)]
@@ -64,6 +64,9 @@ pub struct Libvirt {
     pub fallback_migrate_uri: String,
     /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
+    /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
+    /// controller may.
+    pub proxy_socket: Option<PathBuf>,
 }
 
 impl Default for Libvirt {
@@ -77,6 +80,7 @@ impl Default for Libvirt {
             fallback_uri: None,
             fallback_migrate_uri: "tcp://{address}".into(),
             local_directories: Vec::new(),
+            proxy_socket: None,
         }
     }
 }
@@ -103,9 +107,13 @@ impl Libvirt {
     /// Whether the table makes sense.
     pub fn validate(&self) -> Result<(), String> {
         let lists = [&self.directories, &self.emulators, &self.local_directories];
-        let mut paths = lists.into_iter().flatten().chain([&self.socket, &self.memory_backing_dir]);
+        let singles = [&self.socket, &self.memory_backing_dir];
+        let mut paths = lists.into_iter().flatten().chain(singles).chain(&self.proxy_socket);
         if let Some(path) = paths.find(|path| path.is_relative()) {
             return Err(format!("{} must be an absolute path", path.display()));
+        }
+        if self.proxy_socket.as_ref() == Some(&self.socket) {
+            return Err("`proxy_socket` must not be libvirtd's own socket".into());
         }
         // Copying a disk that is shared would write it onto itself.
         let overlap = |a: &PathBuf, b: &PathBuf| a.starts_with(b) || b.starts_with(a);

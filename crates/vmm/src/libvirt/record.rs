@@ -29,6 +29,9 @@ pub struct Record {
     pub autostart: bool,
     #[serde(default)]
     pub disk_owners: Vec<DiskOwner>,
+    /// Whether a source keeps its definition when the domain has left.
+    #[serde(default)]
+    pub keeps_definition: bool,
     pub side: Side,
 }
 

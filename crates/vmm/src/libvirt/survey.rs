@@ -18,6 +18,8 @@ const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
 /// A refusal may have a cause that passes, so it is looked into again after this long.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 
+const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
+
 /// A domain that has a QEMU.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Found {
@@ -110,6 +112,7 @@ impl Survey {
                 None,
                 Some(format!("{cloud} runs it and would lose track of it; have {cloud} move it")),
             ),
+            None if self.libvirt.proxy_socket.is_some() => (None, Some(PROXIED.into())),
             None => self.choose_engine(domain, xml, &activity),
         };
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };

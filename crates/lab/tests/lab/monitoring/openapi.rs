@@ -195,11 +195,12 @@ fn an_agent_is_as_its_document_says() {
         other["name"] = "other".into();
         api.call("POST /v2/incoming", attempt("1", &other, ("b", "a")));
         api.call("POST /v2/migrations/1/cancel", NONE);
-        // This host has no libvirt, so it refuses both.
+        // This host has no libvirt, so it refuses these.
         api.exchange("POST /v2/offer", attempt("3", &vm["spec"], ("a", "b")), 400);
         let offer = json!({ "xml": "", "cookie": "", "autostart": false, "regions": [], "small_blocks": {} });
         let domain = json!({ "attempt": attempt("4", &other, ("b", "a")), "offer": offer });
-        api.exchange("POST /v2/incoming-domain", domain, 400);
+        api.exchange("POST /v2/incoming-domain", domain.clone(), 400);
+        api.exchange("POST /v2/incoming-granted", domain, 403);
         // Nobody listens there, so it is still trying to connect.
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
         api.call("POST /v2/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));

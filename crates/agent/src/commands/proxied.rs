@@ -1,0 +1,214 @@
+//! Moves that libvirt's callers order through the proxy. The source does what a controller would.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
+use decant_api::proxy::{Order, Steer};
+use decant_api::{Migration, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
+use decant_engine::Guest;
+use decant_http::AgentClient;
+use decant_libvirt::{Connection, Domain, DomainXml};
+use decant_trust::{Identity, Principal};
+use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure};
+
+use super::Agent;
+use crate::domains::handle_of;
+use crate::epochs::now_ms;
+use crate::grant;
+use crate::inventory::{CopyState, Entry, RequestError};
+use crate::moving::{from_engine, internal};
+
+/// How long the inventory may lag behind a domain that has just started, or whose move has just ended.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a destination that may be preparing is asked for its answer.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Agent {
+    /// Has the destination prepare, and starts the engine. After an error the domain is as it was.
+    pub fn start_proxied(
+        &self,
+        id: MigrationId,
+        order: &Order,
+        identity: Option<&Identity>,
+    ) -> Result<(), Problem> {
+        if order.needs_tls && identity.is_none() {
+            return Err(invalid("the caller asks for TLS, and the agent has `plaintext = true`"));
+        }
+        let entry =
+            self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
+        let Entry { spec, epoch, .. } = entry.ok_or(RequestError::Unknown(order.uuid.clone()))?;
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
+        let _vm_lock = self.vm_locks.lock(&domain.name);
+        let mut connection = libvirt.connect().map_err(internal)?;
+        let mut attempt = Attempt {
+            id,
+            ticket: format!("{:032x}", rand::random::<u128>()),
+            vm: spec,
+            epoch: now_ms().max(epoch + 1),
+            source: self.config.name.clone(),
+            destination: String::new(),
+            parameters: parameters(order, connection.max_downtime(&domain).map_err(internal)?),
+        };
+        let file = {
+            let host = self.fresh_host();
+            Self::admit_outgoing(&host, &attempt)?;
+            host.vm_dir(&domain.name).expect("an entry has a directory").ram.clone()
+        };
+
+        // Whatever this host can refuse comes first, so that libvirt finds no QEMU of ours waiting
+        // at the destination if it has to make the move instead.
+        let own = Departure::offer(libvirt, &domain).map_err(internal)?;
+        let offer = amend(own.clone(), order, &mut connection, &domain).map_err(internal)?;
+        let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;
+        if !order.undefines_source {
+            departure.keep_definition().map_err(internal)?;
+        }
+
+        let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
+        let addresses = addresses.map_err(|error| invalid(format!("{}: {error}", order.host)))?;
+        let grant = grant::of(&attempt);
+        attempt.destination = grant::leave(&order.uri, &grant).map_err(invalid)?;
+        let incoming = IncomingDomain { attempt: attempt.clone(), offer };
+        let address = prepare_destination(addresses, &incoming, identity)
+            .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
+
+        let mut host = self.fresh_host();
+        let entry = Self::admit_outgoing(&host, &attempt)?;
+        host.note(&attempt).and_then(|()| host.save(entry)).map_err(internal)?;
+        host.attach_mover(&domain.name, departure.clone());
+        drop(host);
+        let guest = Guest { vmm: departure.clone(), ram: file };
+        let moving = self.engine.send_supervised(Outgoing { attempt, address }, guest);
+        let moving = moving.map_err(|error| {
+            self.host.lock().observe(&domain.name, CopyState::Running);
+            from_engine(error)
+        })?;
+        self.follow_domain(&domain.name, moving, departure, true);
+        Ok(())
+    }
+
+    /// Prepares for a domain whose source has left a [grant] in this host's libvirtd.
+    pub fn incoming_granted(&self, incoming: &IncomingDomain) -> Result<Accepted, Problem> {
+        let (attempt, libvirt) = (&incoming.attempt, self.libvirt()?);
+        let forbidden = |why| Problem::new(ProblemKind::Forbidden, why);
+        if libvirt.proxy_socket.is_none() {
+            return Err(forbidden(
+                "this host has no `proxy_socket`, so it obeys only a controller",
+            ));
+        }
+        let take = |mut connection: Connection| grant::take(&mut connection, &grant::of(attempt));
+        if libvirt.connect().and_then(take).map_err(internal)? {
+            let uuid = handle_of(&attempt.vm)?.uuid.to_string();
+            self.await_entry(&uuid, |it| it.is_none_or(Entry::has_failed));
+            self.incoming_domain(incoming)?;
+        } else {
+            // A retry waits here for the request that took the grant.
+            let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
+            let known = self.repeated(attempt).ok().flatten();
+            known.ok_or_else(|| forbidden("this host's libvirtd has no grant for the move"))?;
+        }
+        Ok(Accepted { stream_port: self.engine.port() })
+    }
+
+    /// A migration's status, and whether libvirt has its domain back.
+    pub fn proxied_status(&self, id: MigrationId) -> Option<(Migration, bool)> {
+        let is_handed_back = self.fresh_host().vm_migrated_by(id).is_none();
+        Some((self.find(id)?.migration(), is_handed_back))
+    }
+
+    pub fn steer_proxied(&self, id: MigrationId, steer: Steer) -> Result<(), Problem> {
+        let moving = self.engine.moves().into_iter().find(|it| it.id() == id);
+        let moving = moving.ok_or_else(|| invalid("the agent has no such migration"))?;
+        match steer {
+            Steer::Cancel => moving.cancel().map_err(from_engine)?,
+            Steer::StartPostcopy => moving.start_postcopy().map_err(from_engine)?,
+            Steer::MaxDowntime(ms) => moving.set_max_downtime(ms),
+            Steer::Bandwidth(bandwidth) => moving.set_bandwidth(bandwidth),
+        }
+        Ok(())
+    }
+
+    /// Gives a domain's entry once that `is_ready`, or after a while.
+    fn await_entry(&self, uuid: &str, is_ready: fn(Option<&Entry>) -> bool) -> Option<Entry> {
+        let deadline = Instant::now() + INVENTORY_TIMEOUT;
+        let is_it = |entry: &&Entry| entry.spec.domain().is_some_and(|it| it.uuid == uuid);
+        loop {
+            let entry = self.fresh_host().inventory.entries.values().find(is_it).cloned();
+            if is_ready(entry.as_ref()) || Instant::now() > deadline {
+                return entry;
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
+
+/// A cloud plugs the guest's network only when the move ends, so a brownout is an outage like the
+/// pause, and has the same limit. Nobody would resolve a copy that was held after a timeout.
+fn parameters(order: &Order, max_downtime_ms: u64) -> Parameters {
+    let throttle = if order.allows_throttling { Parameters::MAX_THROTTLE_PERCENT } else { 0 };
+    Parameters {
+        postcopy: if order.allows_postcopy { Postcopy::Auto } else { Postcopy::Never },
+        max_downtime_ms,
+        max_brownout_ms: max_downtime_ms,
+        max_throttle_percent: throttle,
+        postcopy_timeout_ms: None,
+        bandwidth: order.bandwidth,
+        ..Parameters::default()
+    }
+}
+
+/// Makes the offer what libvirt's own migration would give the destination.
+fn amend(
+    offer: Offer,
+    order: &Order,
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<Offer, decant_libvirt::Error> {
+    let xml = match &order.destination_xml {
+        Some(xml) => connection.check_destination_xml(domain, xml)?,
+        None => offer.xml,
+    };
+    let definition = order.persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&xml);
+    let definition = DomainXml::parse(definition)?.without_preload(ALIGN_LIBRARY);
+    Ok(Offer { xml, definition: order.persists.then_some(definition), autostart: false, ..offer })
+}
+
+/// Asks the agent at each address in turn until one answers. Gives the address for the streams.
+fn prepare_destination(
+    addresses: impl Iterator<Item = SocketAddr>,
+    incoming: &IncomingDomain,
+    identity: Option<&Identity>,
+) -> Result<SocketAddr, Problem> {
+    let destination = &incoming.attempt.destination;
+    Principal::Host(destination.clone()).check().map_err(invalid)?;
+    let deadline = Instant::now() + PREPARE_TIMEOUT;
+    let mut last = invalid("the destination has no address");
+    for address in addresses {
+        let peer = AgentClient::new(destination, address, identity);
+        last = loop {
+            match tokio::runtime::Handle::current().block_on(peer.incoming_granted(incoming)) {
+                Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
+                Err(decant_http::Error::Refused(problem)) => {
+                    let message = format!("{destination} refuses: {}", problem.message);
+                    return Err(Problem { message, ..problem });
+                }
+                Err(decant_http::Error::Unanswered { sent: true, cause, .. })
+                    if Instant::now() < deadline =>
+                {
+                    tracing::warn!(destination, cause, "asking again");
+                    std::thread::sleep(10 * RETRY_INTERVAL);
+                }
+                Err(error) => break error.into(),
+            }
+        };
+    }
+    Err(last)
+}
+
+fn invalid(cause: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Invalid, cause)
+}

@@ -1,0 +1,136 @@
+//! Serves [`decant_api::proxy`], on a socket in `state_dir`, which only root can reach.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
+use decant_api::{Failure, Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome};
+use decant_trust::Identity;
+use serde::Serialize;
+
+use crate::Error;
+use crate::commands::Agent;
+use crate::config::Config;
+use crate::files::unusable;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Call it only with `state_dir` locked, since it replaces the last agent's socket.
+pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
+    let Some(path) = config.socket_for_proxy() else { return Ok(None) };
+    let bind = || {
+        _ = std::fs::remove_file(&path);
+        let listener = UnixListener::bind(&path)?;
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).map(|()| Some(listener))
+    };
+    bind().map_err(unusable(&path))
+}
+
+/// Serves each connection on a thread of its own, for as long as the agent exists.
+pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
+    let (agent, runtime) = (Arc::downgrade(agent), tokio::runtime::Handle::current());
+    std::thread::spawn(move || {
+        for socket in listener.incoming() {
+            let Some(agent) = agent.upgrade() else { return };
+            let Ok(socket) = socket else {
+                std::thread::sleep(UPDATE_INTERVAL);
+                continue;
+            };
+            let (runtime, identity) = (runtime.clone(), identity.clone());
+            std::thread::spawn(move || {
+                let _in_runtime = runtime.enter();
+                if let Err(error) = answer(&agent, &socket, identity.as_ref()) {
+                    tracing::warn!(%error, "the connection from the proxy failed");
+                }
+            });
+        }
+    });
+}
+
+fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io::Result<()> {
+    if rustix::net::sockopt::socket_peercred(socket)?.uid != rustix::process::geteuid() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    let mut line = String::new();
+    BufReader::new(socket).read_line(&mut line)?;
+    let id = match serde_json::from_str(&line)? {
+        Request::Steer(id, steer) => {
+            return send(socket, &agent.steer_proxied(id, steer).map_err(|it| it.message));
+        }
+        Request::Follow(id) => id,
+        Request::Start(id, order) => match agent.start_proxied(id, &order, identity) {
+            Ok(()) => id,
+            Err(problem) => {
+                return send(socket, &Update::Ended(Outcome::Declined(problem.message)));
+            }
+        },
+    };
+    // Nobody is left to record where the guest went. After the commit it goes all the same.
+    follow(agent, socket, id).inspect_err(|_| _ = agent.steer_proxied(id, Steer::Cancel))
+}
+
+fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result<()> {
+    socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
+    let mut last = None;
+    loop {
+        let Some((migration, is_handed_back)) = agent.proxied_status(id) else {
+            let why = "decant's agent was restarted, and has no record of the migration";
+            return send(socket, &Update::Ended(Outcome::Failed(why.into())));
+        };
+        let progress = progress(&migration);
+        if last.replace(progress) != Some(progress) {
+            send(socket, &Update::Progress(progress))?;
+        }
+        if migration.phase.is_over() && is_handed_back {
+            return send(socket, &Update::Ended(outcome(migration)));
+        }
+        // The proxy says no more, so this is a sleep that its death cuts short.
+        if socket.read(&mut [0]).is_ok() {
+            return Err(io::Error::other("the proxy has exited"));
+        }
+    }
+}
+
+fn progress(migration: &Migration) -> Progress {
+    let Migration { phase, stats, parameters, timeline, .. } = migration;
+    let has_reached = |milestone| timeline.iter().any(|mark| mark.milestone == milestone);
+    let is_precopy = matches!(phase, Phase::Setup | Phase::Queued | Phase::Active);
+    let rounds = stats.rounds.len() + usize::from(is_precopy && has_reached(Milestone::Copying));
+    let is_unmeasured = is_precopy && stats.rounds.is_empty() && stats.remaining_bytes == 0;
+    Progress {
+        total_bytes: stats.total_bytes,
+        sent_bytes: stats.sent_bytes,
+        remaining_bytes: if is_unmeasured { stats.total_bytes } else { stats.remaining_bytes },
+        zero_pages: stats.zero_pages,
+        transfer_rate: stats.transfer_rate,
+        dirty_rate: stats.dirty_rate,
+        throttle_percent: stats.throttle_percent,
+        round: rounds.try_into().unwrap_or(u32::MAX),
+        is_postcopy: parameters.postcopy != Postcopy::Never
+            && matches!(phase, Phase::PostcopyActive | Phase::PostcopyPaused)
+            && stats.downtime_us.is_some(),
+        downtime_ms: stats.downtime_us.map(|us| us.div_ceil(1000)),
+    }
+}
+
+fn outcome(migration: Migration) -> Outcome {
+    let Some(Failure { vm_outcome, message, .. }) = migration.failure else {
+        return Outcome::Completed;
+    };
+    let guest = match vm_outcome {
+        VmOutcome::Stayed if migration.phase == Phase::Cancelled => return Outcome::Cancelled,
+        VmOutcome::Stayed => "the guest has stayed on the source",
+        VmOutcome::InDoubt => {
+            "the guest may have run on the destination, so it is kept paused here"
+        }
+        VmOutcome::Lost => "the guest is lost",
+    };
+    Outcome::Failed(format!("{message}; {guest}"))
+}
+
+fn send(mut socket: &UnixStream, answer: &impl Serialize) -> io::Result<()> {
+    socket.write_all((serde_json::to_string(answer)? + "\n").as_bytes())
+}

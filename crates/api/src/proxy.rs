@@ -1,0 +1,111 @@
+//! What a host's proxy and its agent say to each other, in lines of JSON on a Unix socket.
+//!
+//! A connection carries one [`Request`]. The proxy outlives upgrades of the agent, so these types may
+//! only gain fields that have defaults.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MigrationId;
+
+/// From the proxy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Request {
+    /// Starts a migration, and then follows it.
+    Start(MigrationId, Order),
+    /// Is answered by [`Update`]s. If the proxy hangs up before the commit, the migration is cancelled.
+    Follow(MigrationId),
+    /// Is answered by one `Result<(), String>`.
+    Steer(MigrationId, Steer),
+}
+
+/// A migration that libvirt's caller has asked for, and that libvirt would allow it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    /// The domain's UUID.
+    pub uuid: String,
+    /// The destination's libvirtd.
+    pub uri: String,
+    /// The name or address of the destination, on the network that is to carry the memory.
+    pub host: String,
+    /// What the destination is to run, if that differs from what runs here.
+    pub destination_xml: Option<String>,
+    /// Whether the destination gets a definition.
+    pub persists: bool,
+    /// That definition, if it differs from the source's.
+    pub persistent_xml: Option<String>,
+    /// Whether the source loses its definition.
+    pub undefines_source: bool,
+    /// Whether the guest may resume with pages missing.
+    pub allows_postcopy: bool,
+    /// Whether the guest may be throttled.
+    pub allows_throttling: bool,
+    /// Whether the memory must be encrypted.
+    pub needs_tls: bool,
+    /// A limit in bytes a second.
+    pub bandwidth: Option<u64>,
+}
+
+/// A change to a migration under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Steer {
+    /// Fails after the commit.
+    Cancel,
+    /// Switches over now.
+    StartPostcopy,
+    /// In milliseconds.
+    MaxDowntime(u64),
+    /// In bytes a second.
+    Bandwidth(Option<u64>),
+}
+
+/// From the agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Update {
+    /// The migration is under way.
+    Progress(Progress),
+    /// It has ended, and libvirt has the domain back. No update follows.
+    Ended(Outcome),
+}
+
+/// How a migration ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Outcome {
+    /// It never began, for this reason, and libvirt may make it instead.
+    Declined(String),
+    /// The destination holds every page, and the source's QEMU is gone.
+    Completed,
+    /// It was cancelled before the commit.
+    Cancelled,
+    /// Why it failed, and what became of the guest.
+    Failed(String),
+}
+
+/// The part of a migration's status that libvirt's callers can ask for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Progress {
+    /// The size of the guest's RAM.
+    pub total_bytes: u64,
+    /// Bytes sent.
+    pub sent_bytes: u64,
+    /// Bytes of RAM still to send.
+    pub remaining_bytes: u64,
+    /// Pages sent as zero markers.
+    pub zero_pages: u64,
+    /// Bytes a second that reach the destination.
+    pub transfer_rate: u64,
+    /// Bytes a second that the guest dirties.
+    pub dirty_rate: u64,
+    /// The percentage of time for which the vCPUs are being stopped.
+    pub throttle_percent: u8,
+    /// The round of precopy, from 1. It is 0 before precopy.
+    pub round: u32,
+    /// Whether the guest has run on the destination with pages missing.
+    pub is_postcopy: bool,
+    /// Known once the guest runs on the destination.
+    pub downtime_ms: Option<u64>,
+}

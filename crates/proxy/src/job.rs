@@ -1,0 +1,150 @@
+//! The migrations that the proxy is serving. Any session may ask about them, or steer them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_api::MigrationId;
+use decant_api::proxy::{Order, Outcome, Progress, Request, Steer, Update};
+use decant_libvirt::Uuid;
+use parking_lot::{Condvar, Mutex};
+
+use crate::agent::Agent;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Nova polls twice a second.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// At most one job for each domain.
+pub struct Jobs {
+    agent: Agent,
+    open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
+}
+
+/// One Perform call, from when libvirtd allowed it until it is answered.
+pub struct Job {
+    pub id: MigrationId,
+    pub allows_postcopy: bool,
+    agent: Agent,
+    started: Instant,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` until the engine has begun.
+    progress: Option<Progress>,
+    outcome: Option<Outcome>,
+    wants_cancel: bool,
+    /// Whether the job's caller has polled it, and if so, whether it had ended by the last time.
+    polled_end: Option<bool>,
+}
+
+/// A job at one moment.
+pub struct Status {
+    pub elapsed: Duration,
+    pub progress: Progress,
+    pub outcome: Option<Outcome>,
+}
+
+impl Jobs {
+    pub fn new(agent: Agent) -> Self {
+        Self { agent, open: Mutex::default() }
+    }
+
+    pub fn find(&self, domain: Uuid) -> Option<Arc<Job>> {
+        self.open.lock().get(&domain).cloned()
+    }
+
+    /// `None` if the domain has a job already.
+    pub fn open(&self, domain: Uuid, allows_postcopy: bool) -> Option<Arc<Job>> {
+        let job = Arc::new(Job {
+            id: MigrationId(rand::random()),
+            allows_postcopy,
+            agent: self.agent.clone(),
+            started: Instant::now(),
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        });
+        let mut open = self.open.lock();
+        (!open.contains_key(&domain)).then(|| open.entry(domain).or_insert(job).clone())
+    }
+
+    pub fn close(&self, domain: Uuid) {
+        self.open.lock().remove(&domain);
+    }
+}
+
+impl Job {
+    /// Has the agent make the move, and follows it to its end.
+    pub fn run(&self, order: Order, mut on_progress: impl FnMut(&Progress)) -> Outcome {
+        let mut answers = match self.agent.ask(&Request::Start(self.id, order)) {
+            Ok(answers) => Some(answers),
+            Err(error) => return self.end(Outcome::Declined(format!("no agent answers: {error}"))),
+        };
+        loop {
+            match answers.as_mut().map(|it| it.read()) {
+                Some(Ok(Update::Ended(outcome))) => return self.end(outcome),
+                Some(Ok(Update::Progress(progress))) => {
+                    self.state.lock().progress = Some(progress);
+                    self.changed.notify_all();
+                    on_progress(&progress);
+                }
+                // The agent may have committed just before it died, and only the next one can say.
+                // A caller that was told of a failure would take the guest for the source's.
+                _ => {
+                    std::thread::sleep(RECONNECT_INTERVAL);
+                    answers = self.agent.ask(&Request::Follow(self.id)).ok();
+                }
+            }
+        }
+    }
+
+    /// Waits until the engine has begun, and passes `steer` on.
+    pub fn steer(&self, steer: Steer) -> Result<(), String> {
+        let mut state = self.state.lock();
+        state.wants_cancel |= steer == Steer::Cancel;
+        self.changed.wait_while(&mut state, |it| it.progress.is_none() && it.outcome.is_none());
+        let has_begun = state.progress.is_some();
+        drop(state);
+        match steer {
+            _ if has_begun => self.agent.steer(self.id, steer),
+            Steer::StartPostcopy => Err("the migration has not begun".into()),
+            // libvirtd has noted the new limit, in case it makes the move itself.
+            _ => Ok(()),
+        }
+    }
+
+    /// `None` until the engine has begun.
+    pub fn status(&self) -> Option<Status> {
+        let state = self.state.lock();
+        let (progress, outcome) = (state.progress?, state.outcome.clone());
+        Some(Status { elapsed: self.started.elapsed(), progress, outcome })
+    }
+
+    /// Notes that the job's caller has been sent `status`.
+    pub fn on_polled(&self, status: &Status) {
+        self.state.lock().polled_end = Some(status.outcome.is_some());
+        self.changed.notify_all();
+    }
+
+    /// Gives a caller that polls the time to see how the job ended. Otherwise Nova has to guess: it
+    /// takes a cancelled move for a failed one, and a lost guest for a moved one.
+    pub fn await_last_poll(&self) {
+        let is_awaited = |state: &mut State| state.polled_end == Some(false);
+        self.changed.wait_while_for(&mut self.state.lock(), is_awaited, POLL_TIMEOUT);
+    }
+
+    fn end(&self, outcome: Outcome) -> Outcome {
+        let mut state = self.state.lock();
+        let outcome = match outcome {
+            Outcome::Declined(_) if state.wants_cancel => Outcome::Cancelled,
+            outcome => outcome,
+        };
+        state.outcome = Some(outcome.clone());
+        self.changed.notify_all();
+        outcome
+    }
+}

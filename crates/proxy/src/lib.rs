@@ -1,0 +1,101 @@
+//! A socket that passes everything to libvirtd, except that decant's engine makes its live migrations.
+//!
+//! ```text
+//! Nova, virsh ──> proxy ── as the caller ──> libvirtd <── agent ══ pages ══> the destination's agent
+//!                   └───────── orders, progress ────────────┘
+//! ```
+//!
+//! The proxy moves nothing, holds no key and keeps no record. [`call`] picks out the few calls that
+//! concern a migration, and `session` serves each of them once libvirtd has let it pass.
+
+mod agent;
+pub mod call;
+mod channel;
+mod job;
+mod replies;
+mod session;
+mod upstream;
+
+use std::convert::Infallible;
+use std::fs;
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::agent::Agent;
+use crate::job::Jobs;
+use crate::session::Session;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The proxy's three sockets.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Its own.
+    pub listen: PathBuf,
+    /// libvirtd's read-write socket.
+    pub libvirt: PathBuf,
+    /// The agent's.
+    pub agent: PathBuf,
+}
+
+/// Why the proxy cannot start.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {path}: {cause}; run one proxy, as root, or change `proxy_socket`")]
+pub struct Error {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+/// Serves for ever, with two threads for each caller.
+pub fn run(settings: Settings) -> Result<Infallible, Error> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let listener =
+        listen(&settings).map_err(|cause| Error { path: settings.listen.clone(), cause })?;
+    tracing::info!(socket = %settings.listen.display(), "the proxy is up");
+    let jobs = Arc::new(Jobs::new(Agent::new(settings.agent)));
+    loop {
+        let accepted = listener.accept().and_then(|(caller, _)| {
+            let (libvirt, jobs) = (settings.libvirt.clone(), jobs.clone());
+            std::thread::Builder::new().name("caller".into()).spawn(move || {
+                match upstream::connect_as(&caller, &libvirt) {
+                    Ok(libvirtd) => Session::run(caller, libvirtd, jobs),
+                    Err(error) => tracing::warn!(%error, "cannot connect a caller to libvirtd"),
+                }
+            })
+        });
+        if let Err(error) = accepted {
+            tracing::warn!(%error, "cannot accept a caller");
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
+
+/// Gives the socket the owner and mode of libvirtd's, so that whoever cannot open that one gets the
+/// same error here. Nothing else rests on them: see [`upstream`].
+fn listen(Settings { listen, libvirt, .. }: &Settings) -> io::Result<UnixListener> {
+    if !libvirt.exists() {
+        tracing::warn!(socket = %libvirt.display(), "waiting for libvirtd");
+    }
+    let model = loop {
+        match fs::metadata(libvirt) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            found => break found?,
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    };
+    listen.parent().map(fs::create_dir_all).transpose()?;
+    let is_socket = fs::metadata(listen).is_ok_and(|it| it.file_type().is_socket());
+    if is_socket && UnixStream::connect(listen).is_err() {
+        fs::remove_file(listen)?;
+    }
+    let listener = UnixListener::bind(listen)?;
+    chown(listen, Some(model.uid()), Some(model.gid()))?;
+    fs::set_permissions(listen, model.permissions()).map(|()| listener)
+}
