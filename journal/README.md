@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host that lies](lying-hosts.md), and [saying only what is known](final-answers.md): `unknown` VMs, final outcomes, true causes.
+- [A drop-in under OpenStack and virsh](proxy.md): a proxy on libvirt's socket that tells only the truth.
 - [What 400 real agents broke](four-hundred-agents.md).
 - For operators: [the package](packaging.md), [renewing](renewing-certificates.md) and [revoking](revoking-certificates.md) certificates, [events and metrics](watching-the-fleet.md).
 

@@ -33,7 +33,22 @@ pub struct Rig {
 
 impl Rig {
     /// Starts that many hosts, with links of `gbit`, and no agent yet.
-    pub fn start(hosts: usize, gbit: f64, mut options: Options) -> Result<Self> {
+    pub fn start(hosts: usize, gbit: f64, options: Options) -> Result<Self> {
+        Self::start_with(hosts, gbit, options, toml::Table::new())
+    }
+
+    /// The same, with `decant proxy` on each host.
+    pub fn start_proxied(hosts: usize, gbit: f64, options: Options) -> Result<Self> {
+        Self::start_with(hosts, gbit, options, toml::toml!(proxy_socket = (Libvirtd::PROXY_SOCKET)))
+    }
+
+    /// `more` is added to each agent's `[vmm.libvirt]`.
+    fn start_with(
+        hosts: usize,
+        gbit: f64,
+        mut options: Options,
+        more: toml::Table,
+    ) -> Result<Self> {
         let (images, mut fleet) = (build_images()?, String::from("drain = []\n"));
         for name in &HOSTS[..hosts] {
             fleet +=
@@ -42,12 +57,13 @@ impl Rig {
         if options.debian.is_empty() {
             options.debian.push(STABLE.into());
         }
-        options.libvirt = Some(toml::toml! {
-            [libvirt]
+        let mut table = toml::toml! {
             inject = true
             directories = [(Libvirtd::shared_directory().display().to_string())]
             fallback_uri = "qemu+tcp://{host}/system"
-        });
+        };
+        table.extend(more);
+        options.libvirt = Some(toml::Table::from_iter([("libvirt".into(), table.into())]));
         let testbed = Testbed::without_agents(Fleet::parse(&fleet, Path::new(""))?, options)?;
         lay_network(&testbed)?;
         let names = testbed.hosts.iter().map(|it| format!("{} {}\n", it.address.ip(), it.name));

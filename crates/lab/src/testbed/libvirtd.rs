@@ -22,11 +22,16 @@ pub struct Libvirtd {
     pub daemon: Daemon,
     /// virtlockd.
     pub locks: Daemon,
+    /// `decant proxy`, if the agent's configuration has a socket for it.
+    pub proxy: Option<Daemon>,
 }
 
 impl Libvirtd {
     /// Its `memory_backing_dir`, which is a tmpfs with huge pages.
     pub const MEMORY_BACKING: &str = "/var/lib/libvirt/qemu/ram";
+
+    /// Where the proxy listens.
+    pub const PROXY_SOCKET: &str = "/run/decant/libvirt-sock";
 
     /// A directory that every host sees, and that libvirt takes for shared storage.
     pub fn shared_directory() -> PathBuf {
@@ -69,7 +74,17 @@ impl Libvirtd {
             let log = options.log_file(&format!("{name}-{program}"));
             Daemon::of(command, "run scripts/unpack-debian", log)
         };
-        Ok(Self { daemon: daemon("libvirtd", &["--listen"])?, locks: daemon("virtlockd", &[])? })
+        let proxy = || {
+            let mut command = Command::new(&options.decant);
+            command.args(["proxy", "--config"]).arg(etc.with_file_name("agent.toml"));
+            Daemon::of(command, "run `cargo build`", options.log_file(&format!("{name}-proxy")))
+        };
+        let table = options.libvirt.as_ref().and_then(|vmms| vmms.get("libvirt"));
+        Ok(Self {
+            daemon: daemon("libvirtd", &["--listen"])?,
+            locks: daemon("virtlockd", &[])?,
+            proxy: table.and_then(|it| it.get("proxy_socket")).map(|_| proxy()).transpose()?,
+        })
     }
 
     /// What a host does once as it boots. The calling thread must be on the host.
@@ -82,10 +97,13 @@ impl Libvirtd {
 
     /// Starts the daemons that do not run. The calling thread must be on the host.
     pub(super) fn start(&self) -> Result<()> {
-        self.locks.start().and_then(|()| self.daemon.start())
+        [&self.locks, &self.daemon].into_iter().chain(&self.proxy).try_for_each(Daemon::start)
     }
 
     pub(super) fn kill(&self) -> Result<()> {
-        self.daemon.kill().and(self.locks.kill()).map(drop)
+        [&self.daemon, &self.locks]
+            .into_iter()
+            .chain(&self.proxy)
+            .try_for_each(|it| it.kill().map(drop))
     }
 }

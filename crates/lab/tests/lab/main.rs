@@ -11,6 +11,7 @@ mod monitoring;
 mod multi_host;
 mod paging;
 mod promises;
+mod proxy;
 mod qemu;
 mod resources;
 mod rewind;
