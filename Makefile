@@ -32,10 +32,11 @@ package: build
 	packaging/build
 
 # Follows docs/install.md and docs/runbook.md on three fresh Debian machines, in containers.
+# With TRY=libvirt, it follows the README's commands for draining a libvirt host.
 try-package: package
 	@scripts/install-packages debootstrap systemd-container
 	$(MAKE) -C guests
-	$(SUDO) packaging/try
+	$(SUDO) env TRY=$(TRY) packaging/try
 
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot' or DEBIAN=trixie-backports, see docs/bench.md.
 bench: build test-packages
