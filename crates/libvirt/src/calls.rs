@@ -81,7 +81,10 @@ impl Connection {
 
     /// Whether the domain has a definition, which outlives its QEMU.
     pub fn is_persistent(&mut self, domain: &Domain) -> Result<bool, Error> {
-        Ok(Decoder::new(&self.call(IS_PERSISTENT, domain.encode())?).u32()? != 0)
+        match self.call(IS_PERSISTENT, domain.encode()) {
+            Err(error) if error.is_no_domain() => Ok(false),
+            reply => Ok(Decoder::new(&reply?).u32()? != 0),
+        }
     }
 
     /// Whether the domain starts when its host boots.

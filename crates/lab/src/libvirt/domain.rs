@@ -13,6 +13,9 @@ use crate::testbed::Libvirtd;
 /// What is added to a running [`Kind::HotAdded`] domain.
 pub const DIMM_MIB: u64 = 128;
 
+/// Storage that each host has for itself.
+pub const LOCAL_DIRECTORY: &str = "/var/lib/libvirt/images";
+
 /// Enough for a few copies of a [`Kind::Hugetlb`] domain.
 const HUGE_PAGES: u64 = 2048;
 
@@ -41,6 +44,10 @@ pub enum Kind {
     VhostUser,
     /// Under KVM, with the kernel writing its packets into RAM
     VhostNet,
+    /// Every other device and setting that decant's engine accepts, and autostart
+    Assorted,
+    /// A second disk on the host's own storage, which only libvirt can move
+    Unshared,
 }
 
 impl Kind {
@@ -72,7 +79,10 @@ impl Kind {
 
     /// Who should move it.
     pub fn engine(self) -> MigrationEngine {
-        if self == Self::VhostUser { MigrationEngine::Libvirt } else { MigrationEngine::Decant }
+        match self {
+            Self::VhostUser | Self::Unshared => MigrationEngine::Libvirt,
+            _ => MigrationEngine::Decant,
+        }
     }
 }
 
@@ -134,6 +144,7 @@ impl Domain {
             Kind::IoThread => "io='io_uring' iothread='1'",
             _ => "io='native'",
         };
+        let video = if *kind == Kind::I440fx { "cirrus" } else { "vga" };
         let cmdline = linux::cmdline(self.address(), self.checked_mib());
         let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
         format!(
@@ -159,7 +170,6 @@ impl Domain {
                    <source file='{disk}'/>
                    <target dev='vda' bus='virtio'/>
                  </disk>
-                 {devices}
                  <interface type='bridge'>
                    <source bridge='{BRIDGE}'/>
                    <mac address='52:54:00:00:00:{number:02x}'/>
@@ -167,7 +177,8 @@ impl Domain {
                  </interface>
                  <serial type='pty'><log file='{console}' append='on'/></serial>
                  <graphics type='vnc' listen='127.0.0.1'/>
-                 <video><model type='vga' vram='16384'/></video>
+                 <video><model type='{video}' vram='16384'/></video>
+                 {devices}
                  <input type='tablet' bus='usb'/>
                  <memballoon model='virtio' freePageReporting='on'><stats period='10'/></memballoon>
                  <rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>
@@ -192,11 +203,23 @@ impl Domain {
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
             Kind::IoThread => "<iothreads>1</iothreads>".into(),
+            Kind::Assorted => "<title>t</title><description>d</description>
+                <metadata><x:note xmlns:x='urn:x'>/etc</x:note></metadata>
+                <memoryBacking><source type='anonymous'/></memoryBacking>
+                <cputune><vcpusched vcpus='0' scheduler='batch'/></cputune>
+                <sysinfo type='smbios'><system><entry name='serial'>7</entry></system></sysinfo>
+                <clock offset='utc'><timer name='hpet' present='no'/></clock>
+                <pm><suspend-to-mem enabled='no'/></pm>
+                <seclabel type='dynamic' model='dac'/>"
+                .into(),
             _ => String::new(),
         }
     }
 
     fn firmware(&self) -> String {
+        if self.kind == Kind::Assorted {
+            return "<bootmenu enable='no'/><smbios mode='sysinfo'/>".into();
+        }
         if self.kind != Kind::Uefi {
             return String::new();
         }
@@ -222,17 +245,59 @@ impl Domain {
     }
 
     fn devices(&self) -> String {
-        if self.kind != Kind::VhostUser {
-            return String::new();
+        let [raw, overlay, serial] =
+            ["raw", "overlay", "serial"].map(|it| self.file(it).display().to_string());
+        let drive = |bus| {
+            format!(
+                "<disk type='file' device='cdrom'>
+                   <driver type='raw'/><source file='{raw}'/><target dev='sdb' bus='{bus}'/>
+                 </disk>"
+            )
+        };
+        match self.kind {
+            Kind::VhostUser => format!(
+                "<disk type='vhostuser' device='disk'>
+                   <driver name='qemu' type='raw' queues='1'/>
+                   <source type='unix' path='{}'/>
+                   <target dev='vdb' bus='virtio'/>
+                 </disk>",
+                self.vhost_user_socket()
+            ),
+            Kind::Unshared => format!(
+                "<disk type='file' device='disk'>
+                   <driver type='raw'/><source file='{}'/><target dev='vdb' bus='virtio'/>
+                 </disk>",
+                self.local_disk()
+            ),
+            Kind::I440fx => drive("ide") + "<controller type='ide'/>",
+            Kind::Assorted => format!(
+                "{}
+                 <disk type='file' device='disk'>
+                   <driver type='qcow2'/><source file='{overlay}'/><target dev='sda' bus='scsi'/>
+                   <backingStore type='file'><format type='raw'/><source file='{raw}'/></backingStore>
+                   <serial>7</serial><boot order='1'/><alias name='ua-scsi'/>
+                 </disk>
+                 <controller type='scsi' model='virtio-scsi'><driver queues='2'/></controller>
+                 <controller type='usb' model='ich9-ehci1'/>
+                 <controller type='usb' model='ich9-uhci1'><master startport='0'/></controller>
+                 <interface type='bridge'>
+                   <source bridge='{BRIDGE}'/><model type='e1000'/><driver name='qemu'/>
+                   <target dev='tap-{}'/><mtu size='1500'/><rom bar='off'/><boot order='2'/>
+                 </interface>
+                 <serial type='file'><source path='{serial}' append='on'/></serial>
+                 <channel type='unix'><target type='virtio' name='org.qemu.guest_agent.0'/></channel>
+                 <input type='keyboard' bus='usb'/>
+                 <watchdog model='itco' action='none'/>",
+                drive("sata"),
+                self.number
+            ),
+            _ => String::new(),
         }
-        format!(
-            "<disk type='vhostuser' device='disk'>
-               <driver name='qemu' type='raw' queues='1'/>
-               <source type='unix' path='{}'/>
-               <target dev='vdb' bus='virtio'/>
-             </disk>",
-            self.vhost_user_socket()
-        )
+    }
+
+    /// The second disk of a [`Kind::Unshared`] domain.
+    pub fn local_disk(&self) -> String {
+        format!("{LOCAL_DIRECTORY}/{}.raw", self.name)
     }
 
     /// Where each host serves the disk of a [`Kind::VhostUser`] domain.

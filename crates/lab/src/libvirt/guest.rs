@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
 use rustix::mount::{UnmountFlags, unmount};
 
-use super::domain::{DIMM_MIB, Domain, Kind};
+use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
 use super::rig::Rig;
 use crate::qemu::linux::{self, Linux, Tally};
@@ -31,8 +31,12 @@ impl<'a> Guest<'a> {
             fs::copy(rig.images.join("linux").with_extension(part), domain.file(part))?;
         }
         make_disk(rig, host, &domain.file("qcow2"))?;
-        if domain.kind == Kind::VhostUser {
+        if matches!(domain.kind, Kind::VhostUser | Kind::I440fx | Kind::Assorted) {
             linux::make_disk(&domain.file("raw"))?;
+        }
+        if domain.kind == Kind::Assorted {
+            let [raw, overlay] = ["raw", "overlay"].map(|it| domain.file(it).display().to_string());
+            rig.run(host, &format!("qemu-img create -f qcow2 -F raw -b {raw} {overlay}"))?;
         }
         rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
         fs::write(domain.file("xml"), domain.xml())?;
@@ -149,6 +153,10 @@ pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         rig.run(host, &serve)?;
         rig.run(host, &format!("chmod 666 {socket}"))?;
     }
+    if domain.kind == Kind::Unshared {
+        rig.run(host, &format!("mkdir -p {LOCAL_DIRECTORY}"))?;
+        rig.run(host, &format!("truncate -s 16M {}", domain.local_disk()))?;
+    }
     Ok(())
 }
 
@@ -175,6 +183,7 @@ fn alter(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         Kind::Ballooned => {
             rig.virsh(host, &format!("setmem {name} {}M --live", domain.memory_mib - 32))?;
         }
+        Kind::Assorted => drop(rig.virsh(host, &format!("autostart {name}"))?),
         _ => {}
     }
     Ok(())

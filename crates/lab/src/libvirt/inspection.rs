@@ -18,7 +18,7 @@ use crate::testbed::{QEMU_UID, kib};
 pub struct Invariants {
     /// Its persistent XML.
     definition: String,
-    /// Its disks, and its memory with whatever was added to it.
+    /// Its disks, its memory with whatever was added to it, and whether it starts with its host.
     hardware: String,
     /// Its QEMU's user, capabilities and sandbox.
     confinement: Vec<String>,
@@ -52,8 +52,11 @@ impl Invariants {
         let cgroups = lines(&cgroups, |line| line.contains(name.as_str()));
         ensure!(cgroups.is_empty() != cgroups::are_available(), "it has cgroups {cgroups:?}");
 
-        let memory = lines(&virsh("dominfo")?, |line| line.starts_with("Max memory")).concat();
-        let hardware = memory + &virsh("domblklist")?;
+        let is_kept = |line: &str| line.starts_with("Max memory") || line.starts_with("Autostart:");
+        let hardware = lines(&virsh("dominfo")?, is_kept).concat() + &virsh("domblklist")?;
+        let starts_at_boot =
+            rig.read(host, &format!("/etc/libvirt/qemu/autostart/{name}.xml")).is_ok();
+        ensure!(starts_at_boot == (domain.kind == Kind::Assorted), "autostart is {starts_at_boot}");
         Ok(Self { definition: virsh("dumpxml --inactive")?, hardware, confinement, cgroups })
     }
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationId, Parameters, Postcopy, VmState};
 
+use super::domain::LOCAL_DIRECTORY;
 use crate::clock::{self, Seconds};
 use crate::qemu::{build_images, lay_network};
 use crate::testbed::{Libvirtd, Options, Testbed};
@@ -60,6 +61,7 @@ impl Rig {
         let mut table = toml::toml! {
             inject = true
             directories = [(Libvirtd::shared_directory().display().to_string())]
+            local_directories = [LOCAL_DIRECTORY]
             fallback_uri = "qemu+tcp://{host}/system"
         };
         table.extend(more);

@@ -2,13 +2,14 @@
 
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use decant_api::Milestone::{self, Committed, Copying, Ended, Paused, Resumed};
-use decant_api::Postcopy;
+use decant_api::controller::MigrateVm;
+use decant_api::{MigrationEngine, Parameters, Phase, Postcopy, VmOutcome};
 use decant_lab::libvirt::strikes::Side::{self, Destination, Source};
 use decant_lab::libvirt::strikes::{Action, Strike, Trial};
-use decant_lab::libvirt::{Domain, Kind, Rig, drain_and_patch, faults, to_and_fro};
-use decant_lab::testbed::Options;
+use decant_lab::libvirt::{Domain, Guest, Kind, Rig, drain_and_patch, faults, to_and_fro};
+use decant_lab::testbed::{Options, Testbed};
 use decant_lab::workload::Kind::{AgentCrash, Cut, LibvirtdCrash};
 
 use crate::qemu::in_sandbox;
@@ -29,8 +30,12 @@ fn strike(action: Action, side: Side, step: Milestone) -> Trial {
 }
 
 fn assert_promises_hold(trials: &[Trial]) {
+    assert_promises_hold_for(Kind::Plain, trials);
+}
+
+fn assert_promises_hold_for(kind: Kind, trials: &[Trial]) {
     in_sandbox(|options| {
-        let domains: Vec<_> = Domain::series(&[Kind::Plain], MEMORY_MIB, 2).collect();
+        let domains: Vec<_> = Domain::series(&[kind], MEMORY_MIB, 2).collect();
         let summary =
             faults::run(&Rig::start(3, Domain::gbit(&domains), options)?, trials, domains);
         assert!(summary.ok && summary.faults_fired == trials.len() as u64, "{summary}");
@@ -70,6 +75,75 @@ fn a_domain_with_vhost_net_moves_to_and_fro() {
 }
 
 #[test]
+fn a_domain_with_every_other_device_that_the_engine_accepts_moves_to_and_fro() {
+    in_sandbox(|options| assert_moves(Domain::new(0, Kind::Assorted, MEMORY_MIB, 2), 2, options));
+}
+
+/// On Debian's kernel, since huge pages are a setting of the whole machine.
+#[test]
+#[ignore = "it takes minutes; `make libvirt-soak` runs it"]
+fn a_domain_on_hugetlbfs_moves_to_and_fro() {
+    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
+    decant_nested::test("hugepages=400", || {
+        sandboxed(|| {
+            assert_moves(Domain::new(0, Kind::Hugetlb, MEMORY_MIB, 2), 2, options()).unwrap()
+        });
+    });
+}
+
+#[test]
+fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_local_disk() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        let domain = Domain::new(0, Kind::Unshared, MEMORY_MIB, 2);
+        let mut guest = Guest::boot(&rig, "a", domain.clone())?;
+        rig.run(
+            "a",
+            &format!("dd if=/dev/urandom of={} count=8 conv=notrunc", domain.local_disk()),
+        )?;
+        let checksum = |host| rig.run(host, &format!("md5sum {}", domain.local_disk()));
+        let before = checksum("a")?;
+        rig.testbed.start_agents()?;
+        guest.expect_on("a")?;
+        let Testbed { api, runtime, .. } = &*rig.testbed;
+
+        // At this rate it cannot end by itself.
+        let send_slowly = || {
+            let parameters = Parameters {
+                bandwidth: Some(2 << 20),
+                max_downtime_ms: 8000,
+                ..Parameters::default()
+            };
+            let request = MigrateVm { destination: Some("b".into()), parameters: Some(parameters) };
+            let id =
+                rig.testbed.insist(async |api| api.migrate_vm(&domain.name, &request).await)?.id;
+            rig.retry("progress to show", || {
+                ensure!(runtime.block_on(api.migration(id))?.stats.sent_bytes > 0);
+                Ok(id)
+            })
+        };
+        let id = send_slowly()?;
+        runtime.block_on(api.cancel(id))?;
+        let ended = rig.await_end(id)?;
+        assert_eq!(ended.phase, Phase::Cancelled);
+        assert_eq!(ended.failure.unwrap().vm_outcome, VmOutcome::Stayed);
+        guest.expect_on("a")?;
+
+        let id = send_slowly()?;
+        for host in &rig.testbed.hosts {
+            (host.kill_agent()?.heal)()?;
+        }
+        rig.virsh("a", &format!("migrate-setspeed {} 10000", domain.name))?;
+        let ended = rig.await_end(id)?;
+        assert_eq!((ended.phase, ended.engine), (Phase::Completed, MigrationEngine::Libvirt));
+        guest.expect_on("b")?;
+        assert_eq!(checksum("b")?, before);
+        assert_eq!(guest.finish()?.failures, [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
 fn unlike_domains_are_drained_and_their_hosts_patched() {
     sandboxed_on(10, || {
         use Kind::*;
@@ -91,6 +165,15 @@ fn a_domain_outlives_either_agent_at_each_step() {
 fn a_domain_outlives_either_libvirtd_at_each_step() {
     let trials = [Source, Destination].map(|side| at_each_step(Action::Fault(LibvirtdCrash), side));
     assert_promises_hold(trials.as_flattened());
+}
+
+/// Its autostart is off from the pause on.
+#[test]
+fn a_domain_that_stays_after_its_pause_keeps_its_autostart() {
+    let kills = [(AgentCrash, Destination), (LibvirtdCrash, Destination), (AgentCrash, Source)];
+    let mut trials = Vec::from(kills.map(|(kind, side)| strike(Action::Fault(kind), side, Paused)));
+    trials.push(strike(Action::Fault(LibvirtdCrash), Source, Ended));
+    assert_promises_hold_for(Kind::Assorted, &trials);
 }
 
 #[test]

@@ -52,10 +52,7 @@ impl Arrival {
         super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
         let start = || {
             let mut job = libvirt.connect()?;
-            let was_defined = match job.is_persistent(domain) {
-                Err(error) if error.is_no_domain() => false,
-                answer => answer?,
-            };
+            let was_defined = job.is_persistent(domain)?;
             let uri = format!("unix://{}", socket_path(domain).display());
             let (xml, cookie) = (xml.with_shared_memory(ALIGN_LIBRARY), offer.cookie.clone());
             job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE)?;
@@ -240,7 +237,7 @@ impl Mover for Arrival {
             return self.copy.ask("be started at boot", |connection, _| {
                 // QEMU did that at the load, but the guest may have been resumed much later.
                 self.copy.announce(connection);
-                self.copy.restore_autostart(connection)
+                self.copy.set_autostart(connection, true)
             });
         }
         self.copy.kill();

@@ -160,22 +160,24 @@ impl DomainCopy {
 
     /// Removes the domain's definition, if it has one.
     pub fn undefine(&self) -> Result<(), Error> {
-        self.ask("be undefined", |connection, domain| match connection.is_persistent(domain) {
-            Ok(true) => connection.undefine(domain),
-            Err(error) if !error.is_no_domain() => Err(error),
-            _ => Ok(()),
+        self.ask("be undefined", |connection, domain| match connection.is_persistent(domain)? {
+            true => connection.undefine(domain),
+            false => Ok(()),
         })
     }
 
-    /// Has the domain start with this host, if it did with its source.
-    pub fn restore_autostart(
+    /// Does nothing unless the domain started with its source, and has a definition here.
+    pub fn set_autostart(
         &self,
         connection: &mut Connection,
+        is_on: bool,
     ) -> Result<(), decant_libvirt::Error> {
-        match self.autostart && self.is_alive() && connection.is_persistent(&self.domain)? {
-            true => connection.set_autostart(&self.domain, true),
-            false => Ok(()),
+        if !self.autostart || !connection.is_persistent(&self.domain)? {
+            return Ok(());
         }
+        // libvirtd makes its link only on a change, and may not know that the link is gone.
+        connection.set_autostart(&self.domain, false)?;
+        if is_on { connection.set_autostart(&self.domain, true) } else { Ok(()) }
     }
 
     /// Tells the switches where the guest's addresses are now. Times are in milliseconds.

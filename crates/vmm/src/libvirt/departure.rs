@@ -4,6 +4,7 @@
 //! With no Perform, libvirt never resumes it either. The job ends with its connection, so it is
 //! opened again whenever libvirtd or the agent has been away during the pause.
 
+use std::fs;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -22,6 +23,9 @@ use super::saver::Saver;
 use super::{End, Libvirt, Mover, find_qemu, read_status};
 use crate::qemu::{Disks, await_reads, vcpu_threads};
 use crate::{Attachment, Error, Throttle, Vmm};
+
+/// Has a link to the definition of each domain that starts when the host boots.
+const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 
 const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 
@@ -273,9 +277,10 @@ impl Vmm for Departure {
         let stream = saver.save(job, &self.copy, self.copy.process()?);
         let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
         if self.copy.autostart {
-            // Or a reboot of this host would start a second copy.
-            job.set_autostart(&self.copy.domain, false)
-                .map_err(|it| self.copy.blame(ACTION, it))?;
+            // Or a reboot of this host would start a second copy. The job bars libvirt's own call.
+            let link = Path::new(AUTOSTART_DIR).join(format!("{}.xml", self.copy.domain.name));
+            fs::remove_file(link)
+                .map_err(|error| Error::failed("be kept from autostart", error))?;
         }
         self.set_pause(Pause::Saved)?;
         Ok(stream)
@@ -301,7 +306,7 @@ impl Vmm for Departure {
             if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
                 self.copy.resume(&mut job)?;
             }
-            self.copy.restore_autostart(&mut job)
+            self.copy.set_autostart(&mut job, true)
         };
         resume().map_err(|error| self.copy.blame("resume", error))?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
@@ -362,7 +367,12 @@ impl Mover for Departure {
         if self.may_run_elsewhere() {
             self.copy.await_cleanup()?;
         }
-        let undefines = end == End::Gone && !self.copy.keeps_definition();
-        if undefines { self.copy.undefine() } else { Ok(()) }
+        match end {
+            End::Gone if !self.copy.keeps_definition() => self.copy.undefine(),
+            _ if self.may_run_elsewhere() => self
+                .copy
+                .ask("be ended", |connection, _| self.copy.set_autostart(connection, false)),
+            _ => Ok(()),
+        }
     }
 }

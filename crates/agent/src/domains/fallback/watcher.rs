@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use decant_api::{Failure, FailureKind, Milestone, Phase, VmOutcome};
 use decant_engine::LocalState;
-use decant_libvirt::{Connection, Error, JobStats, PauseReason, State};
+use decant_libvirt::PauseReason::{ApiError, IoError, Migration, User};
+use decant_libvirt::{Connection, Error, JobStats, State};
 use decant_vmm::libvirt::Libvirt;
 
 use super::status::{CopyIs, Fallback, mark};
@@ -89,9 +90,7 @@ impl Watcher {
             }
             Some(State::ShutOff { .. }) | None if was_refused => (CopyIs::Gone, VmOutcome::Lost),
             Some(State::ShutOff { .. }) | None => (CopyIs::Gone, VmOutcome::InDoubt),
-            Some(State::Paused(PauseReason::Migration | PauseReason::ApiError)) => {
-                (CopyIs::Held, VmOutcome::InDoubt)
-            }
+            Some(State::Paused(Migration | ApiError)) => (CopyIs::Held, VmOutcome::InDoubt),
             Some(_) => (CopyIs::Running, VmOutcome::Stayed),
         };
         Ok(Some((copy, Some(Failure { kind, vm_outcome, message }))))
@@ -142,7 +141,12 @@ impl Watcher {
         }
         let has_begun = self.fallback.migration().phase == Phase::Active;
         Ok(match self.state()? {
-            Some(State::Paused(PauseReason::Migration | PauseReason::StartingUp)) => {
+            // Only Finish leaves it in one of these.
+            Some(State::Running | State::Asleep | State::Paused(User | IoError)) => {
+                Some((CopyIs::Running, None))
+            }
+            // A QEMU that libvirt is ending shows as halted.
+            Some(State::Paused(_) | State::Halted) => {
                 self.fallback.update(|migration| migration.phase = Phase::Active);
                 None
             }
@@ -153,7 +157,6 @@ impl Watcher {
                 give_up(FailureKind::PeerLost, "no domain came")
             }
             Some(State::ShutOff { .. }) | None => None,
-            Some(_) => Some((CopyIs::Running, None)),
         })
     }
 
