@@ -208,7 +208,7 @@ impl Domain {
                 <memoryBacking><source type='anonymous'/></memoryBacking>
                 <cputune><vcpusched vcpus='0' scheduler='batch'/></cputune>
                 <sysinfo type='smbios'><system><entry name='serial'>7</entry></system></sysinfo>
-                <clock offset='utc'><timer name='hpet' present='no'/></clock>
+                <clock offset='utc'><timer name='rtc' tickpolicy='catchup'/></clock>
                 <pm><suspend-to-mem enabled='no'/></pm>
                 <seclabel type='dynamic' model='dac'/>"
                 .into(),

@@ -114,10 +114,12 @@ impl Rig {
         self.retry("libvirtd to answer", || self.virsh(host, "list").map(drop))
     }
 
-    /// Moves a domain by libvirt's own live migration.
+    /// Moves a domain by libvirt's own live migration, and its autostart by hand.
     pub fn migrate_natively(&self, name: &str, from: &str, to: &str) -> Result<()> {
         let manner = "--live --p2p --persistent --undefinesource --timeout 3 --timeout-suspend";
-        self.virsh(from, &format!("migrate {manner} {name} qemu+tcp://{to}/system")).map(drop)
+        let autostart = self.virsh(from, "list --autostart --name")?.lines().any(|it| it == name);
+        self.virsh(from, &format!("migrate {manner} {name} qemu+tcp://{to}/system"))?;
+        if autostart { self.virsh(to, &format!("autostart {name}")).map(drop) } else { Ok(()) }
     }
 
     /// Has decant start a move. With postcopy forbidden, it pauses for whatever one round leaves.

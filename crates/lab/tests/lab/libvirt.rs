@@ -169,6 +169,7 @@ fn a_domain_outlives_either_libvirtd_at_each_step() {
 
 /// Its autostart is off from the pause on.
 #[test]
+#[ignore = "`make libvirt-soak` runs it"]
 fn a_domain_that_stays_after_its_pause_keeps_its_autostart() {
     let kills = [(AgentCrash, Destination), (LibvirtdCrash, Destination), (AgentCrash, Source)];
     let mut trials = Vec::from(kills.map(|(kind, side)| strike(Action::Fault(kind), side, Paused)));

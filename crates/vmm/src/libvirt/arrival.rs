@@ -7,6 +7,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,8 @@ pub struct Arrival {
     /// Where QEMU waits for the rest of the stream.
     stream: Mutex<Option<Socket>>,
     refused_since: OnceLock<Instant>,
+    /// A QEMU that refuses the state exits. It counts as alive until `load` has said why.
+    is_loading: AtomicBool,
 }
 
 impl Arrival {
@@ -88,6 +91,7 @@ impl Arrival {
             job: Some(job).into(),
             stream: Some(stream).into(),
             refused_since: OnceLock::new(),
+            is_loading: false.into(),
         }))
     }
 
@@ -101,6 +105,7 @@ impl Arrival {
             job: None.into(),
             stream: None.into(),
             refused_since: OnceLock::new(),
+            is_loading: false.into(),
         }))
     }
 
@@ -168,7 +173,8 @@ impl Vmm for Arrival {
                 false => Err(io::Error::other("QEMU refused it")),
             }
         };
-        load().map_err(|error| {
+        self.is_loading.store(true, Ordering::Relaxed);
+        load().inspect(|()| self.is_loading.store(false, Ordering::Relaxed)).map_err(|error| {
             // Only QEMU's log says which device disagreed, and libvirt quotes that.
             let job = self.job.lock().take();
             let words =
@@ -210,7 +216,7 @@ impl Vmm for Arrival {
     }
 
     fn never_ran(&self) -> bool {
-        !self.is_alive() && !self.progress().1
+        !self.copy.is_alive() && !self.progress().1
     }
 
     fn await_device_writes(&self) -> Result<(), Error> {
@@ -223,10 +229,11 @@ impl Vmm for Arrival {
 
     fn kill(&self) {
         self.copy.kill();
+        self.is_loading.store(false, Ordering::Relaxed);
     }
 
     fn is_alive(&self) -> bool {
-        self.copy.is_alive()
+        self.copy.is_alive() || self.is_loading.load(Ordering::Relaxed)
     }
 }
 
@@ -240,7 +247,7 @@ impl Mover for Arrival {
                 self.copy.set_autostart(connection, true)
             });
         }
-        self.copy.kill();
+        self.kill();
         self.job.lock().take();
         self.copy.await_cleanup()?;
         if self.progress() == (true, false) { self.copy.undefine() } else { Ok(()) }
