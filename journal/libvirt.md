@@ -46,6 +46,13 @@ Each came from killing libvirtd within milliseconds of a step, and none from rea
 - **With that mended, Resume failed:** the paused QEMU still held its own virtlockd lease, and libvirt has no call to release one. QEMU's `cont` gets past that, and is used only after an interrupted call.
 - **Killed in Confirm,** its successor cleans up as after a crash, and gives the shared disk to root while the destination runs. Both ends now put the owner back.
 
+A domain with every accepted device, and a test that cancels libvirt's own migration, found two more:
+
+- **The job bars `SetAutostart`,** ours included, so a domain with autostart hung in its pause until the move failed. The source now removes libvirt's link itself.
+- **A QEMU that libvirt is ending shows as "in shutdown".** The destination took every state but a few for an arrival, and reported a cancelled migration as completed. It now lists the states that count.
+
+That domain once failed to boot, with nothing on its console and before any agent ran. 48 more boots did not repeat it. We gave it its HPET back, on a guess.
+
 ## A list of what is allowed
 
 A list of known dangers (VFIO, vhost-user, ...) would pass whatever libvirt adds next. The list of tested elements also serves the destination, which must not give another host's XML

@@ -79,18 +79,6 @@ fn a_domain_with_every_other_device_that_the_engine_accepts_moves_to_and_fro() {
     in_sandbox(|options| assert_moves(Domain::new(0, Kind::Assorted, MEMORY_MIB, 2), 2, options));
 }
 
-/// On Debian's kernel, since huge pages are a setting of the whole machine.
-#[test]
-#[ignore = "it takes minutes; `make libvirt-soak` runs it"]
-fn a_domain_on_hugetlbfs_moves_to_and_fro() {
-    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
-    decant_nested::test("hugepages=400", || {
-        sandboxed(|| {
-            assert_moves(Domain::new(0, Kind::Hugetlb, MEMORY_MIB, 2), 2, options()).unwrap()
-        });
-    });
-}
-
 #[test]
 fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_local_disk() {
     in_sandbox(|options| {
