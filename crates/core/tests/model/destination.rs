@@ -233,9 +233,13 @@ impl World {
             Packet::Pages(frame) => self.place(scenario, &frame),
             _ if this.agent.is_idle() => {}
             Packet::SourceStep(peer) => {
-                let is_independent = this.runner().handover.is_independent();
-                self.rare = (is_independent && peer.is_over()).then_some(Rare::OutlivedItsSource);
+                let is_whole = this.is_whole() && !this.runner().claims.is_empty();
+                let before = this.runner().handover.clone();
                 this.handle(Input::Heard(peer, None));
+                if is_whole && before.step() == Step::Running {
+                    assert_eq!(this.runner().handover, before, "a whole guest needs no source");
+                    self.rare = peer.is_over().then_some(Rare::OutlivedItsSource);
+                }
             }
             Packet::State => this.handle(Input::State(Vec::new())),
             _ => unreachable!("{packet:?} is not for the destination"),

@@ -113,6 +113,7 @@ fn each_promise_is_broken_by_some_deliberate_bug() {
         (Bug::CommitBeforeSettled, no_postcopy(), NO_POSTCOPY),
         (Bug::LostBatchesForgotten, stragglers(), NO_HANG),
         (Bug::CommitNotRecorded, handover(), RECOVERS),
+        (Bug::HoldEndsAtLoaded, handover(), HELD_COPY_SERVES),
     ];
     for (promise, _) in PROMISES {
         assert!(cases.iter().any(|case| case.2 == promise), "no bug is aimed at {promise}");

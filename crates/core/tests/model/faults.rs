@@ -8,7 +8,7 @@ use decant_protocol::StreamId;
 use decant_protocol::handover::{destination, source};
 
 use crate::host::{Agent, Host, Process};
-use crate::promises::Rare;
+use crate::promises::{Excuse, Rare};
 use crate::scenario::{Bug, Scenario};
 use crate::source::SOME_CAUSE;
 use crate::wire::{Frame, Packet, Session};
@@ -99,7 +99,11 @@ impl World {
     }
 
     pub fn suffer(&mut self, scenario: &Scenario, fault: Fault) {
-        self.excused |= !self.must_survive(&fault);
+        self.excuse = self.excuse.max(match fault {
+            _ if self.must_survive(&fault) => Excuse::None,
+            Fault::SourceSuffers(here::Input::IdleTimeout(_)) if self.committed => Excuse::Doubt,
+            _ => Excuse::Failure,
+        });
         match fault {
             Fault::Retire { stream, lost } => {
                 self.wire.lose(|packet| lost && packet.stream() == Some(stream));
@@ -168,9 +172,8 @@ impl World {
 
     /// Whether the move has to complete in spite of `fault`.
     fn must_survive(&self, fault: &Fault) -> bool {
-        let accepted = [destination::Step::Running, destination::Step::Completed]
-            .iter()
-            .any(|&step| self.destination.host.says(Step::Destination(step)));
+        let accepted = self.destination.has_run
+            || self.destination.host.says(Step::Destination(destination::Step::Running));
         match fault {
             Fault::Retire { .. } | Fault::Cut { .. } | Fault::LoseAnswers | Fault::FailOver => true,
             Fault::Replay(_) | Fault::MissBlocks(_) => true,

@@ -22,10 +22,20 @@ pub const CANCEL_HOLDS: &str =
 pub const NO_POSTCOPY: &str = "with postcopy forbidden, no page is missing at the commit";
 pub const NO_HANG: &str = "a run that has not ended can go on";
 pub const RECOVERS: &str = "a move completes in spite of lost streams, cuts and late restarts";
+pub const HELD_COPY_SERVES: &str = "a source that times out does not kill a guest in postcopy";
+
+/// What may be said of a move that has not completed, from less to more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Excuse {
+    None,
+    /// The source has timed out after the commit, and holds its copy.
+    Doubt,
+    Failure,
+}
 
 type Check = fn(&Scenario, &World) -> bool;
 
-pub const PROMISES: [(&str, Check); 12] = [
+pub const PROMISES: [(&str, Check); 13] = [
     (EVERY_PAGE_RIGHT, |_, world| {
         !world.destination.host.says(Destination(destination::Step::Completed))
             || world.destination.host.ram == world.truth
@@ -81,7 +91,11 @@ pub const PROMISES: [(&str, Check); 12] = [
         let moved = world.source.host.says(Source(source::Step::Completed))
             && world.source.host.guest == Process::Killed
             && world.destination.host.guest == Process::Running;
-        !world.has_ended() || world.excused || moved
+        !world.has_ended() || world.excuse != Excuse::None || moved
+    }),
+    (HELD_COPY_SERVES, |_, world| {
+        let there = &world.destination;
+        world.excuse == Excuse::Failure || !there.has_run || there.host.is_alive()
     }),
 ];
 

@@ -50,6 +50,7 @@ pub enum Bug {
     RefusalIgnored,
     MarkerIgnored,
     ProofForged,
+    HoldEndsAtLoaded,
     CancelAnsweredLate,
 }
 

@@ -63,23 +63,25 @@ fn can_wait(world: &World, action: &Action) -> bool {
     is_beside_a_record(world, action) || is_input_to_busy_runner(world, action)
 }
 
-/// Whether a host is about to record a step, and `action` is neither that, nor its crash, nor a
-/// cancellation there.
+/// Whether a host is about to record a step, and `action` is neither that, nor a crash, a cancellation
+/// or the work of the VMM there.
 ///
 /// Nothing else reads the record, so any other action could as well follow it. If the agent dies
-/// instead, that action could as well have come before the input that led to the step.
+/// instead, the peer's action could as well follow the crash, and the agent's own could have come before
+/// the input that led to the step.
 fn is_beside_a_record(world: &World, action: &Action) -> bool {
+    use destination::Work as There;
     let here = world.source.agent.runner().and_then(|runner| runner.output.as_ref());
     let there = world.destination.agent.runner().and_then(|runner| runner.output.as_ref());
     match (here, there) {
         (Some(here::Output::Act(here::Action::Record(_))), _) => !matches!(
             action,
-            Action::Source(source::Work::CarryOut(_))
+            Action::Source(source::Work::CarryOut(_) | source::Work::Vmm(_))
                 | Action::Fault(Fault::Source(_) | Fault::CancelAtSource)
         ),
         (_, Some(there::Output::Act(there::Action::Record(_)))) => !matches!(
             action,
-            Action::Destination(destination::Work::CarryOut(_))
+            Action::Destination(There::CarryOut(_) | There::Vmm(_) | There::KillWithProof)
                 | Action::Fault(Fault::Destination(_) | Fault::CancelAtDestination)
         ),
         _ => false,

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use decant_core::source::Input;
+use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::ZeroPages;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -107,6 +108,8 @@ impl Run {
     fn choose(&mut self, world: &World) -> Action {
         let [source, destination, network, guest, faults] = self.weights;
         let (faults, hot) = (if (self.target)(world) { faults } else { 0.0 }, &self.scenario.hot);
+        let is_committing =
+            world.source.step() == Some(Step::Committed) && !world.destination.has_run;
         let weight = |action: &Action| match action {
             Action::Source(Work::Give(Input::Switchover)) => source / 200.0,
             Action::Source(_) | Action::Outbox(_) | Action::Release => source,
@@ -116,6 +119,10 @@ impl Run {
             // These are few, and leave a move that goes on.
             Action::Fault(Fault::Source(Blow::KillAgent) | Fault::Destination(Blow::KillAgent))
             | Action::Fault(Fault::Cut { .. }) => faults / 50.0,
+            // These race with the commit, which is over in a few actions.
+            Action::Fault(Fault::CancelAtSource | Fault::DestinationFails) if is_committing => {
+                faults / 50.0
+            }
             Action::Fault(_) => faults / 500.0,
         };
         let actions = world.actions(&self.scenario);

@@ -12,7 +12,7 @@ use decant_protocol::{PageSet, Round};
 use crate::dirty_log::DirtyLog;
 use crate::host::{Agent, Host, Process};
 use crate::outbox::{Outbox, holes};
-use crate::promises::Rare;
+use crate::promises::{Excuse, Rare};
 use crate::scenario::{Bug, Scenario};
 use crate::wire::{Packet, Session};
 use crate::world::World;
@@ -201,7 +201,7 @@ impl World {
 
     pub fn source_receives(&mut self, scenario: &Scenario, packet: Packet) {
         match packet {
-            Packet::DestinationStep(peer) => self.source_hears(peer),
+            Packet::DestinationStep(peer) => self.source_hears(scenario, peer),
             Packet::Placed(_, batch, refused) => self.placed(scenario, batch, &refused),
             Packet::Fetch(page) => self.fetch(scenario, page),
             _ => unreachable!("{packet:?} is not for the source"),
@@ -210,7 +210,9 @@ impl World {
 
     /// No control connection works, which may end an attempt whose guest is paused and not committed.
     pub fn disconnect(&mut self) {
-        self.excused |= self.source.step() == Some(Step::Pausing);
+        if self.source.step() == Some(Step::Pausing) {
+            self.excuse = Excuse::Failure;
+        }
         self.source.handle(Input::Disconnected(SOME_CAUSE));
     }
 
@@ -230,7 +232,10 @@ impl World {
         self.source.host.set(Process::Running);
     }
 
-    fn source_hears(&mut self, peer: Peer) {
+    fn source_hears(&mut self, scenario: &Scenario, peer: Peer) {
+        if peer == Peer::Loaded && scenario.has(Bug::HoldEndsAtLoaded) {
+            self.source.handle(Input::Released);
+        }
         if (self.source.step(), peer) == (Some(Step::Committed), Peer::Renounced) {
             self.rare = Some(Rare::ResumedOnRenunciation);
         }
@@ -325,12 +330,12 @@ impl World {
             Ok(peer) => peer,
             Err(refusal) => {
                 if refusal != Refusal::Unknown {
-                    (self.excused, self.rare) = (true, Some(Rare::Refused));
+                    (self.excuse, self.rare) = (Excuse::Failure, Some(Rare::Refused));
                 }
                 return self.source.handle(Input::Disconnected(refusal.into()));
             }
         };
-        self.source_hears(peer);
+        self.source_hears(scenario, peer);
         if peer.is_over() {
             return;
         }

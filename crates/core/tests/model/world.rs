@@ -7,7 +7,7 @@ use crate::destination::{self, Destination};
 use crate::faults::Fault;
 use crate::host::Process;
 use crate::outbox;
-use crate::promises::Rare;
+use crate::promises::{Excuse, Rare};
 use crate::scenario::Scenario;
 use crate::source::{self, Source};
 use crate::wire::{Packet, Session, Wire};
@@ -29,8 +29,8 @@ pub struct World {
     pub resumed: bool,
     /// Whether either host has accepted a cancellation, or ever recorded that the guest stays.
     pub called_off: bool,
-    /// Whether anything has happened that may make the move fail.
-    pub excused: bool,
+    /// The worst outcome that the faults so far may lead to.
+    pub excuse: Excuse,
     /// The rare branch that the last action took.
     pub rare: Option<Rare>,
 }
@@ -65,7 +65,7 @@ impl World {
             committed: false,
             resumed: false,
             called_off: false,
-            excused: false,
+            excuse: Excuse::None,
             rare: None,
         }
     }
