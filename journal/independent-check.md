@@ -352,6 +352,28 @@ The new path ran, though seldom: in the inquests 8 moves waited over 1 s for the
 
 Not covered: QEMU, KVM, etcd, older agents, guests over 96 MiB, and chaos, and so promise 5 and faults of single connections. No run is known to have opened a new session in the pause, and the dial's priority was only read.
 
+## The state machines and their runners, by a second reader
+
+`floods.rs` had one test of a destination that repeats its step on the control connection while the source's driver is stuck. When the reader and the driver became one thread,
+it was split in two: the urgent connection with a stuck runner, and the control connection with a live one.
+
+**The pair was not quite as strict, and now is.**
+
+| what was missing | mended by |
+| --- | --- |
+| Nothing flooded the control connection of a *stuck* runner, which was the old case. A reader that queued ahead of the runner would have passed. | A third test, which writes until the socket is full. |
+| A live runner drains any queue, and frees even a leak if the attempt times out before the flood ends. Memory was read only then. | Every flood now reads it after each MiB. |
+| The test of provoked pings had the same text, but less force: its pings came from the session's thread, and a stuck runner sends none. | A second test, with a live runner. |
+
+A leak of 16 bytes a message fails the four tests in which the source reads the flood. No bug was planted for the third test.
+
+The same reader compared `decant-core` and the runners with the drivers that they replaced, for lost behaviour, races, panics, early statuses and leaks.
+
+- **Mended:** a destination sent the messages that its source can ask for before it carried out its own handover. A source that moved its control connection to and fro could hold up a cancellation.
+- **Mended:** the cancellation that [the model check](model-checking.md#the-real-handovers-in-place-of-the-copies) found.
+- **Left:** the warnings "lost the destination" and "the urgent connection has stalled" are no longer logged. A held copy keeps its attempt's place on the link, and its deltas' hashes, until the hold ends.
+  A held copy whose RAM cannot be opened tries for a session every 100 ms, where it used to give up.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
