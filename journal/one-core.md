@@ -35,7 +35,7 @@ It was first run on machines that had passed the engine's tests and 40 chaos run
 | bug | effect | rate | fix |
 | --- | --- | --- | --- |
 | A `MoveControl` that was stuck on an old control connection arrives after a newer one. The destination then tells its steps on a connection that the source has given up. | The guest stays paused for 10 s, and the move fails. | 1 in 60,000 | It was repeated only at a stall. Once control has moved, every ping repeats it. |
-| An acknowledgement that spanned an outage set the batch timeout to its cap. Sixteen dead streams were then tried for 3 s each. | VM lost | 1 in 60,000 | A stall resets the latency to the median. |
+| An acknowledgement that spanned an outage set the batch timeout to its cap. Sixteen dead streams were then tried for 3 s each. | VM lost | 1 in 60,000 | A stall during which nothing was acknowledged resets the latency to the median. |
 | The greeting of a dial that had timed out arrives late, and ends the session that had replaced it. | The guest hangs if no new connection can be made. | 1 in 900,000 | A destination refuses a session number just below its current one. |
 | With every connection reset, the source dialled replacements and a new session at once. The session closed the replacements, and then its own reply was lost. | The move fails. | 1 in 900,000 | A new session waits until the replacements have failed. |
 | A held copy whose acknowledgements are lost sends the same frame for ever, and the destination took that for progress. | The move never ends. | 1 in 150,000 | A frame that makes no page final counts once. |
@@ -67,6 +67,10 @@ after a pong, has nothing left to attach to. A2 is the wait for the bitmap alone
   window of the handover, as in swarm testing, and they show six times as often.
 - **That a new session is needless while the destination knows the old one.** We first removed that trigger, and the simulator agreed. An engine test, whose network resets
   every connection that joins the old session, lost its VM. The trigger is back, behind the replacements.
+- **That any stall should shorten the timeout.** The simulator has no overloaded hosts, and was content. On the emulated machine, beside a load of 80, a move then crawled until a
+  test gave up. With its four CPUs on one core, one run of two took 57 s, sent every page twice and started about 140 threads, most likely to dial replacements. Now the timeout stays
+  while any acknowledgement comes, and three runs took 21 to 29 s with none of that. The sample is small. A second test failed on that machine at the same time, before any move:
+  its agent did not answer the controller in time.
 - **That the checker would be the easy part.** Most early reports were its own: it counted a socket as usable that a dead agent had accepted, judged a failure when it was
   shown and not when it was decided, and expected a move to cope with a path that lets only control connections be dialled, which no real path can tell apart.
 - **That reading and acting on one thread would change no test.** One test of floods stopped the driver and wrote to the control connection, which now nobody reads. It became two.

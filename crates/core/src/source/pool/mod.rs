@@ -78,6 +78,7 @@ pub struct Pool {
     /// How long the latest acknowledgement took, and the running median of those times.
     latest_latency: Duration,
     median_latency: Duration,
+    acked_at: Instant,
     ticked_at: Instant,
     /// No timeout counts time from before this host's last freeze.
     thawed_at: Instant,
@@ -176,6 +177,7 @@ impl Pool {
             in_flight: BTreeMap::new(),
             latest_latency: setup,
             median_latency: MIN_STRAGGLER / 4,
+            acked_at: now,
             ticked_at: now,
             thawed_at: now,
             actions: VecDeque::new(),
@@ -287,6 +289,7 @@ impl Pool {
     pub(super) fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
+        self.acked_at = now;
         let is_straggler = latency > self.straggler_latency();
         // Steps of one size up and down find the median, whatever the stragglers take.
         let step = if latency > self.median_latency { 1.1 } else { 1.0 / 1.1 };
@@ -349,8 +352,11 @@ impl Pool {
         if !std::mem::take(&mut member.batches).is_empty() {
             member.is_ping_stale = member.is_pong_due;
             self.actions.push_back(Action::Retransmit(id));
-            // A latency that spanned an outage must not slow the search for a connection that works.
-            self.latest_latency = self.latest_latency.min(self.median_latency);
+            // Nothing gets through, so the latest latency may have spanned an outage. It must not slow
+            // the search for a connection that works.
+            if self.acked_at <= member.waiting_since {
+                self.latest_latency = self.latest_latency.min(self.median_latency);
+            }
         }
         if std::mem::replace(&mut member.is_stalled, true) {
             return;
