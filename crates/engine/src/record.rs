@@ -24,9 +24,10 @@ pub struct Record {
     pub attempt: Attempt,
     /// Where the destination takes streams, if this host is the source.
     pub address: Option<SocketAddr>,
-    /// The copy's RAM file, which is there for as long as the attempt goes on.
+    /// The RAM file of this host's copy of the guest. It exists for as long as the attempt goes on.
     pub ram: Option<PathBuf>,
-    /// The regions of the copy's RAM, unless that is the file.
+    /// The names and sizes of the guest's RAM regions (QEMU's RAM blocks). Empty if its RAM is one
+    /// shared file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<RegionSize>,
     #[serde(with = "decant_api::stored")]

@@ -38,7 +38,7 @@ const THROTTLE_INTO_PAUSE: Duration = Duration::from_millis(1);
 /// How often the timers of a migration that is sending run.
 const TIMER_INTERVAL: Duration = Duration::from_millis(2);
 
-/// What no event reports. The runner reads it every [`TICK`].
+/// The state that is polled, since no event reports it. The runner reads it every [`TICK`].
 #[derive(Clone, Debug, Default)]
 pub struct Readings {
     /// Whether any batch of pages waits for its acknowledgement.
@@ -108,8 +108,9 @@ pub struct Source {
     /// Why there is no control connection.
     connection_error: Option<Cause>,
     stall: Option<Stall>,
+    /// When the VMM was asked to pause the guest. The downtime is measured from here.
     paused_at: Option<Instant>,
-    /// When the destination said that the guest runs.
+    /// When the destination said that the guest runs. The downtime ends here.
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
     /// Rises while another migration keeps this one off the link, and falls while none does.

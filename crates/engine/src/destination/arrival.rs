@@ -1,5 +1,5 @@
-//! The state that an incoming migration's threads share, the thread that serves the guest's page
-//! faults, and the background jobs.
+//! The thread that serves the guest's page faults from its userfaultfd, the background jobs, and the
+//! state that an incoming migration's threads share.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -275,6 +275,8 @@ impl Arrival {
         Ok(())
     }
 
+    /// Serves the guest's page faults in postcopy: reads them from the userfaultfd, and sends the
+    /// source a page request (a *fetch*) for what has not arrived.
     fn serve_faults(&self) -> Result<(), decant_memory::Error> {
         let view = &self.stage.memory().view;
         priority::raise();

@@ -1,4 +1,4 @@
-//! The pacer: a token bucket, kept as the time at which the next frame may go.
+//! The pacer, which rate-limits sending: a token bucket, kept as the time at which the next frame may go.
 
 use std::time::{Duration, Instant};
 

@@ -130,8 +130,23 @@ fn zeros_overwrite_staged_data_and_holes_stay_holes() {
     pair.assert_differs_in(&[]);
 }
 
-/// Does `harm` to the first frame that carries the page, and expects its stream to be replaced.
-fn survives(harm: impl Fn(&mut Frame) -> Fate + Send + Sync + 'static) {
+/// Does `harm` to the first frame that carries the page, in each of two moves.
+fn survives(harm: fn(&mut Frame) -> Fate) {
+    is_replaced_before_the_pause(harm);
+    loses_no_page_if_the_pause_does_not_wait(harm);
+}
+
+/// The handover is free to overtake the dial of the replacement stream.
+fn loses_no_page_if_the_pause_does_not_wait(harm: fn(&mut Frame) -> Fate) {
+    let (pair, harmed) = (Pair::new(Postcopy::Never), Flag::default());
+    let first = harmed.clone();
+    let is_victim = move |frame: &Frame| frame.copy_of(PAGE).is_some() && first.raise();
+    pair.moved(&pair.start(move |frame| if is_victim(frame) { harm(frame) } else { Fate::Pass }));
+    assert!(harmed.is_raised());
+    pair.assert_differs_in(&[]);
+}
+
+fn is_replaced_before_the_pause(harm: fn(&mut Frame) -> Fate) {
     let (pair, harmed) = (Pair::new(Postcopy::Never), Flag::default());
     let is_victim = move |frame: &Frame| frame.copy_of(PAGE).is_some() && harmed.raise();
     // So small a move could otherwise be over before the replacement has been dialled.

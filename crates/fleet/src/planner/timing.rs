@@ -102,16 +102,17 @@ impl<'a> CapacityTable<'a> {
         hosts.sort_by_cached_key(|&host| {
             let path = self.path(source, host);
             let done_s = timetable.busy_s(host) + duration(vm, vm.stats.nonzero_bytes, path.rate);
-            // Of paths that seem as good, a hot VM takes the fastest that has been measured.
-            let shown = if is_hot && path.is_measured { path.rate } else { 0.0 };
-            // The bits of floats that are not negative sort as their values do.
+            // Among paths with the same overload, a hot VM takes the highest measured rate.
+            let measured_rate = if is_hot && path.is_measured { path.rate } else { 0.0 };
             let Host { name, patch, .. } = self.snapshot.hosts[host];
-            let was_left = vm.mobility == Mobility::Movable && vm.redirected_from == Some(name);
+            let was_redirected_from =
+                vm.mobility == Mobility::Movable && vm.redirected_from == Some(name);
+            // The bits of floats that are not negative sort as their values do.
             (
-                was_left,
+                was_redirected_from,
                 patch,
                 overload(vm, path.rate).to_bits(),
-                Reverse(shown.to_bits()),
+                Reverse(measured_rate.to_bits()),
                 done_s.to_bits(),
             )
         });

@@ -8,8 +8,8 @@ use super::Fleet;
 use super::moves::MoveRecord;
 use crate::planner::{Reading, Transfer};
 
-/// A drain waits this long for a move to measure its path, once it is not queued. The path may be dead, or the agent too
-/// old to measure.
+/// The longest that a drain waits for a move to measure its path's bandwidth, from when the move leaves
+/// the queue. No measurement comes if the path is dead, or the agent is too old to make one.
 const PROBE_TIMEOUT_MS: u64 = 1000;
 /// The most times that a VM is redirected before a move of it completes, so that its drain ends
 /// however the rates swing.

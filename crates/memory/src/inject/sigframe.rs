@@ -36,11 +36,13 @@ const FP_XSTATE_MAGIC2: u32 = 0x4650_5845;
 /// AMX's tiles, which are in a signal frame only once a thread has used them.
 const TILE_DATA: u64 = 1 << 18;
 
-/// Addresses in the thread's stack.
+/// Where the parts of the signal frame lie in the thread's stack.
 pub struct Placement {
     /// The stack pointer for a `ret` into `rt_sigreturn`.
     pub start: u64,
+    /// The address of the thread's saved signal mask.
     pub signal_mask: u64,
+    /// The address of spare room for the injected calls' arguments and results.
     pub scratch: u64,
 }
 
