@@ -374,6 +374,18 @@ The same reader compared `decant-core` and the runners with the drivers that the
 - **Left:** the warnings "lost the destination" and "the urgent connection has stalled" are no longer logged. A held copy keeps its attempt's place on the link, and its deltas' hashes, until the hold ends.
   A held copy whose RAM cannot be opened tries for a session every 100 ms, where it used to give up.
 
+## Four changed fault tests since ad61c36, by a second reader
+
+These verdicts come from reading the old and the new code. Only the tests of `ordering.rs` were run, once, and they passed.
+
+| change | as strict? |
+| --- | --- |
+| `stragglers.toml` withholds streams until the pause | Yes. The same violation must be caught, and the planted bug no longer changes how slow streams are treated. The old workload is kept unchanged as `slow-streams.toml`, and must still be `ok`. |
+| A guest does not write over a wrong page | Stricter. The page is counted and reported as before, and now fails the final check too. With no dump, the draws are the same. |
+| `faults/{bursts,rollout,inject}.rs` | Yes. Seeds, tables, probabilities, lengths, the order of draws and the facts for the checker are the same. A firewall table's name is no longer drawn, but that was its generator's last draw. **One timing differs:** the start of a cut to the controller, and the end of either kind of cut, now wait while another fault starts or heals on that host. No fault is shorter for it. |
+| `survives` holds the pause until the stream is replaced | **Not quite, and now it is.** The assertions were the same, but the handover could no longer overtake the replacement's dial. Each harm is now also done to a move whose pause does not wait, in which every page must be right. |
+| The nested machine boots up to three times | Yes. The shell creates `output`, on an uncached mount, before the script's first line, and no boot follows that. So no test is run twice. A boot has a new limit of 150 s. |
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.

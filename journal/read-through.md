@@ -64,6 +64,26 @@ A search for unused public items, features and dependencies found two constants 
 
 `source/outbox.rs` is still over 400 lines. It is one state under one lock, seen by three callers, and splitting it would hide that.
 
+## A reading test, 5 January 2027
+
+A reader who knows QEMU and TCP, and had seen neither the code nor its documents, searched `crates/` with `git grep` for QEMU's terms.
+The searches were made in one batch, and their output was cut down to module docs, functions and structs.
+
+| where | searches | led there |
+| --- | --- | --- |
+| dirty pages are scanned | `dirty log`, `dirty bitmap` | the first: `source/dirty_log.rs` |
+| downtime is measured | `downtime`, then the same in `core` and `engine`, uncut | the second: `core/src/source/machine.rs`. The first led to the fleet's estimate. |
+| the switchover is decided | `switchover` | the first: `source/policy` |
+| the link is paced | `rate limit`, `max bandwidth`; `pacing` | the second: `link/pacer.rs`. The first led to the log's rate limit. |
+| a page fault is served | `userfault`; `page fault`, `page request`; `fault` | **only the third:** `serve_faults` in `destination/arrival.rs`, whose doc broke its line between "page" and "faults" |
+
+The reader then explained twenty comments, drawn at random, from the comment and the four lines after it, and checked each against the code.
+**19 were right, none wrong, and of one the reader could not say:** "The regions of the copy's RAM, unless that is the file". None was found false.
+Three of the 19 took a guess: "paths that seem as good", "Addresses in the thread's stack", and "once it is not queued".
+Nearby, a comment on sorting floats had drifted from its code, and `TARGET_WASTE` seemed false until the reader had worked out why 0.7 halves a round.
+
+All of these were reworded, and the three places that the first search missed now have the words that were searched for.
+
 ## Left as it is
 
 - The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.

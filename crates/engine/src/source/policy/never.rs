@@ -36,6 +36,7 @@ const LONG_ROUND_PAUSES: u32 = 4;
 const MAX_WASTE: f64 = 0.9;
 
 /// The waste that throttling aims at, at which each round is about half as long as the one before.
+/// It is not 0.7 times as long, since a round also sends the pages that are dirtied ahead of its scan.
 const TARGET_WASTE: f64 = 0.7;
 
 /// The most that one round lowers and raises the guest's speed by, as factors.
