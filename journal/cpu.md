@@ -48,6 +48,8 @@ when we changed them to cubic.
 
 ## Compression
 
+*This is the first release's design. [It has been replaced.](compression.md)*
+
 LZ4 is offered in the handshake, and tried only while the link is the bottleneck. Each frame tries one page from its middle first, so memory
 that does not compress cost 0.2% in the Xeon's profile. `compressible` drains in 0.47 of the wire limit (EPYC, one run).
 
