@@ -40,7 +40,8 @@ It was first run on machines that had passed the engine's tests and 40 chaos run
 | With every connection reset, the source dialled replacements and a new session at once. The session closed the replacements, and then its own reply was lost. | The move fails. | 1 in 900,000 | A new session waits until the replacements have failed. |
 | A held copy whose acknowledgements are lost sends the same frame for ever, and the destination took that for progress. | The move never ends. | 1 in 150,000 | A frame that makes no page final counts once. |
 
-Still true: dead streams are found one at a time, 0.3 s each. And a destination whose source has no `failover` takes pings for progress, so that move can hang.
+Still true: a move fails, with its guest unharmed, if the device state is the first large message on a control connection that drops those. The checker
+first called that a violation (1 run in 400,000), and now excuses it. Dead streams are found one at a time, 0.3 s each. And a destination whose source has no `failover` takes pings for progress, so that move can hang.
 
 ## The old bugs, put back
 

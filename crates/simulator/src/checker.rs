@@ -132,7 +132,9 @@ impl Checker {
         let End { was_disturbed, idle } = self.ends[side as usize].unwrap_or_default();
         let has_peer_failed = self.outcomes[side.other() as usize].flatten().is_some();
         // An agent that dies between recording the end and showing it takes the cause with it.
-        let may_be_timeout = cause.kind() == FailureKind::PeerLost || *cause == Cause::Restarted;
+        // So does one that dies between killing the guest and recording that.
+        let may_be_timeout = cause.kind() == FailureKind::PeerLost
+            || matches!(cause, Cause::Restarted | Cause::GuestExited);
         match (side, outcome) {
             _ if self.has_lost_data.contains(&true) => true,
             (_, VmOutcome::Stayed) => was_disturbed || self.may_stay || has_peer_failed,

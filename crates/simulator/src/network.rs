@@ -54,6 +54,8 @@ struct Connection {
     /// By the side at which each ends.
     pipes: [Pipe; 2],
     is_open: [bool; 2],
+    /// An RST is on its way to both ends.
+    is_reset: bool,
 }
 
 #[derive(Default)]
@@ -89,7 +91,12 @@ impl Network {
         let socket = self.next_socket();
         let is_connected = self.can_connect(lane, false, now);
         let is_open = [is_connected; 2];
-        self.connections.push(Connection { lane, pipes: Default::default(), is_open });
+        self.connections.push(Connection {
+            lane,
+            pipes: Default::default(),
+            is_open,
+            is_reset: false,
+        });
         (socket, is_connected)
     }
 
@@ -118,6 +125,7 @@ impl Network {
 
     /// Something on the path sends both ends an RST.
     pub fn reset(&mut self, socket: Socket, now: Time) {
+        self.connections[socket.0].is_reset = true;
         for side in [Side::Source, Side::Destination] {
             self.connections[socket.0].pipes[side as usize].queue.clear();
             self.enqueue(socket, side, Packet::Closed, false, now);
@@ -210,7 +218,10 @@ impl Network {
     }
 
     pub fn is_open(&self, socket: Socket) -> bool {
-        self.connections[socket.0].is_open == [true; 2]
+        matches!(
+            self.connections[socket.0],
+            Connection { is_open: [true, true], is_reset: false, .. }
+        )
     }
 
     pub fn lane(&self, socket: Socket) -> Lane {

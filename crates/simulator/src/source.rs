@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use decant_api::Phase;
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, PageEvent, Readings, Source};
 use decant_core::timeout::{CONNECTION, TICK};
@@ -34,6 +35,7 @@ pub struct Agent {
     next_session: u64,
     sockets: BTreeMap<StreamId, Socket>,
     dials: BTreeMap<Socket, Dial>,
+    state_socket: Option<Socket>,
     has_workers: bool,
     has_converged: bool,
     is_postcopy_forced: bool,
@@ -95,6 +97,7 @@ impl SourceHost {
             next_session: env.now.as_micros() as u64,
             sockets: BTreeMap::new(),
             dials: BTreeMap::new(),
+            state_socket: None,
             has_workers: false,
             has_converged: false,
             is_postcopy_forced: false,
@@ -107,6 +110,12 @@ impl SourceHost {
 
     pub fn is_finished(&self) -> bool {
         self.agent.as_ref().is_none_or(|it| it.machine.is_finished() && it.dials.is_empty())
+    }
+
+    /// The connection on which a paused guest's device state has gone, until the commit.
+    pub fn state_socket(&self) -> Option<Socket> {
+        let agent = self.agent.as_ref()?;
+        agent.state_socket.filter(|_| agent.machine.status().phase == Phase::Handover)
     }
 
     /// The controller has learnt that the guest never ran on the destination, and resumes this copy.
@@ -255,6 +264,9 @@ impl SourceHost {
             (Action::CloseSession, _) => agent.close_session(env),
             (Action::Send(id, message), _) => {
                 if let Some(&socket) = agent.sockets.get(&id) {
+                    if matches!(message, ToDestination::State(_)) {
+                        agent.state_socket = Some(socket);
+                    }
                     env.send(socket, Side::Source, Packet::ToDestination(message));
                 }
             }

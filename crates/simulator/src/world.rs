@@ -336,7 +336,11 @@ impl World {
         let can_start_afresh = [Lane::Control, Lane::Bulk(StreamId(0))]
             .into_iter()
             .all(|lane| network.can_connect(lane, true, *now));
+        // A paused guest does not wait for a failover: if its device state is stuck, it stays.
+        let can_state_pass = !scenario.is_state_large
+            || source.state_socket().is_none_or(|it| network.could_carry_pages(it, *now));
         are_hosts_well
+            && can_state_pass
             && match scenario.can_fail_over {
                 true => {
                     can_start_afresh

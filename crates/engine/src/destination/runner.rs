@@ -11,6 +11,7 @@ use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
 use decant_core::{Cause, Status};
 use decant_protocol::handover::destination::Found;
+use decant_protocol::message::ToSource;
 
 use super::arrival::{Arrival, Arrivals};
 use super::machine::Machine;
@@ -134,7 +135,12 @@ impl Runner {
                     arrival.close();
                 }
             }
-            Action::Send(id, message) => self.machine.send(id, &message),
+            Action::Send(id, message) => {
+                if message == ToSource::UrgentStalled {
+                    tracing::warn!("the urgent connection has stalled");
+                }
+                self.machine.send(id, &message);
+            }
         }
     }
 
