@@ -52,6 +52,15 @@ fn goal(max_brownout_ms: u64) -> Parameters {
 }
 
 fn run(model: Model, parameters: Parameters) -> Outcome {
+    run_by(model, parameters, Policy::decide).expect("it switches over")
+}
+
+/// `None` if the policy gives up.
+fn run_by(
+    model: Model,
+    parameters: Parameters,
+    mut decide: impl FnMut(&mut Policy, PrecopyStats) -> Decision,
+) -> Option<Outcome> {
     let pages = |seconds: f64| (seconds * 1e5) as u64;
     let traffic = |sent: f64, share: f64| Traffic {
         pages: pages(sent),
@@ -94,10 +103,16 @@ fn run(model: Model, parameters: Parameters) -> Outcome {
             yielded,
             ..PrecopyStats::default()
         };
-        if policy.decide(stats) != Decision::Continue {
+        let decision = decide(&mut policy, stats);
+        if matches!(decision, Decision::GiveUp { .. }) {
+            assert_eq!(round, Round::LAST.0);
+            return None;
+        }
+        if decision != Decision::Continue {
             let (rest, forecast) = (unsent + stale * resend_time, policy.forecast().unwrap());
             let (reason, ratio) = (policy.reason.unwrap(), (now + rest) / all);
-            return Outcome { reason, precopy: now, rest, forecast: forecast.as_secs_f64(), ratio };
+            let forecast = forecast.as_secs_f64();
+            return Some(Outcome { reason, precopy: now, rest, forecast, ratio });
         }
         if round_left == 0.0 {
             (round, round_left) = (round + 1, stale);
@@ -174,4 +189,18 @@ fn forced_postcopy_follows_one_round_at_most_and_leaves_no_cold_memory_to_it() {
     let outcome = run(OVERRUN, Parameters { postcopy: Postcopy::Force, ..Parameters::default() });
     assert_eq!(outcome.reason, Reason::Forced);
     assert!((OVERRUN.cold..6.8).contains(&outcome.precopy), "{outcome:?}");
+}
+
+#[test]
+fn a_supervised_move_waits_for_its_caller_and_never_switches_over_beyond_its_limit() {
+    let within = |model, limits: fn(Duration) -> Parameters| {
+        run_by(model, goal(100), |policy, stats| policy.decide_within(limits(stats.elapsed), stats))
+    };
+    assert!(within(HOT, |_| goal(100)).unwrap().rest <= 0.1);
+    assert!(within(OVERRUN, |_| goal(100)).is_none());
+    let raised = within(OVERRUN, |now| goal(if now.as_secs() < 60 { 100 } else { 2000 })).unwrap();
+    assert!((60.0..62.0).contains(&raised.precopy) && raised.rest <= 2.0, "{raised:?}");
+
+    let never = Parameters { postcopy: Postcopy::Never, max_throttle_percent: 0, ..goal(100) };
+    assert!(run_by(OVERRUN, never, |policy, stats| policy.decide_within(never, stats)).is_none());
 }
