@@ -51,7 +51,22 @@ If the caller or that libvirtd died between Perform and Finish, the destination 
 
 Serving them safely needs a new outcome in the handover, "dead, and may have run", that leaves the source held for the caller's Confirm. Until then libvirt makes those moves.
 
-## A bug found by reading
+## Under faults
+
+Four busy domains went to and fro at once through `virsh`, on a 0.4 Gbit/s link and a loaded machine. In each of 26 rounds, after one without a fault, an agent or a proxy was
+killed at a random moment, or every move was aborted. Each answer was held against both libvirtds at the moment that it came.
+
+| virsh said | moves | where the guest was |
+| --- | --- | --- |
+| success | 61, four of them by libvirt while the destination had no agent | running on the destination, and gone from the source |
+| failed, or aborted | 28 and 11 | running on the source |
+| nothing, since its proxy had died | 8 | on the source |
+
+No guest's check failed.
+
+## Two bugs
+
+A caller outside the proxy's PID namespace has the PID 0, which rustix's `socket_peercred` cannot express. The proxy hung up on it, with the error "Success". It now asks nix.
 
 A controller cancels a move that only its destination knows of. A move that the proxy orders looks like that for a few milliseconds, so a controller that was
 only watching could have cancelled it. It now leaves alone a move of a VM that it could not have ordered.

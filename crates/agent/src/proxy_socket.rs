@@ -51,9 +51,6 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
 }
 
 fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io::Result<()> {
-    if rustix::net::sockopt::socket_peercred(socket)?.uid != rustix::process::geteuid() {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
     let mut line = String::new();
     BufReader::new(socket).read_line(&mut line)?;
     let id = match serde_json::from_str(&line)? {

@@ -150,6 +150,12 @@ impl Move<'_> {
         self.rig.retry("the proxy", || self.virsh("list").map(drop))
     }
 
+    fn restart_libvirtd(&self) -> Result<()> {
+        let killed = self.rig.testbed.host(self.from).kill_libvirtd()?;
+        ensure!(killed.acted);
+        (killed.heal)().and_then(|()| self.rig.await_libvirtd(self.from))
+    }
+
     /// Does `work` while a host's agent is dead.
     fn without_agent(&self, host: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let killed = self.rig.testbed.host(host).kill_agent()?;
@@ -238,8 +244,9 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_precopy() {
     with_site(|site| {
         let manner = format!("{AS_NOVA} {CRAWLING}");
         type Fault = fn(Move) -> Result<()>;
-        let faults: [(Fault, &str); 3] = [
+        let faults: [(Fault, &str); 4] = [
             (|it| it.restart_proxy(), "error"),
+            (|it| it.restart_libvirtd(), "error"),
             (|it| it.without_agent(it.from, || Ok(())), "the guest has stayed on the source"),
             (|it| it.without_agent(it.to, || Ok(())), "the guest has stayed on the source"),
         ];
@@ -273,11 +280,17 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_postcopy() {
             it.in_postcopy(|| it.without_agent(it.to, || it.expect_job().map(drop)))
         })?;
 
-        // The caller loses its connection, as it would if libvirtd died, and the move goes on.
-        let (said, migration) =
-            site.migrate(&manner, |it| it.in_postcopy(|| it.restart_proxy()))?;
-        assert!(said.is_err() && migration.phase == Phase::Completed, "{said:?}, {migration:?}");
-        site.guest.expect_on("b")
+        // The caller loses its connection, and the move goes on.
+        for fault in [Move::restart_proxy, Move::restart_libvirtd] {
+            let it = site.next_move();
+            let (said, migration) = site.migrate(&manner, |_| it.in_postcopy(|| fault(&it)))?;
+            assert!(
+                said.is_err() && migration.phase == Phase::Completed,
+                "{said:?}, {migration:?}"
+            );
+            site.guest.expect_on(it.to)?;
+        }
+        Ok(())
     });
 }
 
