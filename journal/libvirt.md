@@ -51,6 +51,8 @@ A domain with every accepted device, and a test that cancels libvirt's own migra
 - **The job bars `SetAutostart`,** ours included, so a domain with autostart hung in its pause until the move failed. The source now removes libvirt's link itself.
 - **A QEMU that libvirt is ending shows as "in shutdown".** The destination took every state but a few for an arrival, and reported a cancelled migration as completed. It now lists the states that count.
 
+Faults in libvirt's own migration found that it loses a guest's leases when it fails in the pause. A suspend and a resume take them again.
+
 That domain once failed to boot, with nothing on its console and before any agent ran. 48 more boots did not repeat it. We gave it its HPET back, on a guess.
 
 ## A list of what is allowed

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use super::Libvirt;
+use super::disk_owners::DiskOwner;
 use super::record::{Record, Side};
 use crate::{Attachment, Error, Process, RamLayout, Region};
 
@@ -152,9 +153,7 @@ impl DomainCopy {
             Ok(())
         })?;
         let owners = self.record.lock().disk_owners.clone();
-        for error in owners.iter().filter_map(|owner| owner.restore().err()) {
-            tracing::warn!(vm = self.domain.name, %error, "cannot check who owns a disk");
-        }
+        DiskOwner::restore_all(&owners);
         Ok(())
     }
 

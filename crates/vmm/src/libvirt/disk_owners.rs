@@ -32,12 +32,23 @@ impl DiskOwner {
         xml.writable_files().map(owner).collect()
     }
 
+    /// Gives back the disks that root has now.
+    pub fn restore_all(owners: &[Self]) {
+        for owner in owners {
+            if let Err(error) = owner.restore() {
+                tracing::warn!(disk = ?owner.path, %error, "cannot check who owns a disk");
+            }
+        }
+    }
+
     /// Leaves alone any other file that has been put in the disk's place.
-    pub fn restore(&self) -> io::Result<()> {
+    fn restore(&self) -> io::Result<()> {
+        if self.user == 0 || fs::symlink_metadata(&self.path)?.uid() != 0 {
+            return Ok(());
+        }
         let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
         let file = File::options().read(true).custom_flags(flags).open(&self.path)?;
-        let now = file.metadata()?;
-        if now.ino() == self.inode && (now.uid(), now.gid()) != (self.user, self.group) {
+        if file.metadata()?.ino() == self.inode {
             tracing::warn!(disk = ?self.path, "giving a disk back to QEMU's user");
             fchown(&file, Some(self.user), Some(self.group))?;
         }

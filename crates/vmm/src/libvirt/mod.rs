@@ -33,6 +33,7 @@ use serde::Deserialize;
 
 pub use self::arrival::Arrival;
 pub use self::departure::Departure;
+pub use self::disk_owners::DiskOwner;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
 use crate::{Error, Process, Vmm};
@@ -128,6 +129,12 @@ impl Libvirt {
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether libvirt leases disks, through virtlockd or sanlock. No call tells.
+    pub fn has_lock_manager(&self) -> bool {
+        let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
+        settings.lines().any(|line| line.trim_start().starts_with("lock_manager"))
     }
 
     /// A new connection to libvirtd.

@@ -16,7 +16,7 @@ use decant_api::agent::{Attempt, Outgoing};
 use decant_api::{MigrationId, Postcopy, Problem, ProblemKind};
 use decant_engine::LocalState;
 use decant_libvirt::{Connection, Domain, DomainXml, Error, Parameter, XmlView, flags};
-use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::{DiskOwner, Libvirt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -66,7 +66,7 @@ impl Fallbacks {
     /// Waits for a domain that another host's libvirtd is about to send.
     pub fn receive(&self, attempt: &Attempt) -> Result<Arc<Fallback>, Problem> {
         self.libvirt.connect().map_err(internal)?;
-        let fallback = self.create(attempt, CopyIs::Incoming)?;
+        let fallback = self.create(attempt, CopyIs::Incoming, Vec::new())?;
         watcher::spawn(&self.libvirt, fallback.clone(), None);
         Ok(fallback)
     }
@@ -80,7 +80,10 @@ impl Fallbacks {
         let (mut parameters, flags) =
             self.set_up(&mut connection, &domain, attempt).map_err(internal)?;
         parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
-        let fallback = self.create(attempt, CopyIs::Leaving)?;
+        let xml = connection.xml(&domain, XmlView::Live).map_err(internal)?;
+        let owners =
+            DiskOwner::of_all(&DomainXml::parse(&xml).map_err(internal)?).map_err(internal)?;
+        let fallback = self.create(attempt, CopyIs::Leaving, owners)?;
         let call =
             std::thread::spawn(move || connection.perform(&domain, &uri, &parameters, flags));
         watcher::spawn(&self.libvirt, fallback.clone(), Some(call));
@@ -123,11 +126,16 @@ impl Fallbacks {
         Ok((named, flags))
     }
 
-    fn create(&self, attempt: &Attempt, copy: CopyIs) -> Result<Arc<Fallback>, Problem> {
+    fn create(
+        &self,
+        attempt: &Attempt,
+        copy: CopyIs,
+        owners: Vec<DiskOwner>,
+    ) -> Result<Arc<Fallback>, Problem> {
         let (domain, path) =
             (handle_of(&attempt.vm)?, self.directory.join(format!("{}.json", attempt.id)));
         self.forget_old();
-        let fallback = Fallback::create(attempt, domain, copy, path, self.changes.clone());
+        let fallback = Fallback::create(attempt, domain, copy, owners, path, self.changes.clone());
         Ok(self.add(fallback.map_err(internal)?))
     }
 

@@ -9,6 +9,7 @@ use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, 
 use decant_api::{Problem, ProblemKind};
 use decant_engine::LocalState;
 use decant_libvirt::Domain;
+use decant_vmm::libvirt::DiskOwner;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -35,6 +36,12 @@ struct Record {
     migration: Migration,
     uuid: String,
     copy: CopyIs,
+    /// At the source, who owned the disks at the start.
+    #[serde(default)]
+    disk_owners: Vec<DiskOwner>,
+    /// Whether the source may have paused the guest, to take its leases again.
+    #[serde(default)]
+    is_renewing_leases: bool,
 }
 
 /// What has become of this host's copy.
@@ -53,6 +60,7 @@ impl Fallback {
         attempt: &Attempt,
         domain: Domain,
         copy: CopyIs,
+        disk_owners: Vec<DiskOwner>,
         path: PathBuf,
         changes: watch::Sender<()>,
     ) -> io::Result<Self> {
@@ -60,7 +68,13 @@ impl Fallback {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
         let mut migration = attempt.unstarted(stats);
         mark(&mut migration, Milestone::Started);
-        let record = Record { migration, uuid: domain.uuid.to_string(), copy };
+        let record = Record {
+            migration,
+            uuid: domain.uuid.to_string(),
+            copy,
+            disk_owners,
+            is_renewing_leases: false,
+        };
         files::write(&path, &record)?;
         Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
     }
@@ -70,6 +84,21 @@ impl Fallback {
         let uuid = record.uuid.parse().map_err(io::Error::other)?;
         let domain = Domain { name: record.migration.vm.clone(), uuid };
         Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
+    }
+
+    pub fn disk_owners(&self) -> Vec<DiskOwner> {
+        self.record.lock().disk_owners.clone()
+    }
+
+    pub fn is_renewing_leases(&self) -> bool {
+        self.record.lock().is_renewing_leases
+    }
+
+    /// Says whether the next agent would know.
+    pub fn begin_renewing_leases(&self) -> bool {
+        let mut record = self.record.lock();
+        record.is_renewing_leases = true;
+        files::write(&self.path, &*record).is_ok()
     }
 
     pub fn abort_cause(&self) -> Option<(FailureKind, String)> {

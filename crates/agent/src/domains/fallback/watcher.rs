@@ -8,7 +8,8 @@ use decant_api::{Failure, FailureKind, Milestone, Phase, VmOutcome};
 use decant_engine::LocalState;
 use decant_libvirt::PauseReason::{ApiError, IoError, Migration, User};
 use decant_libvirt::{Connection, Error, JobStats, State};
-use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::{DiskOwner, Libvirt};
+use serde_json::json;
 
 use super::status::{CopyIs, Fallback, mark};
 use crate::moving::Moving;
@@ -55,7 +56,12 @@ impl Watcher {
                 _ => return,
             };
             match look {
-                Ok(Some((copy, failure))) => return self.fallback.end(copy, failure),
+                Ok(Some((copy, failure))) => {
+                    if failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::Lost) {
+                        DiskOwner::restore_all(&self.fallback.disk_owners());
+                    }
+                    return self.fallback.end(copy, failure);
+                }
                 Ok(None) => {}
                 Err(_) => self.connection = None,
             }
@@ -79,6 +85,9 @@ impl Watcher {
         if self.call.is_some() || before != self.state()? {
             return Ok(None);
         }
+        if self.renew_leases(before)? {
+            return Ok(None);
+        }
         let was_refused = matches!(self.answer, Some(Err(Error::Refused { .. })));
         let (kind, message) = fallback.abort_cause().unwrap_or_else(|| match &self.answer {
             Some(Err(error)) => (FailureKind::Host, error.to_string()),
@@ -91,9 +100,37 @@ impl Watcher {
             Some(State::ShutOff { .. }) | None if was_refused => (CopyIs::Gone, VmOutcome::Lost),
             Some(State::ShutOff { .. }) | None => (CopyIs::Gone, VmOutcome::InDoubt),
             Some(State::Paused(Migration | ApiError)) => (CopyIs::Held, VmOutcome::InDoubt),
+            // libvirt refuses to resume it.
+            Some(State::Paused(User)) if fallback.is_renewing_leases() => {
+                (CopyIs::Held, VmOutcome::InDoubt)
+            }
             Some(_) => (CopyIs::Running, VmOutcome::Stayed),
         };
         Ok(Some((copy, Some(Failure { kind, vm_outcome, message }))))
+    }
+
+    /// A QEMU whose migration fails in the pause resumes by itself, and libvirt does not take back the
+    /// leases that it gave up. Only a resume does. Says whether the state has changed.
+    fn renew_leases(&mut self, state: Option<State>) -> Result<bool, Error> {
+        let (fallback, has_leases) = (self.fallback.clone(), self.libvirt.has_lock_manager());
+        let (domain, is_renewing) = (&fallback.domain, fallback.is_renewing_leases());
+        let connection = self.connection()?;
+        match state {
+            Some(State::Running)
+                if has_leases && !is_renewing && fallback.begin_renewing_leases() =>
+            {
+                connection.suspend(domain).map(|()| true)
+            }
+            Some(State::Paused(User)) if is_renewing => match connection.resume(domain) {
+                // libvirtd died half way, and left QEMU with them. QEMU has had its own locks all along.
+                Err(error) if error.is_busy() => {
+                    connection.qmp(domain, "cont", json!({})).map(|_| true)
+                }
+                Err(Error::Refused { .. }) => Ok(false),
+                resumed => resumed.map(|()| true),
+            },
+            _ => Ok(false),
+        }
     }
 
     /// Shows the job's progress, and aborts it if it should not go on.
