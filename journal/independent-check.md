@@ -384,6 +384,7 @@ These verdicts come from reading the old and the new code. Only the tests of `or
 | A guest does not write over a wrong page | Stricter. The page is counted and reported as before, and now fails the final check too. With no dump, the draws are the same. |
 | `faults/{bursts,rollout,inject}.rs` | Yes. Seeds, tables, probabilities, lengths, the order of draws and the facts for the checker are the same. A firewall table's name is no longer drawn, but that was its generator's last draw. **One timing differs:** the start of a cut to the controller, and the end of either kind of cut, now wait while another fault starts or heals on that host. No fault is shorter for it. |
 | `survives` holds the pause until the stream is replaced | **Not quite, and now it is.** The assertions were the same, but the handover could no longer overtake the replacement's dial. Each harm is now also done to a move whose pause does not wait, in which every page must be right. |
+| `survives` makes two moves (d9df8bf), read by a third reader | Yes. The harms are those of ad61c36. One move keeps every assertion, and the other keeps the race and checks every page. Only the accidental deadline for the replacement is longer: it was the end of the move, and is now the held pause. Neither move can lose a race. Timing can still fail them through the engine's own timeouts, as in any of these tests: the dial must get through within the pause's 10 s, with no 5 s of silence. |
 | The nested machine boots up to three times | Yes. The shell creates `output`, on an uncached mount, before the script's first line, and no boot follows that. So no test is run twice. A boot has a new limit of 150 s. |
 
 ## What is left

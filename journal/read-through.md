@@ -84,6 +84,23 @@ Nearby, a comment on sorting floats had drifted from its code, and `TARGET_WASTE
 
 All of these were reworded, and the three places that the first search missed now have the words that were searched for.
 
+### A second reader
+
+Another such reader repeated the test on the mended code. The searches were again made in one batch, and only the first 10 to 25 lines of each were read.
+
+| where | searches | led there |
+| --- | --- | --- |
+| dirty pages are scanned | `bitmap_sync`, `dirty log`, `dirty bitmap` | the first: `source/dirty_log.rs` |
+| downtime is measured | `downtime`, then the same in `core` and `engine`, uncut | the second: `core/src/source/machine.rs`. The first has 140 lines, and began with the agent and the API. |
+| the switchover is decided | `switchover`; functions named `switch` or `converge` | the second: `check_convergence` in `source/precopy.rs`, which asks `source/policy`. The first said only that "precopy's policy" decides. |
+| the link is paced | `rate limit`, `max bandwidth`, `pacing`; items named `pace` | the first: `link/controller.rs`, which sets the rate. The second: `link/pacer.rs`. |
+| a page fault is served | `userfault`, `uffd` | the first: `serve_faults` in `destination/arrival.rs` |
+
+Of twenty fresh comments, each seen with its item's first line, **18 were explained rightly, none wrongly, and of two the reader could not say:**
+"Nobody would resolve a copy that was held after a timeout" (which timeout?) and "A group with every default" (of what?). None was found false.
+One of the 18 was understood only from its field's name: "Checks that the guest failed" reads as a verb, and is a count. All three were reworded.
+The draw was easy: about half were one line on a plain type, field or method, and none came from inside a function.
+
 ## Left as it is
 
 - The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.

@@ -147,7 +147,8 @@ impl Agent {
 }
 
 /// A cloud plugs the guest's network only when the move ends, so a brownout is an outage like the
-/// pause, and has the same limit. Nobody would resolve a copy that was held after a timeout.
+/// pause, and has the same limit. Postcopy has no timeout: after one, the source would keep its copy
+/// paused until an operator resolved it, which no cloud does.
 fn parameters(order: &Order, max_downtime_ms: u64) -> Parameters {
     let throttle = if order.allows_throttling { Parameters::MAX_THROTTLE_PERCENT } else { 0 };
     Parameters {

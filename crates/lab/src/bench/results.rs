@@ -70,7 +70,7 @@ pub struct Sample {
     pub wire_gb: f64,
     /// Used at both ends for each GiB that the guest has filled, vCPUs left out.
     pub cpu_s_per_gib: f64,
-    /// Checks that the guest failed, in a sweep of every page afterwards or on the way.
+    /// How many page checks failed in the guest, during the move or in a sweep afterwards.
     pub wrong_pages: u64,
 }
 

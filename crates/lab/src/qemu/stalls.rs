@@ -31,7 +31,7 @@ pub struct Report {
     pub tracking_ms: Vec<f64>,
     /// From the cancel until a second after the VM is `running` again.
     pub cancel_ms: Vec<f64>,
-    /// Checks that the guest failed.
+    /// How many page checks failed in the guest.
     pub wrong_pages: u64,
 }
 

@@ -142,7 +142,7 @@ impl Guest {
 }
 
 impl Group {
-    /// A group with every default.
+    /// Guest threads that do `rate` operations a second, with the default for every other key.
     pub fn at_rate(rate: f64) -> Self {
         serde_json::from_value(serde_json::json!({ "rate": rate }))
             .expect("every other key has a default")
