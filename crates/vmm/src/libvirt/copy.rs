@@ -16,7 +16,7 @@ use super::disk_owners::DiskOwner;
 use super::record::{Record, Side};
 use crate::{Attachment, Error, Process, RamLayout, Region};
 
-/// How long libvirt is given to notice that a QEMU has ended.
+/// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One host's QEMU for a moving domain.
@@ -106,8 +106,12 @@ impl DomainCopy {
         self.process().is_ok()
     }
 
+    /// Also waits for QEMU's files to close, so that the other host finds the disks unlocked.
     pub fn kill(&self) {
-        self.process.iter().for_each(Process::kill);
+        if let Some(process) = &self.process {
+            process.kill();
+            process.exits_within(CLEANUP_TIMEOUT);
+        }
     }
 
     /// Makes some calls on a connection of their own, whether or not QEMU lives.
