@@ -63,7 +63,7 @@ WordLZ takes to save it. Now the workers measure both, and use WordLZ with no ba
 | **If under 2.5 times** (a4540c5; medians of five) | 0.98 | 0.81 |
 | Always | 0.88, 0.93, 1.00, 0.95 | 0.80, 0.80, 0.86 |
 
-"Always" would be about a quarter slower than raw where writes are cheap and one core feeds a faster link. That is from the model in the module's tests, and not measured.
+"Always" would be about a quarter slower than raw where the cores are the limit and a written byte costs only 0.3 ns. That is arithmetic, and not measured.
 
 ## Tried, and left
 
