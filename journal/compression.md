@@ -91,3 +91,8 @@ The bars came from a prototype on another machine, with a TCP path that cost hal
 - Halving the frames cost 0.17, so we expected doubling them to gain 0.09. It gained nothing. Perhaps what the calls save is lost to the cache: this CPU has 512 KiB of L2.
 - We took the write call's CPU time for most of a byte's cost. The qdisc's timers and TCP's acknowledgements run outside it.
 - The first rule let WordLZ start on a backlog just as long as its own time. The model showed that a core half as fast then idles the link, and loses 10% to raw.
+
+## Tests
+
+libFuzzer ran the four decoders, and round trips through the encoders, on 537,000 inputs with no finding. That was three minutes, without a sanitizer, so it says little of Zstandard's C.
+The engine's tests damage, lose and stall a frame of each codec. Half of chaos's guests hold pages that compress.
