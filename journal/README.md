@@ -47,7 +47,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 ## Proof, and what it broke
 
-- The lab: [its structure](lab-structure.md), [its checker](lab-checker.md), [its links](lab-links.md), [fair comparisons](fair-comparisons.md), and [the bugs that it must catch](sabotage.md).
+- The lab: [its structure](lab-structure.md), [its checker](lab-checker.md), [its links](lab-links.md), [its libvirt hosts](libvirt-in-the-lab.md), [fair comparisons](fair-comparisons.md), and [the bugs that it must catch](sabotage.md).
 - [A corpus of real memory](corpus.md): how far six real guests shrink, and a dump that was wrong and said nothing.
 - [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found. [A smaller model](one-trial.md#the-model-in-place-of-the-simulation) has replaced it.
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | Every page is right | stressapptest, checksummed files and the TCP echo, in the guest's verdict |
 //! | One copy runs | The console, which all copies share, and whose numbered lines may not repeat |
-//! | The VM lives | It settles on one host and goes on, unless `virsh destroy` was run |
+//! | The VM lives | It settles on one host and goes on, unless `virsh destroy` ended a copy that it needed |
 //! | The status is true, and every move ends | The controller's account, against libvirt's |
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::domain::Domain;
 use super::guest::{Guest, side_by_side};
 use super::rig::Rig;
-use super::strikes::{Action, Route, Strike, Trial};
+use super::strikes::{Action, Route, Side, Strike, Trial};
 use crate::clock::{self, sleep};
 use crate::progress::progress;
 use crate::qemu::{PATIENCE, reached};
@@ -123,12 +123,16 @@ impl Summary {
 
         if !is_alive {
             self.destroyed += 1;
-            // libvirtd may die between killing QEMU and answering.
-            ensure!(
-                trial.has(Action::Destroy),
-                "the domain is dead: {failures:?}; {}",
-                guest.last_words()
-            );
+            // Destroying a copy that the status does not call the VM excuses nothing. Whether `virsh`
+            // succeeded is no guide, since libvirtd may die between killing QEMU and answering.
+            let is_lost = failures.iter().any(|it| it.vm_outcome == VmOutcome::Lost);
+            let was_the_vm = |side| match side {
+                Side::Source => !has_completed,
+                Side::Destination => has_completed || is_lost,
+            };
+            let is_excused =
+                trial.strikes.iter().any(|it| it.action == Action::Destroy && was_the_vm(it.side));
+            ensure!(is_excused, "the domain is dead: {failures:?}; {}", guest.last_words());
             return Ok(false);
         }
         let has_stayed = failures.iter().all(|it| it.vm_outcome == VmOutcome::Stayed);

@@ -60,6 +60,20 @@ fn a_domain_moves_to_and_fro_under_the_qemu_of_backports() {
     });
 }
 
+/// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain, but a later pair may.
+#[test]
+fn a_move_to_a_newer_qemu_leaves_a_domain_unharmed_whether_or_not_it_loads() {
+    in_sandbox(|options| {
+        let debian = ["trixie", "trixie-backports"].map(String::from).into();
+        let domains = vec![Domain::new(0, Kind::Plain, MEMORY_MIB, 2)];
+        let rig = Rig::start(3, Domain::gbit(&domains), Options { debian, ..options })?;
+        let undisturbed = Trial { postcopy: Postcopy::Force, strikes: Vec::new() };
+        let summary = faults::run(&rig, &[undisturbed], domains);
+        assert!(summary.ok, "{summary}");
+        Ok(())
+    });
+}
+
 /// On Debian's kernel, whose KVM runs on the emulated processor's own virtualisation.
 #[test]
 #[ignore = "it takes four minutes; `make libvirt-soak` runs it"]
