@@ -33,8 +33,23 @@ A guest gives its verdict on its memory only at its end. So it retires after 20 
 
 Both came in the first 30 moves. The second shows in no guest: only the comparison of each arrival with the domain as `virsh` started it found it.
 
+## I/O threads
+
+In move 201 of 300, a move failed in its pause, the source resumed, and the guest's disk never answered again. That disk had an I/O thread, and QEMU's first `cont` had been refused a lock.
+We blamed the refused `cont`, and were wrong. With a bare QEMU, no decant, and the same emulated guest:
+
+| over and over | without an I/O thread | with one |
+| --- | --- | --- |
+| Drain, `stop`, save the devices, a refused `cont`, `cont` | Fine, 400 and 430 times | Hung within 10 times, and within 50 |
+| Only `stop` and `cont` | Not run | Hung within 10 times, under 10.0.13 and 11.1.4 |
+| Only the drain | Not run | Fine, 1,450 times |
+
+Every request had been completed, so the guest has missed an interrupt. This is QEMU's fault, and `virsh suspend` would meet it too. It may well be confined to emulation,
+but that could not be tested. So the engine no longer takes a domain with `<iothreads>`, and the lab's kind keeps only its io_uring.
+
 ## vhost-net
 
 libvirt gives vhost-net to every domain under KVM, so refusing it would send a real cloud's every domain to the fallback. This machine's kernel lacks it, and its KVM cannot run Linux.
 We expected to need an emulated domain with a forced `vhost=on`, which is not what libvirt would start. But QEMU emulates AMD's virtualisation well enough for Debian's `kvm_amd`,
 so the [nested machine](../docs/lab.md#on-debians-kernel) runs two libvirt hosts and a real KVM domain. Two moves take four minutes, so this is in `make libvirt-soak`.
+Once the lab found that domain gone just after it had booted and the agents had started, before any move. It kept no log then, and the cause is not known.

@@ -16,7 +16,7 @@ const TESTED_ELEMENTS: &[(&str, &str)] = &[
     (
         "",
         "name uuid title description metadata memory currentMemory maxMemory memoryBacking vcpu \
-         iothreads cputune resource sysinfo os features cpu clock on_poweroff on_reboot on_crash pm \
+         cputune resource sysinfo os features cpu clock on_poweroff on_reboot on_crash pm \
          devices seclabel commandline",
     ),
     ("metadata", "*"),

@@ -85,6 +85,7 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         (device("<interface type='bridge'><script path='/srv/vms/x'/></interface>"), "script"),
         (device("<interface xmlns:x='urn:x' x:type='bridge'/>"), "namespace"),
         (device("<tpm/>"), "devices/tpm"),
+        (setting("<iothreads>1</iothreads>".into()), "iothreads"),
         (setting("<memoryBacking><locked/></memoryBacking>".into()), "locked"),
         (setting("<seclabel type='static' model='dac'/>".into()), "type='static'"),
         (setting("<sysinfo type='fwcfg'><entry file='/etc/shadow'/></sysinfo>".into()), "shadow"),

@@ -38,8 +38,8 @@ pub enum Kind {
     Hugetlb,
     /// The older machine type, i440FX, with a disk that is read by threads
     I440fx,
-    /// A disk with an I/O thread of its own, read by io_uring
-    IoThread,
+    /// A disk that is read by io_uring
+    IoUring,
     /// A second disk that another process serves by vhost-user, which only libvirt can move
     VhostUser,
     /// Under KVM, with the kernel writing its packets into RAM
@@ -141,7 +141,7 @@ impl Domain {
         let accelerator = if *kind == Kind::VhostNet { "kvm" } else { "qemu" };
         let io = match kind {
             Kind::I440fx => "io='threads'",
-            Kind::IoThread => "io='io_uring' iothread='1'",
+            Kind::IoUring => "io='io_uring'",
             _ => "io='native'",
         };
         let video = if *kind == Kind::I440fx { "cirrus" } else { "vga" };
@@ -202,7 +202,6 @@ impl Domain {
                     .into()
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
-            Kind::IoThread => "<iothreads>1</iothreads>".into(),
             Kind::Assorted => "<title>t</title><description>d</description>
                 <metadata><x:note xmlns:x='urn:x'>/etc</x:note></metadata>
                 <memoryBacking><source type='anonymous'/></memoryBacking>

@@ -149,7 +149,7 @@ fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_loca
 fn unlike_domains_are_drained_and_their_hosts_patched() {
     sandboxed_on(10, || {
         use Kind::*;
-        let kinds = [HotAdded, Memfd, Uefi, Ballooned, I440fx, IoThread, VhostUser];
+        let kinds = [HotAdded, Memfd, Uefi, Ballooned, I440fx, IoUring, VhostUser];
         let domains: Vec<_> = Domain::series(&kinds, MEMORY_MIB, 1).take(kinds.len()).collect();
         let rig = Rig::start(3, Domain::gbit(&domains), options()).unwrap();
         let report = drain_and_patch(&rig, domains, None);
