@@ -48,6 +48,8 @@ pub enum Kind {
     Assorted,
     /// A second disk on the host's own storage, which only libvirt can move
     Unshared,
+    /// As Nova makes them: its metadata, virtio video, and a tap that libvirt does not plug
+    Nova,
 }
 
 impl Kind {
@@ -58,6 +60,8 @@ impl Kind {
             pages.trim().parse().is_ok_and(|pages: u64| pages >= HUGE_PAGES)
         };
         let mut kinds = <Self as clap::ValueEnum>::value_variants().to_vec();
+        // Only the proxy moves it.
+        kinds.retain(|kind| *kind != Self::Nova);
         if !allows("nr_hugepages") && !allows("nr_overcommit_hugepages") {
             progress(format_args!(
                 "NOT TESTED: hugetlbfs, which needs `sysctl vm.nr_overcommit_hugepages={HUGE_PAGES}`"
@@ -144,7 +148,16 @@ impl Domain {
             Kind::IoUring => "io='io_uring'",
             _ => "io='native'",
         };
-        let video = if *kind == Kind::I440fx { "cirrus" } else { "vga" };
+        let video = match kind {
+            Kind::I440fx => "type='cirrus' vram='16384'",
+            Kind::Nova => "type='virtio'",
+            _ => "type='vga' vram='16384'",
+        };
+        let (interface, port) = match kind {
+            Kind::Nova => ("ethernet", format!("<target dev='{name}' managed='no'/>")),
+            _ => ("bridge", format!("<source bridge='{BRIDGE}'/>")),
+        };
+        let features = if *kind == Kind::Nova { "<vmcoreinfo/>" } else { "" };
         let cmdline = linux::cmdline(self.address(), self.checked_mib());
         let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
         format!(
@@ -161,7 +174,7 @@ impl Domain {
                  <cmdline>{cmdline} memhp_default_state=online {zeroing}</cmdline>
                  {firmware}
                </os>
-               <features><acpi/><apic/></features>
+               <features><acpi/><apic/>{features}</features>
                <cpu mode='custom' check='none'><model>qemu64</model>{cells}</cpu>
                <on_reboot>destroy</on_reboot>
                <devices>
@@ -170,14 +183,14 @@ impl Domain {
                    <source file='{disk}'/>
                    <target dev='vda' bus='virtio'/>
                  </disk>
-                 <interface type='bridge'>
-                   <source bridge='{BRIDGE}'/>
+                 <interface type='{interface}'>
+                   {port}
                    <mac address='52:54:00:00:00:{number:02x}'/>
                    <model type='virtio'/>
                  </interface>
                  <serial type='pty'><log file='{console}' append='on'/></serial>
                  <graphics type='vnc' listen='127.0.0.1'/>
-                 <video><model type='{video}' vram='16384'/></video>
+                 <video><model {video}/></video>
                  {devices}
                  <input type='tablet' bus='usb'/>
                  <memballoon model='virtio' freePageReporting='on'><stats period='10'/></memballoon>
@@ -202,6 +215,10 @@ impl Domain {
                     .into()
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
+            Kind::Nova => "<metadata>
+                <nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>
+                </metadata>"
+                .into(),
             Kind::Assorted => "<title>t</title><description>d</description>
                 <metadata><x:note xmlns:x='urn:x'>/etc</x:note></metadata>
                 <memoryBacking><source type='anonymous'/></memoryBacking>

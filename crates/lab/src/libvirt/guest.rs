@@ -11,6 +11,7 @@ use rustix::mount::{UnmountFlags, unmount};
 use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
 use super::rig::Rig;
+use crate::qemu::BRIDGE;
 use crate::qemu::linux::{self, Linux, Tally};
 
 /// A running domain, whose guest checks its memory, its disk and a TCP connection.
@@ -152,6 +153,10 @@ pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         );
         rig.run(host, &serve)?;
         rig.run(host, &format!("chmod 666 {socket}"))?;
+    }
+    if domain.kind == Kind::Nova {
+        rig.run(host, &format!("ip tuntap add {} mode tap vnet_hdr", domain.name))?;
+        rig.run(host, &format!("ip link set {} master {BRIDGE} up", domain.name))?;
     }
     if domain.kind == Kind::Unshared {
         rig.run(host, &format!("mkdir -p {LOCAL_DIRECTORY}"))?;
