@@ -18,6 +18,7 @@ use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
+pub use self::proxied::StartError;
 use crate::config::Config;
 use crate::domains::Fallbacks;
 use crate::epochs::{is_impossible, now_ms};

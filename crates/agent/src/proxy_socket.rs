@@ -12,9 +12,11 @@ use decant_trust::Identity;
 use serde::Serialize;
 
 use crate::Error;
-use crate::commands::Agent;
+use crate::commands::{Agent, StartError};
 use crate::config::Config;
 use crate::files::unusable;
+
+const STAYED: &str = "the guest has stayed on the source";
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -60,8 +62,12 @@ fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io
         Request::Follow(id) => id,
         Request::Start(id, order) => match agent.start_proxied(id, &order, identity) {
             Ok(()) => id,
-            Err(problem) => {
-                return send(socket, &Update::Ended(Outcome::Declined(problem.message)));
+            Err(error) => {
+                let outcome = match error {
+                    StartError::Declined(problem) => Outcome::Declined(problem.message),
+                    StartError::Failed(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
+                };
+                return send(socket, &Update::Ended(outcome));
             }
         },
     };
@@ -119,7 +125,7 @@ fn outcome(migration: Migration) -> Outcome {
     };
     let guest = match vm_outcome {
         VmOutcome::Stayed if migration.phase == Phase::Cancelled => return Outcome::Cancelled,
-        VmOutcome::Stayed => "the guest has stayed on the source",
+        VmOutcome::Stayed => STAYED,
         VmOutcome::InDoubt => {
             "the guest may have run on the destination, so it is kept paused here"
         }

@@ -1,6 +1,8 @@
 //! Moves that libvirt's callers order through the proxy. The source does what a controller would.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
@@ -27,16 +29,32 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Why a move did not start. Either way the domain is as it was.
+pub enum StartError {
+    /// libvirt may make the move instead.
+    Declined(Problem),
+    /// The destination may have started a QEMU, which would be in libvirt's way for a while.
+    Failed(Problem),
+}
+
+impl<E: Into<Problem>> From<E> for StartError {
+    fn from(error: E) -> Self {
+        Self::Declined(error.into())
+    }
+}
+
 impl Agent {
-    /// Has the destination prepare, and starts the engine. After an error the domain is as it was.
+    /// Has the destination prepare, and starts the engine.
     pub fn start_proxied(
         &self,
         id: MigrationId,
         order: &Order,
         identity: Option<&Identity>,
-    ) -> Result<(), Problem> {
+    ) -> Result<(), StartError> {
         if order.needs_tls && identity.is_none() {
-            return Err(invalid("the caller asks for TLS, and the agent has `plaintext = true`"));
+            return Err(
+                invalid("the caller asks for TLS, and the agent has `plaintext = true`").into()
+            );
         }
         let entry =
             self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
@@ -76,18 +94,28 @@ impl Agent {
         let address = prepare_destination(addresses, &incoming, identity)
             .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
 
+        self.send_proxied(Outgoing { attempt, address }, departure, file)
+            .map_err(StartError::Failed)
+    }
+
+    fn send_proxied(
+        &self,
+        outgoing: Outgoing,
+        departure: Arc<Departure>,
+        file: PathBuf,
+    ) -> Result<(), Problem> {
+        let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
         let mut host = self.fresh_host();
-        let entry = Self::admit_outgoing(&host, &attempt)?;
-        host.note(&attempt).and_then(|()| host.save(entry)).map_err(internal)?;
-        host.attach_mover(&domain.name, departure.clone());
+        let entry = Self::admit_outgoing(&host, attempt)?;
+        host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
+        host.attach_mover(name, departure.clone());
         drop(host);
         let guest = Guest { vmm: departure.clone(), ram: file };
-        let moving = self.engine.send_supervised(Outgoing { attempt, address }, guest);
-        let moving = moving.map_err(|error| {
-            self.host.lock().observe(&domain.name, CopyState::Running);
+        let moving = self.engine.send_supervised(outgoing.clone(), guest).map_err(|error| {
+            self.host.lock().observe(name, CopyState::Running);
             from_engine(error)
         })?;
-        self.follow_domain(&domain.name, moving, departure, true);
+        self.follow_domain(name, moving, departure, true);
         Ok(())
     }
 
@@ -183,31 +211,39 @@ fn prepare_destination(
     addresses: impl Iterator<Item = SocketAddr>,
     incoming: &IncomingDomain,
     identity: Option<&Identity>,
-) -> Result<SocketAddr, Problem> {
+) -> Result<SocketAddr, StartError> {
     let destination = &incoming.attempt.destination;
     Principal::Host(destination.clone()).check().map_err(invalid)?;
     let deadline = Instant::now() + PREPARE_TIMEOUT;
     let mut last = invalid("the destination has no address");
     for address in addresses {
         let peer = AgentClient::new(destination, address, identity);
+        let mut was_sent = false;
         last = loop {
             match tokio::runtime::Handle::current().block_on(peer.incoming_granted(incoming)) {
                 Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
                 Err(decant_http::Error::Refused(problem)) => {
                     let message = format!("{destination} refuses: {}", problem.message);
-                    return Err(Problem { message, ..problem });
+                    let problem = Problem { message, ..problem };
+                    return Err(if was_sent {
+                        StartError::Failed(problem)
+                    } else {
+                        problem.into()
+                    });
                 }
                 Err(decant_http::Error::Unanswered { sent: true, cause, .. })
-                    if Instant::now() < deadline =>
+                    if !was_sent || Instant::now() < deadline =>
                 {
                     tracing::warn!(destination, cause, "asking again");
+                    was_sent = true;
                     std::thread::sleep(10 * RETRY_INTERVAL);
                 }
+                Err(error) if was_sent => return Err(StartError::Failed(error.into())),
                 Err(error) => break error.into(),
             }
         };
     }
-    Err(last)
+    Err(last.into())
 }
 
 fn invalid(cause: impl ToString) -> Problem {

@@ -9,12 +9,12 @@ use decant_api::{BrownoutMiss, Migration, MigrationId, Milestone, Parameters, Ph
 use decant_api::{ProblemKind, word};
 use decant_http::AgentClient;
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig};
-use decant_lab::testbed::{Libvirtd, QEMU_UID};
+use decant_lab::testbed::{Libvirtd, QEMU_UID, Testbed};
 use decant_trust::Principal;
 
 use crate::qemu::in_sandbox;
 
-const NAME: &str = "plain0";
+const NAME: &str = "web";
 const LIBVIRT_SOCKET: &str = "/run/libvirt/libvirt-sock";
 const AS_NOVA: &str = "--live --p2p --persistent --undefinesource";
 
@@ -37,10 +37,12 @@ struct Move<'a> {
     after: u64,
 }
 
-fn with_site(test: impl FnOnce(&mut Site) -> Result<()>) {
+fn with_site(kind: Kind, test: impl FnOnce(&mut Site) -> Result<()>) {
     in_sandbox(|options| {
         let rig = Rig::start_proxied(2, 10.0, options)?;
-        let guest = Guest::boot(&rig, "a", Domain::new(0, Kind::Plain, 384, 2))?;
+        let mut domain = Domain::new(0, kind, 384, 2);
+        domain.name = NAME.into();
+        let guest = Guest::boot(&rig, "a", domain)?;
         rig.testbed.start_agents()?;
         let mut site = Site { rig: &rig, guest };
         test(&mut site).inspect_err(|_| show_logs(&rig))?;
@@ -172,7 +174,7 @@ impl Move<'_> {
 
 #[test]
 fn virsh_follows_and_steers_decants_moves() {
-    with_site(|site| {
+    with_site(Kind::Nova, |site| {
         let (rig, testbed) = (site.rig, &site.rig.testbed);
 
         let (said, aborted) = site.migrate(&format!("{AS_NOVA} {CRAWLING}"), |it| {
@@ -209,9 +211,6 @@ fn virsh_follows_and_steers_decants_moves() {
         );
         assert_eq!(rig.virsh("b", &format!("desc --live --title {NAME}"))?, "moved");
         assert_eq!(rig.await_end(steered.id)?.phase, Phase::Completed);
-        let request = MigrateVm { destination: Some("a".into()), parameters: None };
-        let ordered = testbed.runtime.block_on(testbed.api.migrate_vm(NAME, &request));
-        assert_refused(ordered.map(|it| word(it.phase)).map_err(Into::into), "proxy_socket");
 
         // virsh asks for postcopy when it hears of the second iteration. No brownout fits in 1 ms.
         site.next_move().order("migrate-setmaxdowntime", 1)?;
@@ -241,7 +240,7 @@ fn virsh_follows_and_steers_decants_moves() {
 
 #[test]
 fn a_guest_outlives_the_proxy_and_either_agent_in_precopy() {
-    with_site(|site| {
+    with_site(Kind::Plain, |site| {
         let manner = format!("{AS_NOVA} {CRAWLING}");
         type Fault = fn(Move) -> Result<()>;
         let faults: [(Fault, &str); 4] = [
@@ -256,6 +255,19 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_precopy() {
             assert_ne!(migration.phase, Phase::Completed);
             site.guest.expect_on("a")?;
         }
+
+        // A destination that dies while it prepares leaves a QEMU, so libvirt is not asked to try.
+        let it = site.next_move();
+        let said = thread::scope(|scope| {
+            let virsh =
+                scope.spawn(|| it.virsh(&format!("migrate {manner} {NAME} qemu+tcp://b/system")));
+            it.rig.retry("its QEMU to start", || it.rig.pid("b", NAME))?;
+            it.without_agent("b", || Ok(())).map(|()| virsh.join().unwrap())
+        })?;
+        assert_refused(said, "the guest has stayed on the source");
+        site.guest.expect_on("a")?;
+
+        refuses_a_controller(&site.rig.testbed);
         refuses_whom_libvirt_refuses(site.next_move())?;
         refuses_a_peer_with_only_a_certificate(site.rig)?;
         passes_streams_and_descriptors(site.next_move())?;
@@ -265,7 +277,7 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_precopy() {
 
 #[test]
 fn a_guest_outlives_the_proxy_and_either_agent_in_postcopy() {
-    with_site(|site| {
+    with_site(Kind::Plain, |site| {
         let manner = format!("{AS_NOVA} {CRAWLING} --postcopy");
         site.complete(&manner, |it| {
             it.in_postcopy(|| {
@@ -292,6 +304,12 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_postcopy() {
         }
         Ok(())
     });
+}
+
+fn refuses_a_controller(testbed: &Testbed) {
+    let request = MigrateVm { destination: Some("b".into()), parameters: None };
+    let ordered = testbed.runtime.block_on(testbed.api.migrate_vm(NAME, &request));
+    assert_refused(ordered.map(|it| word(it.phase)).map_err(Into::into), "proxy_socket");
 }
 
 fn refuses_whom_libvirt_refuses(it: Move) -> Result<()> {
