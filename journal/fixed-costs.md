@@ -9,7 +9,7 @@ It drew the key for deltas from AWS-LC, whose generator first gathers entropy fr
 
 The agent also grows its descriptor table as it starts. Linux waits for an RCU grace period each time that a threaded process passes 64, 128 or 256 descriptors, and a move opens 18 connections. That gain was not measured alone.
 
-What is left: dialling starts 17 threads, and pages wait for the last of them; and QEMU's own migration sets up its dirty log before it stops the guest, though it will send no RAM.
+On the machine of the final runs, the start still takes 0.04 s more than QEMU's; the old build's took 0.10 more. What is left: the sandbox; dialling starts 17 threads, and pages wait for the last of them; and QEMU's own migration sets up its dirty log before it stops the guest, though it will send no RAM.
 That set-up is probably the guest's longest stall too: in 9 of 10 traced runs the longest came in the last 55 ms before the pause, on a quiet guest too.
 
 ## More workers did not help
