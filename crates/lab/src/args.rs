@@ -200,6 +200,9 @@ pub enum Soak {
         /// For how long they go on
         #[arg(long, default_value_t = 150)]
         seconds: u32,
+        /// Give the guests pages that compress
+        #[arg(long)]
+        compressible: bool,
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,

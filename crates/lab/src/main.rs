@@ -72,8 +72,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = rollout::run(hosts as usize, seed, testbed.options()?)?;
             print(&report, report.ok, json)
         }
-        Command::Soak(Soak::Local { seed, seconds, json, testbed }) => {
-            let report = soak::local::run(seed, seconds.into(), testbed.options()?)?;
+        Command::Soak(Soak::Local { seed, seconds, compressible, json, testbed }) => {
+            let report = soak::local::run(seed, seconds.into(), compressible, testbed.options()?)?;
             print(&report, report.is_ok(), json)
         }
         Command::Up { file, testbed } => match up::up(Fleet::read(&file)?, testbed.options()?)? {},

@@ -1,14 +1,14 @@
 //! The operator of soak tests. It knows only what the controller's API says, and records its
 //! requests.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, bail};
 use decant_api::controller::{MigrateVm, StartVm};
-use decant_api::{Parameters, Postcopy, Vm, VmSpec, VmState};
+use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
 use decant_http::{ControllerClient, Error};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::RngExt;
 use tokio::runtime::Runtime;
 
@@ -25,6 +25,8 @@ pub struct Operator<'a> {
     api: &'a ControllerClient,
     runtime: &'a Runtime,
     pub record: Record,
+    /// The migrations that were seen to compress pages.
+    pub compressed: Mutex<BTreeSet<MigrationId>>,
     /// Read-locked by requests that depend on the store's contents, and write-locked by a fault
     /// that loses them.
     pub store: RwLock<()>,
@@ -33,8 +35,8 @@ pub struct Operator<'a> {
 
 impl<'a> Operator<'a> {
     pub fn new(api: &'a ControllerClient, runtime: &'a Runtime) -> Self {
-        let (record, store, is_finished) = Default::default();
-        Self { api, runtime, record, store, is_finished }
+        let (record, compressed, store, is_finished) = Default::default();
+        Self { api, runtime, record, compressed, store, is_finished }
     }
 
     pub fn is_running(&self) -> bool {
@@ -140,6 +142,9 @@ impl<'a> Operator<'a> {
                 (vm.clone(), Fact::Listed { vm, host: it.host, state: it.state })
             });
             let attempts = attempts.into_iter().flatten().map(|it| {
+                if it.stats.compression_saved_bytes > 0 {
+                    self.compressed.lock().insert(it.id);
+                }
                 let (fate, cause) = it.failure.map(|it| (it.vm_outcome, it.message)).unzip();
                 let hosts = [it.source, it.destination];
                 let fact =

@@ -29,6 +29,9 @@ pub const HEARTBEAT_INTERVAL: Seconds = 1.0;
 pub struct Settings {
     /// Whether the guest begins by writing every page.
     pub fills: bool,
+    /// Whether most of its pages compress. Otherwise none does.
+    #[serde(default)]
+    pub compressible: bool,
     /// A thread takes this many steps, and then sleeps for `interval`.
     pub steps: u64,
     pub interval: Seconds,
@@ -144,6 +147,7 @@ impl Guest {
         let (offset, mut bytes) = (page as usize * PAGE_BYTES, [0; PAGE_BYTES]);
         self.ram.read(offset, &mut bytes);
         let value = u64::from_le_bytes(*bytes.first_chunk().expect("a page has a first word"));
+        let contents = |value| contents(value, self.settings.compressible);
         new.inspect(|&new| self.ram.write(offset, &contents(new)));
         (bytes == contents(value)).then_some(value)
     }
@@ -214,11 +218,13 @@ fn ram_state(ram: &str) -> RamState {
     }
 }
 
-/// A page that starts with `value` and does not compress. Zero gives a page of zeros.
-fn contents(value: u64) -> [u8; PAGE_BYTES] {
+/// A page that starts with `value`, and whose every word depends on it. Zero gives a page of zeros.
+/// If it is `compressible`, each word comes up to 16 times in a row.
+fn contents(value: u64, compressible: bool) -> [u8; PAGE_BYTES] {
+    let repeats = if compressible { 1 << (value % 5) } else { 1 };
     let (mut bytes, mut word) = ([0; PAGE_BYTES], value);
-    for place in bytes.as_chunks_mut().0 {
-        *place = word.to_le_bytes();
+    for run in bytes.as_chunks_mut().0.chunks_mut(repeats) {
+        run.fill(word.to_le_bytes());
         word = word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     }
     bytes

@@ -26,8 +26,14 @@ use crate::workload::Fleet;
 const VMS: u64 = 6;
 const MEMORY_MIB: u64 = 12;
 /// Every read is traced as it is made.
-pub(super) const SETTINGS: Settings =
-    Settings { fills: false, steps: 4, interval: 0.002, trace_every: 0.0, handover_delay: 0.02 };
+pub(super) const SETTINGS: Settings = Settings {
+    fills: false,
+    compressible: false,
+    steps: 4,
+    interval: 0.002,
+    trace_every: 0.0,
+    handover_delay: 0.02,
+};
 const POSTCOPY_TIMEOUT: Seconds = 5.0;
 /// Enough time for every guest to read all its pages.
 const SWEEP: Seconds = 5.0;
@@ -46,7 +52,7 @@ pub fn trace_file() -> PathBuf {
 }
 
 /// Runs the test for `length`. Call it once, in a sandbox. The timeline is written beside the logs.
-pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
+pub fn run(seed: u64, length: Seconds, compressible: bool, options: Options) -> Result<Report> {
     let testbed = &*Testbed::start(Fleet::parse(FLEET, Path::new("."))?, options)?;
     let operator = &Operator::new(&testbed.api, &testbed.runtime);
     let bursts = Bursts {
@@ -55,10 +61,11 @@ pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
         postcopy_timeout: POSTCOPY_TIMEOUT,
         controller: Default::default(),
     };
+    let settings = Settings { compressible, ..SETTINGS };
     thread::scope(|scope| {
         for index in 0..VMS {
             let parameters = Parameters { streams: 3, ..parameters(POSTCOPY_TIMEOUT) };
-            let spec = spec(format!("vm{index}"), MEMORY_MIB, SETTINGS, parameters);
+            let spec = spec(format!("vm{index}"), MEMORY_MIB, settings, parameters);
             scope.spawn(move || operator.churn(&spec, 0.15, 1.0, generator([seed, index])));
         }
         scope.spawn(|| operator.watch(0.04));
@@ -79,6 +86,7 @@ pub fn run(seed: u64, length: Seconds, options: Options) -> Result<Report> {
     let listed = idle.as_deref().unwrap_or_default();
     let evidence = Evidence { traces, facts, listed, idle_at, postcopy_timeout: POSTCOPY_TIMEOUT };
     let mut report = Report::new(seed, &evidence);
+    report.compressed_moves = operator.compressed.lock().len();
     report.violations.extend(idle.as_ref().err().map(ToString::to_string));
     report.violations.extend(testbed.log.read().mishaps.iter().cloned());
     fs::write(testbed.options.logs.join("_timeline.txt"), report::timeline(&evidence))?;

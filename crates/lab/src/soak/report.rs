@@ -22,6 +22,8 @@ pub struct Report {
     pub boots: usize,
     pub handovers: usize,
     pub failed_moves: usize,
+    /// Counted only on one machine.
+    pub compressed_moves: usize,
     pub drains: usize,
 }
 
@@ -43,6 +45,7 @@ impl Report {
             boots: incarnations.len(),
             handovers: incarnations.iter().map(|incarnation| incarnation.copies.len() - 1).sum(),
             failed_moves: failed.collect::<BTreeSet<_>>().len(),
+            compressed_moves: 0,
             drains: count(|fact| matches!(fact, Fact::Drained(_))),
         }
     }
@@ -55,15 +58,29 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, violations, reads, calls, faults, boots, handovers, failed_moves, drains } =
-            self;
+        let Self {
+            seed,
+            violations,
+            reads,
+            calls,
+            faults,
+            boots,
+            handovers,
+            failed_moves,
+            drains,
+            ..
+        } = self;
         violations.iter().try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
         write!(
             f,
             "{}: seed {seed}, {faults} faults, {calls} requests, {boots} boots, {handovers} handovers, \
              {failed_moves} moves given up, {drains} drains, {reads} reads checked",
             if self.is_ok() { "ok" } else { "NOT OK" }
-        )
+        )?;
+        match self.compressed_moves {
+            0 => Ok(()),
+            moves => write!(f, ", {moves} moves compressed"),
+        }
     }
 }
 

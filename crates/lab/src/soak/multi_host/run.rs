@@ -138,6 +138,7 @@ impl Plan {
             let handover_delay = if self.churn.is_some() { 0.2 } else { 0.0 };
             let settings = Settings {
                 fills: true,
+                compressible: false,
                 steps,
                 interval: STEP_INTERVAL,
                 trace_every: TRACE_EVERY,
