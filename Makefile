@@ -74,9 +74,10 @@ try-qemu: rust
 sabotage: rust
 	cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
 
-# The independent check of the promises: six fleets side by side, on fresh seeds. See docs/promises.md.
+# The independent check of the promises: six fleets side by side on fresh seeds, then six whose pages compress. See docs/promises.md.
 soak: build
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --logs target/soak/{}
+	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --compressible --logs target/soak/{}
 
 # Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and vhost-net. About 45 minutes.
 libvirt-soak: build test-packages

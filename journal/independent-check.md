@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The tests were written with the code, so they share its blind spots. This check began by reading the engine, the agent and the controller for
-what those tests never do, and then tried the system with a guest, a recorder and a judge of its own. `make soak` repeats it in three minutes. Until [it was renamed](lab-structure.md) this soak test was called the *inquest*, as it is below.
+what those tests never do, and then tried the system with a guest, a recorder and a judge of its own. `make soak` repeats it in six minutes. Until [it was renamed](lab-structure.md) this soak test was called the *inquest*, as it is below.
 
 ## What is promised
 

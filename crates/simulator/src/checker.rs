@@ -50,6 +50,9 @@ pub struct Checker {
     pub disturbed_at: Time,
     /// Whether a side has lost its guest or its records to a fault.
     pub has_lost_data: [bool; 2],
+    /// Whether a fault has killed its guest.
+    pub has_lost_guest: [bool; 2],
+    pub was_restarted: [bool; 2],
     pub was_rolled_back: [bool; 2],
     /// How things stood when each side decided to end, which may be long before it shows that.
     ends: [Option<End>; 2],
@@ -134,7 +137,8 @@ impl Checker {
         // An agent that dies between recording the end and showing it takes the cause with it.
         // So does one that dies between killing the guest and recording that.
         let may_be_timeout = cause.kind() == FailureKind::PeerLost
-            || matches!(cause, Cause::Restarted | Cause::GuestExited);
+            || (self.was_restarted[side as usize]
+                && matches!(cause, Cause::Restarted | Cause::GuestExited));
         match (side, outcome) {
             _ if self.has_lost_data.contains(&true) => true,
             (_, VmOutcome::Stayed) => was_disturbed || self.may_stay || has_peer_failed,

@@ -246,6 +246,7 @@ impl DestinationHost {
 
     /// Carries out one action. If there is none, shows the status.
     pub fn act(&mut self, env: &mut Environment) -> bool {
+        let is_whole = self.is_whole();
         let (Some(agent), host) = (&mut self.agent, &mut self.host) else { return false };
         let Some(action) = agent.machine.poll_action() else {
             host.publish(env, agent.machine.status());
@@ -269,6 +270,9 @@ impl DestinationHost {
             Action::LoadGuest(_) => host.call(env, Call::Load),
             Action::ResumeGuest => host.call(env, Call::Resume),
             Action::KillGuest => {
+                if host.process == Process::Running && is_whole {
+                    env.checker.violate(4, "a running guest that had all its pages was killed");
+                }
                 env.checker.on_end(Side::Destination, env.now);
                 host.call(env, Call::Kill);
             }

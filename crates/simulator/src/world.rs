@@ -225,6 +225,7 @@ impl World {
             Kind::Reboot(side, records) => {
                 self.host(side).discard();
                 self.env.checker.has_lost_data[side as usize] = true;
+                self.env.checker.has_lost_guest[side as usize] = true;
                 let (sockets, later) = (Vec::new(), (Socket(0), Lanes::ALL));
                 self.env.network.losses.push(Loss {
                     sockets,
@@ -242,6 +243,7 @@ impl World {
             Kind::KillVmm(side) => {
                 self.host(side).process = Process::Dead;
                 self.env.checker.has_lost_data[side as usize] = true;
+                self.env.checker.has_lost_guest[side as usize] = true;
             }
             Kind::HangDisks => self.source.disks_hung = (now, until),
             Kind::Preempt => self.source.preempted_until = until,
@@ -259,6 +261,7 @@ impl World {
         env.network.close_all(side, has_kernel, env.now);
         env.checker.usable.clear();
         env.checker.may_stay = true;
+        env.checker.was_restarted[side as usize] = true;
         env.checker.was_rolled_back[side as usize] |= records == Records::RolledBack;
         env.checker.has_lost_data[side as usize] |= records == Records::Lost;
         if side == Side::Source {
@@ -436,12 +439,18 @@ impl World {
         let is_in_doubt = self.source.host.is_alive()
             && checker.was_rolled_back[Side::Destination as usize]
             && !there.has_run;
-        if !checker.is_committed && !checker.has_lost_data[Side::Source as usize] && !is_somewhere {
+        if !checker.is_committed && !checker.has_lost_guest[Side::Source as usize] && !is_somewhere
+        {
             checker.violate(3, "the guest does not run on the source, though there was no commit");
         } else if !checker.is_committed && self.source.host.process == Process::Paused {
             checker.violate(3, "the guest was left paused, though there was no commit");
         } else if there.is_alive() && !is_whole {
             checker.violate(4, "a copy with missing pages outlived its move");
+        } else if checker.outcomes.contains(&Some(None))
+            && !checker.has_lost_guest[Side::Destination as usize]
+            && !is_somewhere
+        {
+            checker.violate(7, "the move was said to be complete, and the VM does not run");
         } else if was_lost && is_somewhere {
             checker.violate(7, "the VM was reported lost, and runs");
         } else if !(is_somewhere
