@@ -387,6 +387,57 @@ These verdicts come from reading the old and the new code. Only the tests of `or
 | `survives` makes two moves (d9df8bf), read by a third reader | Yes. The harms are those of ad61c36. One move keeps every assertion, and the other keeps the race and checks every page. Only the accidental deadline for the replacement is longer: it was the end of the move, and is now the held pause. Neither move can lose a race. Timing can still fail them through the engine's own timeouts, as in any of these tests: the dial must get through within the pause's 10 s, with no 5 s of silence. |
 | The nested machine boots up to three times | Yes. The shell creates `output`, on an uncached mount, before the script's first line, and no boot follows that. So no test is run twice. A boot has a new limit of 150 s. |
 
+## The check after the state machines, compression and libvirt
+
+A reader who wrote none of them repeated the check on a release build of `b4ec1eb`, at a load of 60 to 165 on 32 cores. Every seed was fresh, and no run was repeated or left out.
+**No run on real processes found a violation. The simulator's checker had excused one kind,** described below.
+
+| runs | seeds | faults | result |
+| --- | --- | --- | --- |
+| 4 soak tests | 164635; with `--compressible` 569004, 845331, 230758 | 419 | 6,431 requests, 2,082 handovers, 103 drains, 11.1 million reads |
+| 200 chaos runs: 40 with `--network`, 40 with `--throttled` | 841209 | 686 | 659 moves; 84 VMs lost, each with an excuse that the lab's checker accepts |
+| 15 moves of `libvirt faults` | 983150 | 19 | 6 completed, and no domain died |
+| A million simulated runs, with the narrower excuses below | from 7192860703 | 2.9 million | No violation |
+
+**The soak test's pages did not compress,** by design, so it said next to nothing of the codecs. `--compressible` gives it pages that do, and `make soak` now runs both kinds. The default is unchanged.
+Those three runs compressed frames in 1,898 moves; the other did in 91. With the flag, 12 s were enough to catch each of `LastScanSkipped`, `ZeroMarkerDropped` and `SourceResumed`.
+The count does not say which codecs ran. Chaos draws pages that compress for half its guests.
+
+| what is promised | checked by |
+| --- | --- |
+| 1, 2: every page is right, and none is torn or older | The soak test replays every read; chaos; the domains' own checks |
+| 3, 4: a VM ends only with a host that it needed | The soak test's `losses.rs`. Only chaos and the simulator time the postcopy timeout. |
+| 5: mismatched peers get no page | Chaos and the simulator |
+| 6: one copy | The soak test's `fork` and `other_copy` |
+| 7: outcomes, `drained`, `failed`, cancels and `vm destroy` are true, and final | The soak test's `claims.rs` |
+| 8: every move ends, and no one connection decides | Chaos with `--network`, and the simulator. The soak test sees only a fleet that never comes to rest. |
+| A domain survives the death of an agent or of libvirtd, and `virsh`'s interference | `libvirt faults`, here on few moves |
+| The proxy never shows a job as completed early, refuses an abort after the commit, and cancels when its caller dies; libvirt's own migration | **Not by this check.** `lab/tests/lab/proxy.rs` and `libvirt.rs` test them. |
+
+### What the simulator's excuses could hide
+
+| excuse | verdict |
+| --- | --- |
+| Any fault in the last 8 s excuses a timeout | **It hides a broken promise 8.** In 5 of 150,000 runs from seed 71300000, a guest was killed though its pages had a way all along: 71377378, 71378154, 71395433, 71410410 and 71447669. All had the postcopy timeout of 2 s. In the four that were read, the source tried silent streams one at a time, and in the first it passed over replacements that would have worked. With 12 or 30 s no such run was seen, but six lost their VM with 1 to 2.3 s of the timeout spent while there was a way. **Not fixed:** a retransmission avoids unproven connections on purpose. [The promises](../docs/promises.md) now state the limit. |
+| Lost data on either host excuses any failure | Too wide. It hid a kill of a running guest with all its pages, a source's guest that died before the commit when only records were lost, and a completed VM that no longer ran. All three are now checked, and none occurs. |
+| `GuestExited` or `Restarted` may stand for a timeout | It now needs a restart of that agent. The whole timeout must still have passed before a kill. |
+| A pause whose device state is stuck may end | Sound. It holds only before the commit, and the guest must still run on its source. |
+| A reset socket is not a way; a failure is judged when it is decided; a path that lets only some lanes be dialled is not a way | Sound. |
+| The peer has failed already | Sound. The first side to fail has no such excuse. |
+
+### Changed fault tests since ad61c36
+
+These were read, not run.
+
+| change | as strict? |
+| --- | --- |
+| The model check, on the real handovers | Stricter. Every scenario, bound and promise is kept. It adds two promises, three planted bugs, failovers, and rollbacks of the source's records in every run, and it reads the marker too. The search puts off more actions, each with an argument that nothing checks, but it still catches every planted bug. The random walks put off none; their weights changed, so a seed is another walk. |
+| `floods.rs` | Yes: the same flood and limit, measured more often, in more cases. |
+| The interleavings | Stricter. Both old stories make the same draws, and a third publishes late. |
+| The `stage` fuzz target | Stricter: two more assertions. Half its frames now publish late. |
+| The `handover` fuzz target | Yes. `Cancel` is gone from the table, and arrives as `Failed`. That a cancellation is refused after the commit is now the model check's to hold. Old inputs mean other events. |
+| The link's model | Yes. The old fleets make the same draws and have the same limit of 1%. The harsh fleets are extra, and their limit of 5% only guards against getting worse. |
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.

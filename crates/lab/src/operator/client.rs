@@ -25,7 +25,7 @@ pub struct Operator<'a> {
     api: &'a ControllerClient,
     runtime: &'a Runtime,
     pub record: Record,
-    /// The migrations that were seen to compress pages.
+    /// The migrations that were seen to compress a frame.
     pub compressed: Mutex<BTreeSet<MigrationId>>,
     /// Read-locked by requests that depend on the store's contents, and write-locked by a fault
     /// that loses them.
