@@ -371,7 +371,7 @@ The same reader compared `decant-core` and the runners with the drivers that the
 
 - **Mended:** a destination sent the messages that its source can ask for before it carried out its own handover. A source that moved its control connection to and fro could hold up a cancellation.
 - **Mended:** the cancellation that [the model check](model-checking.md#the-real-handovers-in-place-of-the-copies) found.
-- **Left:** the warnings "lost the destination" and "the urgent connection has stalled" are no longer logged. A held copy keeps its attempt's place on the link, and its deltas' hashes, until the hold ends.
+- **Left:** the warning "lost the destination" is no longer logged. A held copy keeps its attempt's place on the link, and its deltas' hashes, until the hold ends.
   A held copy whose RAM cannot be opened tries for a session every 100 ms, where it used to give up.
 
 ## Four changed fault tests since ad61c36, by a second reader
