@@ -399,6 +399,9 @@ A reader who wrote none of them repeated the check on a release build of `b4ec1e
 | 15 moves of `libvirt faults` | 983150 | 19 | 6 completed, and no domain died |
 | A million simulated runs, with the narrower excuses below | from 7192860703 | 2.9 million | No violation |
 
+More fixes to libvirt's moves landed meanwhile, so two runs followed on `eda643e`. A soak test with `--compressible` (seed 36469) was `ok`: 113 faults, 2,696 requests, 1,111 handovers and 2.5 million reads.
+So were 20 moves of `libvirt faults` under 29 faults (seed 609749): 11 completed, and one domain died, of the `virsh destroy` that was aimed at it.
+
 **The soak test's pages did not compress,** by design, so it said next to nothing of the codecs. `--compressible` gives it pages that do, and `make soak` now runs both kinds. The default is unchanged.
 Those three runs compressed frames in 1,898 moves; the other did in 91. With the flag, 12 s were enough to catch each of `LastScanSkipped`, `ZeroMarkerDropped` and `SourceResumed`.
 The count does not say which codecs ran. Chaos draws pages that compress for half its guests.
