@@ -64,7 +64,7 @@ killed at a random moment, or every move was aborted. Each answer was held again
 
 No guest's check failed. A second run of 92 moves found a flaw. When the destination's agent died while it was preparing, the source left the move to libvirt, which found
 our waiting QEMU in its way, and failed with "domain is already active" (twice). The guest was safe, but the words were no help. Now a move whose request may have reached the destination fails
-with its true cause, and is not left to libvirt.
+with its true cause, and is not left to libvirt. The same seed then gave 104 true answers in 104 moves.
 
 ## Two bugs
 
