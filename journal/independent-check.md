@@ -421,7 +421,7 @@ The count does not say which codecs ran. Chaos draws pages that compress for hal
 
 | excuse | verdict |
 | --- | --- |
-| Any fault in the last 8 s excuses a timeout | **It hides a broken promise 8.** In 5 of 150,000 runs from seed 71300000, a guest was killed though its pages had a way all along: 71377378, 71378154, 71395433, 71410410 and 71447669. All had the postcopy timeout of 2 s. In the four that were read, the source tried silent streams one at a time, and in the first it passed over replacements that would have worked. With 12 or 30 s no such run was seen, but six lost their VM with 1 to 2.3 s of the timeout spent while there was a way. **Not fixed:** a retransmission avoids unproven connections on purpose. [The promises](../docs/promises.md) now state the limit. |
+| Any fault in the last 8 s excuses a timeout | **It hides a broken promise 8.** In 5 of 150,000 runs from seed 71300000, a guest was killed though its pages had a way all along: 71377378, 71378154, 71395433, 71410410 and 71447669. All had the postcopy timeout of 2 s. In the four that were read, the source tried silent streams one at a time, and in the first it passed over replacements that would have worked. With 12 or 30 s no such run was seen, but six lost their VM with 1 to 2.3 s of the timeout spent while there was a way. [Hedging](one-core.md#what-the-simulator-found) has since mended four of the five. [The promises](../docs/promises.md) state the limit that is left. |
 | Lost data on either host excuses any failure | Too wide. It hid a kill of a running guest with all its pages, a source's guest that died before the commit when only records were lost, and a completed VM that no longer ran. All three are now checked, and none occurs. |
 | `GuestExited` or `Restarted` may stand for a timeout | It now needs a restart of that agent. The whole timeout must still have passed before a kill. |
 | A pause whose device state is stuck may end | Sound. It holds only before the commit, and the guest must still run on its source. |

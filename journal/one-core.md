@@ -41,7 +41,12 @@ It was first run on machines that had passed the engine's tests and 40 chaos run
 | A held copy whose acknowledgements are lost sends the same frame for ever, and the destination took that for progress. | The move never ends. | 1 in 150,000 | A frame that makes no page final counts once. |
 
 Still true: a move fails, with its guest unharmed, if the device state is the first large message on a control connection that drops those. The checker
-first called that a violation (1 run in 400,000), and now excuses it. Dead streams are found one at a time, 0.3 s each. And a destination whose source has no `failover` takes pings for progress, so that move can hang.
+first called that a violation (1 run in 400,000), and now excuses it. And a destination whose source has no `failover` takes pings for progress, so that move can hang.
+
+[The independent check](independent-check.md) then found a sixth, which the checker's 8 s for recovery had excused. Dead streams were tried one at a time, 0.3 s each, so a postcopy timeout
+of 2 s lost the VM in 5 of 150,000 runs. Now a batch that times out with nothing acknowledged is hedged on each idle connection, 20 ms apart. Four of those five seeds end well. The fifth still
+loses its VM, to two timeouts of 0.8 s in a row. With the checker's allowance cut to 2 s, 1 run in 300,000 loses a VM and 7 keep a guest waiting. We hoped that hedging would replace the
+reset of the latency, but a simulated run then spent 3 s on the streams, 3 s on the urgent connection and lost its VM, so both stay.
 
 ## The old bugs, put back
 

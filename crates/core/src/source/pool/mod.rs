@@ -6,6 +6,8 @@
 //!   the stuck frames, so the pong shows that they got through.
 //! - A replacement is dialled meanwhile. It is *on probation*, with one batch at a time, until a
 //!   batch of its own is acknowledged. Only then is a stalled connection closed.
+//! - If nothing at all was acknowledged meanwhile, the batch is *hedged*: it goes on each idle connection
+//!   in turn, 20 ms apart, so that their timeouts run side by side.
 //! - When the control connection fails, every other is pinged, and one that answers takes its place.
 //!
 //! So a timeout never costs a connection, which matters when no new one can be made.
@@ -79,6 +81,8 @@ pub struct Pool {
     latest_latency: Duration,
     median_latency: Duration,
     acked_at: Instant,
+    /// A batch has timed out with nothing acknowledged meanwhile, and nothing has been since.
+    is_searching: bool,
     ticked_at: Instant,
     /// No timeout counts time from before this host's last freeze.
     thawed_at: Instant,
@@ -99,6 +103,8 @@ struct Member {
     batches: VecDeque<BatchId>,
     /// When the first of `batches` became the oldest.
     waiting_since: Instant,
+    /// Its `batches` have been sent on another connection too.
+    is_hedged: bool,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
     /// That ping went before the stall, maybe ahead of the stuck frames, so its pong proves nothing.
@@ -135,6 +141,7 @@ impl Member {
             is_stalled: false,
             batches: VecDeque::new(),
             waiting_since: now,
+            is_hedged: false,
             pinged_at: None,
             is_pong_due: false,
             is_ping_stale: false,
@@ -178,6 +185,7 @@ impl Pool {
             latest_latency: setup,
             median_latency: MIN_STRAGGLER / 4,
             acked_at: now,
+            is_searching: false,
             ticked_at: now,
             thawed_at: now,
             actions: VecDeque::new(),
@@ -218,7 +226,25 @@ impl Pool {
                 self.ping(id, FAILOVER_PING_INTERVAL, now);
             }
         }
+        if self.is_searching {
+            self.hedge(now);
+        }
         self.dial_what_is_missing(now);
+    }
+
+    /// Sends a waiting batch on an idle connection too, before it has timed out. Otherwise sixteen dead
+    /// streams would take sixteen timeouts to find.
+    fn hedge(&mut self, now: Instant) {
+        if self.carriers(true, now).into_iter().all(|id| self.batches_in_flight(id) > 0) {
+            return;
+        }
+        let is_waiting = |it: &Member| {
+            !it.batches.is_empty() && !it.is_hedged && now - it.waiting_since >= MIN_STRAGGLER
+        };
+        if let Some((&id, member)) = self.open.iter_mut().find(|(_, it)| is_waiting(it)) {
+            member.is_hedged = true;
+            self.actions.push_back(Action::Retransmit(id));
+        }
     }
 
     pub(super) fn on_dialed(&mut self, id: StreamId, now: Instant) {
@@ -281,6 +307,7 @@ impl Pool {
             member.waiting_since = now;
         }
         member.batches.push_back(id);
+        member.is_hedged = false;
         self.in_flight.insert(id, InFlight { stream, bytes, sent_at: now });
         true
     }
@@ -289,7 +316,7 @@ impl Pool {
     pub(super) fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
-        self.acked_at = now;
+        (self.acked_at, self.is_searching) = (now, false);
         let is_straggler = latency > self.straggler_latency();
         // Steps of one size up and down find the median, whatever the stragglers take.
         let step = if latency > self.median_latency { 1.1 } else { 1.0 / 1.1 };
@@ -352,10 +379,10 @@ impl Pool {
         if !std::mem::take(&mut member.batches).is_empty() {
             member.is_ping_stale = member.is_pong_due;
             self.actions.push_back(Action::Retransmit(id));
-            // Nothing gets through, so the latest latency may have spanned an outage. It must not slow
-            // the search for a connection that works.
             if self.acked_at <= member.waiting_since {
+                // The latest latency may have spanned an outage, and must not slow the search.
                 self.latest_latency = self.latest_latency.min(self.median_latency);
+                self.is_searching = true;
             }
         }
         if std::mem::replace(&mut member.is_stalled, true) {

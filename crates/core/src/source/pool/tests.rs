@@ -139,3 +139,21 @@ fn a_freeze_of_this_host_times_nothing_out() {
     rig.run(200);
     assert!(rig.pool.is_control_up() && !rig.actions.contains(&Action::Retransmit(STREAM)));
 }
+
+/// Each retransmission goes to an idle connection, as a worker would send it, and none answers.
+#[test]
+fn sixteen_dead_streams_are_all_tried_within_a_second() {
+    let (mut rig, mut tried) = (Rig::with_streams(16), vec![STREAM]);
+    rig.send(STREAM);
+    for _ in 0..100 {
+        rig.run(10);
+        if std::mem::take(&mut rig.actions).contains(&Action::Retransmit(*tried.last().unwrap())) {
+            let is_idle = |id: &StreamId| rig.pool.batches_in_flight(*id) == 0;
+            if let Some(next) = rig.carriers(true).into_iter().find(is_idle) {
+                rig.send(next);
+                tried.push(next);
+            }
+        }
+    }
+    assert!((2..18).all(|id| tried.contains(&StreamId(id))), "{tried:?}");
+}
