@@ -67,6 +67,33 @@ Each is a `Sabotage` of a line or two. None has a scenario. "Runs" is about how 
 The machines no longer have the shape in which those bugs were written, so each switch restores the bug's rule, not its text. A1's second half, a watchdog that ran only
 after a pong, has nothing left to attach to. A2 is the wait for the bitmap alone.
 
+## Speed
+
+835d2c3, the commit before the rewrite, and ac720fc ran in turn on a quiet 32-core EPYC, under ac720fc's lab, through `scripts/compare`.
+**ac720fc also has the later work on compression and the link,** so no difference can be put down to the rewrite alone.
+There were six rounds, each with fresh seeds that both builds shared. All 36 runs were `ok`, every page was checked, none was wrong, and no run is left out.
+
+Medians of six, with the worst run in brackets. A figure of a VM is that of the run's worst VM.
+
+| workload | commit | wire ratio | pause, ms | lost work, s | fault p99, us | CPU-s a GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| host | 835d2c3 | 1.105 (1.116) | 5.1 (7.2) | 0.08 (0.14) | 4,287 (5,119) | 3.50 (3.79) |
+| | ac720fc | 1.095 (1.101) | 6.1 (8.1) | 0.08 (0.16) | 4,671 (9,172) | 3.47 (3.80) |
+| oltp | 835d2c3 | 1.161 (1.170) | 3.4 (5.3) | 0.03 (0.06) | 1,679 (2,431) | 3.52 (3.90) |
+| | ac720fc | 1.166 (1.170) | 3.4 (5.1) | 0.03 (0.04) | 1,055 (2,367) | 3.70 (3.87) |
+| fault-storm | 835d2c3 | 1.202 (1.211) | 3.8 (4.1) | 1.48 (1.58) | 895 (1,023) | 3.67 (3.79) |
+| | ac720fc | 1.207 (1.303) | 3.3 (3.5) | 1.44 (1.69) | 871 (943) | 3.63 (3.77) |
+
+**The new commit is worse in places.** None of its medians in the table is worse than the old commit's worst run, so six runs cannot tell these from noise, but they do not show "no worse" either.
+
+- On `host` the median pause is 1 ms longer and the fault p99 9% higher, each in four rounds of six. The worst pause, lost work and p99 are worse too. All three are from the
+  first round, in which this virtual machine waited 35 s for its host's CPUs, against 3 to 11 s in the others.
+- On `oltp` the median CPU is 5% higher. On `oltp` and `fault-storm` the median wire ratio is 0.005 higher.
+- One run of `fault-storm` had a ratio of 1.303 and lost 1.69 s. Its link was 87% used, against 93% or more in the others, whose ratios were 1.193 to 1.214. The cause is not known.
+- Outside the table, `extra_busy_s` on `host` rose from 0.78 (0.92) to 0.92 (1.06), and was higher in five rounds of six. That is the likeliest to be real.
+
+Both commits miss two older bars: 0.1 s of lost work in the worst run of `host`, and a fault p99 of 500 us on `fault-storm`.
+
 ## Wrong guesses
 
 - **That even faults would do.** A2 and S1 first showed in 3 of 200,000 runs, since most faults ended a move before its commit. Each run now draws its own mix and its own
