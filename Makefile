@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak libvirt-soak paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -87,6 +87,11 @@ libvirt-soak: build test-packages
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	cargo build --workspace --locked
 	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored libvirt::
+
+# Installs Debian's OpenStack in a directory (1.7 GB), and has it move a server 20 times. See docs/openstack-lab.md.
+openstack: build corpus-packages
+	$(SUDO) scripts/install-openstack
+	$(SUDO) target/release/decant-lab openstack --moves 20
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
 paging: test-packages

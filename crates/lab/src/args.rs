@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use decant_lab::soak::{local, multi_host};
 use decant_lab::testbed::Options;
-use decant_lab::{bench, chaos, libvirt, qemu};
+use decant_lab::{bench, chaos, libvirt, openstack, qemu};
 
 /// Runs real agents, a controller and page-checking guests on one machine. Needs root.
 #[derive(Parser)]
@@ -93,6 +93,20 @@ pub enum Command {
         moves: Option<NonZeroU64>,
         #[command(flatten)]
         domains: Domains,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+    /// Start a real OpenStack, and have its client live-migrate a server to and fro; see docs/openstack-lab.md
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+    Openstack {
+        #[command(subcommand)]
+        other: Option<Openstack>,
+        /// How many moves
+        #[arg(long, required = true)]
+        moves: Option<NonZeroU64>,
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,
@@ -286,6 +300,25 @@ pub enum Libvirt {
         /// Start no agent, to start and add them by hand
         #[arg(long)]
         no_agents: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum Openstack {
+    /// Abort and force moves, and kill agents, the proxy, libvirtd and nova-compute in mid-move
+    Faults {
+        /// Which parts to run
+        #[arg(long, value_enum, value_delimiter = ',', default_value = "steering,kills,block")]
+        parts: Vec<openstack::faults::Part>,
+        /// What to kill, once in precopy and once in postcopy
+        #[arg(long, value_enum, value_delimiter = ',')]
+        #[arg(default_value = "source-agent,destination-agent,proxy,nova-compute")]
+        victims: Vec<openstack::faults::Victim>,
+        /// Print the summary as one JSON object
+        #[arg(long)]
+        json: bool,
         #[command(flatten)]
         testbed: Testbed,
     },

@@ -16,6 +16,7 @@ pub mod guest;
 pub mod history;
 pub mod libvirt;
 pub mod night;
+pub mod openstack;
 pub mod operator;
 pub mod progress;
 pub mod qemu;

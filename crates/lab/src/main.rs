@@ -14,11 +14,11 @@ use decant_lab::run::{Manner, run};
 use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::soak::{self, multi_host};
 use decant_lab::workload::{Fleet, Invalid};
-use decant_lab::{bench, chaos, guest, libvirt, night, qemu, rollout, up};
+use decant_lab::{bench, chaos, guest, libvirt, night, openstack, qemu, rollout, up};
 use nix::sys::signal::{SigSet, Signal};
 use serde::Serialize;
 
-use args::{Bench, Command, Libvirt, Soak, Subject};
+use args::{Bench, Command, Libvirt, Openstack, Soak, Subject};
 
 fn main() -> ExitCode {
     execute(Command::from_args()).unwrap_or_else(|error| {
@@ -95,6 +95,17 @@ fn execute(command: Command) -> Result<ExitCode> {
             let rig = libvirt::Rig::start(2, libvirt::Domain::gbit(&domains), testbed.options()?)?;
             let report = libvirt::to_and_fro(&rig, domains, moves.map_or(0, u64::from));
             print(&report, report.ok, json)
+        }
+        Command::Openstack { other: None, moves, json, testbed } => {
+            let report = openstack::to_and_fro(moves.map_or(0, u64::from), testbed.options()?)?;
+            print(&report, report.moves.ok, json)
+        }
+        Command::Openstack {
+            other: Some(Openstack::Faults { parts, victims, json, testbed }),
+            ..
+        } => {
+            let summary = openstack::faults::run(&parts, &victims, testbed.options()?)?;
+            print(&summary, summary.ok, json)
         }
         Command::Bench {
             other: Some(Bench::Stalls { memory_gib, repeats, json, testbed }),

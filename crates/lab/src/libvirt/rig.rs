@@ -163,7 +163,7 @@ impl Rig {
     }
 
     /// Each host that has a QEMU for a domain, and the state that its libvirt gives.
-    fn copies(&self, name: &str) -> Result<Vec<(&'static str, String)>> {
+    pub fn copies(&self, name: &str) -> Result<Vec<(&'static str, String)>> {
         let mark = format!("guest={name},");
         let is_its = |pid| {
             fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&mark))

@@ -43,7 +43,7 @@ impl Daemon {
     }
 
     /// Any other program. This starts nothing either.
-    pub(super) fn of(mut command: Command, advice: &'static str, log: PathBuf) -> Result<Self> {
+    pub(crate) fn of(mut command: Command, advice: &'static str, log: PathBuf) -> Result<Self> {
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?);
         Ok(Self { command: command.into(), advice, log, state: Mutex::default() })
     }

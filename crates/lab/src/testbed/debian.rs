@@ -14,7 +14,9 @@ use nix::sched::{CloneFlags, setns, unshare};
 use parking_lot::Mutex;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
-use rustix::mount::{mount, mount_bind, mount_bind_recursive, mount_change, unmount};
+use rustix::mount::{
+    mount, mount_bind, mount_bind_recursive, mount_change, mount_remount, unmount,
+};
 
 use super::Options;
 use crate::cgroups::Cgroups;
@@ -77,7 +79,13 @@ impl Debian {
         rustix::system::sethostname(self.host.as_bytes())?;
 
         let handles = self.kept.iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
-        mount("debian", "/usr", "overlay", MountFlags::RDONLY, &*layers)?;
+        // A whole installation needs nothing of this machine's, whose Python would only confuse it.
+        if fs::exists(root.join("var/lib/dpkg/status"))? {
+            mount_bind(root.join("usr"), "/usr")?;
+            mount_remount("/usr", MountFlags::BIND | MountFlags::RDONLY, "")?;
+        } else {
+            mount("debian", "/usr", "overlay", MountFlags::RDONLY, &*layers)?;
+        }
         mount_own_directories(&self.disk)?;
         for (path, handle) in self.kept.iter().zip(handles) {
             fs::create_dir_all(path)?;
@@ -103,7 +111,7 @@ impl Debian {
     }
 }
 
-fn unpacked(suite: &str) -> Result<PathBuf> {
+pub(crate) fn unpacked(suite: &str) -> Result<PathBuf> {
     let root = Path::new(UNPACKED).join(suite);
     ensure!(root.exists(), "Debian's {suite} is not there: run `scripts/unpack-debian {suite}`");
     Ok(root)

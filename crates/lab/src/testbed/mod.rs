@@ -33,6 +33,7 @@ pub use control::Control;
 pub(crate) use daemon::cpu;
 pub use daemon::{Daemon, kib};
 pub use debian::Debian;
+pub(crate) use debian::unpacked;
 pub use host::{Host, Injected, Records};
 pub use libvirtd::{Libvirtd, QEMU_UID};
 pub use link::{Flows, Heal, Link};

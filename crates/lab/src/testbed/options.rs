@@ -69,7 +69,7 @@ impl Options {
         }
     }
 
-    pub(super) fn log_file(&self, daemon: &str) -> PathBuf {
+    pub(crate) fn log_file(&self, daemon: &str) -> PathBuf {
         self.logs.join(format!("{daemon}.log"))
     }
 }
