@@ -48,6 +48,9 @@ of 2 s lost the VM in 5 of 150,000 runs. Now a batch that times out with nothing
 loses its VM, to two timeouts of 0.8 s in a row. With the checker's allowance cut to 2 s, 1 run in 300,000 loses a VM and 7 keep a guest waiting. We hoped that hedging would replace the
 reset of the latency, but a simulated run then spent 3 s on the streams, 3 s on the urgent connection and lost its VM, so both stay.
 
+A seventh showed once in the next million fresh seeds. Each replacement got its trial batch just before it became the control connection, so its `MoveControl` was stuck behind a large
+frame, and no acknowledgement ever came, though two connections carried pages. While the control connection is down, a replacement now gets no batch.
+
 ## The old bugs, put back
 
 Each is a `Sabotage` of a line or two. None has a scenario. "Runs" is about how many it takes to find it.

@@ -540,7 +540,8 @@ impl Pool {
         let mut carriers: Vec<_> = quick.map(|(&id, _)| id).collect();
 
         // A batch that is late already is not risked on a connection that has yet to prove itself.
-        if !is_retransmission || carriers.is_empty() {
+        // Nor is any while the control connection is down: a `MoveControl` would be stuck behind it.
+        if (!is_retransmission || carriers.is_empty()) && self.is_control_up() {
             let untried = self.open.iter().filter(|&(&id, it)| {
                 let is_wanted =
                     rank(id, it) == Some(0) || rank(id, it) == Some(1) && best().count() == 0;
