@@ -53,3 +53,4 @@ libvirt gives vhost-net to every domain under KVM, so refusing it would send a r
 We expected to need an emulated domain with a forced `vhost=on`, which is not what libvirt would start. But QEMU emulates AMD's virtualisation well enough for Debian's `kvm_amd`,
 so the [nested machine](../docs/lab.md#on-debians-kernel) runs two libvirt hosts and a real KVM domain. Two moves take four minutes, so this is in `make libvirt-soak`.
 It has passed in only two runs of five. Twice the domain was gone soon after the agents had started, before any move, and once the run was ended after five minutes. The cause is not known.
+So the engine refuses vhost-net again, at that price, until the cause is found: a domain that vanishes is what the refusals are there to prevent.

@@ -1,7 +1,9 @@
 //! Finds the host's domains, and works out how each would be moved.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine};
@@ -183,7 +185,8 @@ impl Libvirt {
         let of_definition = definition(connection, domain)?.as_deref().map(vet).transpose()?;
         let refusal = (self.check_injection().err())
             .or(vet(&connection.xml(domain, XmlView::Live)?)?)
-            .or(of_definition.flatten().map(|reason| format!("in its definition, {reason}")));
+            .or(of_definition.flatten().map(|reason| format!("in its definition, {reason}")))
+            .or(uses_vhost_net(qemu).then(|| "vhost-net is untested with decant's engine".into()));
         if refusal.is_some() {
             return Ok(refusal);
         }
@@ -205,4 +208,12 @@ fn is_incoming(domain: &Domain) -> bool {
 fn definition(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
     let is_persistent = connection.is_persistent(domain)?;
     is_persistent.then(|| connection.xml(domain, XmlView::Definition)).transpose()
+}
+
+/// libvirt uses it wherever the host has it, and the XML does not say.
+fn uses_vhost_net(qemu: &Process) -> bool {
+    let mut descriptors = fs::read_dir(format!("/proc/{}/fd", qemu.pid())).into_iter().flatten();
+    descriptors.any(|it| {
+        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
+    })
 }
