@@ -54,3 +54,6 @@ We expected to need an emulated domain with a forced `vhost=on`, which is not wh
 so the [nested machine](../docs/lab.md#on-debians-kernel) runs two libvirt hosts and a real KVM domain. Two moves take four minutes, so this is in `make libvirt-soak`.
 It has passed in only two runs of five. Twice the domain was gone soon after the agents had started, before any move, and once the run was ended after five minutes. The cause is not known.
 So the engine refuses vhost-net again, at that price, until the cause is found: a domain that vanishes is what the refusals are there to prevent.
+
+A likely cause turned up afterwards. A domain without vhost-net vanished as it booted, and its log had an assertion of QEMU's in `msix_table_mmio_write`. Bare QEMU, emulating two vCPUs with no agent
+near it, did the same in 1 boot of 137. The lab now boots a domain once more if its log ends in an assertion before its guest has begun. The logs of the runs with vhost-net were not kept, so the refusal stays.
