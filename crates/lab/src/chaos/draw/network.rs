@@ -44,7 +44,8 @@ pub fn network_fleet(seed: u64, run: u64) -> Fleet {
         2 | 3 => dice.silence_with_a_bad_path(),
         _ => dice.blips_then_resets(streams),
     };
-    fleet_of(vec!["a".into()], streams, hosts, vec![vm], faults)
+    let postcopy_timeout_ms = (POSTCOPY_TIMEOUT * 1e3) as u64;
+    Fleet { postcopy_timeout_ms, ..fleet_of(vec!["a".into()], streams, hosts, vec![vm], faults) }
 }
 
 impl Dice {
