@@ -441,6 +441,45 @@ These were read, not run.
 | The `handover` fuzz target | Yes. `Cancel` is gone from the table, and arrives as `Failed`. That a cancellation is refused after the commit is now the model check's to hold. Old inputs mean other events. |
 | The link's model | Yes. The old fleets make the same draws and have the same limit of 1%. The harsh fleets are extra, and their limit of 5% only guards against getting worse. |
 
+## After hedging and the last refusals
+
+A reader who wrote none of it repeated the check on a debug build of `007ab48`, on fresh seeds, at a load of 45 to 90 on 32 cores. The promises, and what checks each, are as in the section above.
+**No promise was found broken. But one run failed, through a bug of QEMU's, and chaos's network runs had been too lenient since ad61c36.** The failed run was not repeated.
+
+| runs | seeds | faults | result |
+| --- | --- | --- | --- |
+| 5 of `libvirt faults`, 50 moves each | 105749, 223893, 329039, 723313, 740989 | 325 | `ok`. 159 moves completed, and `virsh destroy` ended 8 domains. |
+| A sixth | 387047 | 44 | **`FAILED`** after 36 sound moves, of which 24 completed: the next domain did not boot. |
+| 3 added afterwards: 30 moves, and 20 each of `io-uring` and `assorted`, which the others had seldom or never reached | 105445, 680602, 372879 | 92 | `ok`. 46 moves completed, and `virsh destroy` ended 1 domain. |
+| 4 soak tests | 907455, 509028; with `--compressible` 60279, 248947 | 411 | `ok`. 8,259 requests, 3,359 handovers, 110 drains, 11.1 million reads |
+| Chaos: 120 mixed, 30 `--throttled`, 50 `--network` | 912052, 891664, 425008 | 587 | No violation in 544 moves. 50, 18 and **11** VMs lost. |
+| 150 of `--network`, with the timeout put right | 421398 | 390 | No violation. 3 VMs lost. |
+| 16 fault workloads, `--cold` | 232567 | | All `ok`, with no wrong page |
+
+**The failed run.** QEMU 10.0.13 aborted on an assertion in `msix_table_mmio_write`, under 3 s into the boot of a domain that had never moved. An agent had queried its monitor 2 s before, so decant was a suspect.
+But the same QEMU, kernel and kinds of device, with no libvirt and no decant, aborted in 4 of 648 boots: three times there, and once in `iotlb_to_section`. One or two more boots hung. No QEMU was tried with one vCPU, or under KVM.
+
+**Chaos's network runs had a postcopy timeout of 4 s, not 8.** ad61c36 built both kinds of fleet in one function, which took the mixed runs' constant. Their silences were still drawn up to 8 s,
+so any over 3 s excused a loss, where only those over 7 s should. No test failed. It showed only in the count: 11 VMs lost in 50 runs, where earlier series had lost none.
+The same 50 draws were run again to keep their logs, and lost 12, after silences of 3.8 to 7.9 s. The timeout is 8 s again. With it those draws lose 1, and the fifty runs of `make test` pass.
+The network runs of the section above had the lenient timeout too.
+
+Not covered: hugetlbfs, vhost-net, KVM, the fallback, the proxy, OpenStack, etcd, older agents, separate machines and the simulator.
+
+### Changed fault tests
+
+These were read, not run.
+
+| change | as strict? |
+| --- | --- |
+| `e8604d6`: the soak test's guest | Yes. Without the flag its pages are the same bytes. With it every word still depends on the value, and every byte is compared. |
+| `6cb41cd`: the simulator's checker | Stricter. Two excuses are narrower, two checks are new, and none is gone. |
+| `flip_a_bit` | Yes. The checksum is still made before the flip, and only it can tell. A frame of WordLZ with Zstandard is first decompressed, so no such frame is itself damaged; but one check covers every kind of frame, before decompression. |
+| `b62d17a`: a dead domain's excuse | Stricter. Any `virsh destroy` used to do, and now it must have been aimed at the copy that the status calls the VM. |
+| `ac720fc`: I/O threads | **Not quite.** Seeds, faults and checks are the same, and a new test holds the refusal. But the domain that failed has left the lab. Such domains now go by the fallback, which pauses them too, and no test moves one. |
+| `007ab48`: vhost-net | **No: the test cannot pass.** It now expects the fallback, but `assert_moves` still asks for remote faults, which libvirt's precopy never has. Only `make libvirt-soak` runs it. So no passing test holds the refusal, which also lets a domain through if `/proc/PID/fd` cannot be read. |
+| `7e3fce1`: a second boot | Yes for moves, since it comes before the guest's first. It would also forgive an assertion that an agent's query provoked during a boot, though it prints it. It does not cover a boot that hangs. |
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
