@@ -477,7 +477,7 @@ These were read, not run.
 | `flip_a_bit` | Yes. The checksum is still made before the flip, and only it can tell. A frame of WordLZ with Zstandard is first decompressed, so no such frame is itself damaged; but one check covers every kind of frame, before decompression. |
 | `b62d17a`: a dead domain's excuse | Stricter. Any `virsh destroy` used to do, and now it must have been aimed at the copy that the status calls the VM. |
 | `ac720fc`: I/O threads | **Not quite.** Seeds, faults and checks are the same, and a new test holds the refusal. But the domain that failed has left the lab. Such domains now go by the fallback, which pauses them too, and no test moves one. |
-| `007ab48`: vhost-net | **No: the test cannot pass.** It now expects the fallback, but `assert_moves` still asks for remote faults, which libvirt's precopy never has. Only `make libvirt-soak` runs it. So no passing test holds the refusal, which also lets a domain through if `/proc/PID/fd` cannot be read. |
+| `007ab48`: vhost-net | **No: the test cannot pass.** It now expects the fallback, but `assert_moves` still asks for remote faults, which libvirt's precopy never has. Only `make libvirt-soak` runs it. So no passing test holds the refusal, which also lets a domain through if `/proc/PID/fd` cannot be read. Both are mended since, with no second reader, and the test [still has not passed](../docs/libvirt.md). |
 | `7e3fce1`: a second boot | Yes for moves, since it comes before the guest's first. It would also forgive an assertion that an agent's query provoked during a boot, though it prints it. It does not cover a boot that hangs. |
 
 ## What is left

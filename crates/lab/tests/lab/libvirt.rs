@@ -83,7 +83,11 @@ fn a_domain_with_vhost_net_moves_to_and_fro() {
         sandboxed(|| {
             let modules = Command::new("modprobe").args(["-a", "kvm_amd", "vhost_net"]).status();
             assert!(modules.unwrap().success());
-            assert_moves(Domain::new(0, Kind::VhostNet, MEMORY_MIB, 2), 2, options()).unwrap();
+            // The engine refuses it, so libvirt moves it, with no remote fault.
+            let domains = vec![Domain::new(0, Kind::VhostNet, MEMORY_MIB, 2)];
+            let rig = Rig::start(2, Domain::gbit(&domains), options()).unwrap();
+            let report = to_and_fro(&rig, domains, 2);
+            assert!(report.ok && report.remote_faults == 0, "{report}");
         });
     });
 }

@@ -210,9 +210,9 @@ fn definition(connection: &mut Connection, domain: &Domain) -> Result<Option<Str
     is_persistent.then(|| connection.xml(domain, XmlView::Definition)).transpose()
 }
 
-/// libvirt uses it wherever the host has it, and the XML does not say.
+/// libvirt uses it wherever the host has it, and the XML does not say. In doubt, the answer is yes.
 fn uses_vhost_net(qemu: &Process) -> bool {
-    let mut descriptors = fs::read_dir(format!("/proc/{}/fd", qemu.pid())).into_iter().flatten();
+    let Ok(mut descriptors) = fs::read_dir(format!("/proc/{}/fd", qemu.pid())) else { return true };
     descriptors.any(|it| {
         it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
     })
