@@ -12,7 +12,7 @@ use decant_engine::Guest;
 use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml};
 use decant_trust::{Identity, Principal};
-use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure};
+use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, End, Mover};
 
 use super::Agent;
 use crate::domains::handle_of;
@@ -82,20 +82,22 @@ impl Agent {
         let own = Departure::offer(libvirt, &domain).map_err(internal)?;
         let offer = amend(own.clone(), order, &mut connection, &domain).map_err(internal)?;
         let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;
-        if !order.undefines_source {
-            departure.keep_definition().map_err(internal)?;
-        }
-
-        let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
-        let addresses = addresses.map_err(|error| invalid(format!("{}: {error}", order.host)))?;
-        let grant = grant::of(&attempt);
-        attempt.destination = grant::leave(&order.uri, &grant).map_err(invalid)?;
-        let incoming = IncomingDomain { attempt: attempt.clone(), offer };
-        let address = prepare_destination(addresses, &incoming, identity)
-            .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
-
-        self.send_proxied(Outgoing { attempt, address }, departure, file)
-            .map_err(StartError::Failed)
+        let start = || {
+            if !order.undefines_source {
+                departure.keep_definition().map_err(internal)?;
+            }
+            let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
+            let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;
+            let grant = grant::of(&attempt);
+            attempt.destination = grant::leave(&order.uri, &grant).map_err(invalid)?;
+            let incoming = IncomingDomain { attempt: attempt.clone(), offer };
+            let address = prepare_destination(addresses, &incoming, identity)
+                .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
+            self.send_proxied(Outgoing { attempt, address }, departure.clone(), file)
+                .map_err(StartError::Failed)
+        };
+        // The job must be over before the caller hears, and another thread may drop `departure` last.
+        start().inspect_err(|_| _ = departure.conclude(End::Runs))
     }
 
     fn send_proxied(

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use super::copy::DomainCopy;
 use super::disk_owners::DiskOwner;
+use super::job::{JOB, Job};
 use super::layout::Layout;
 use super::record::{Pause, Record, Side};
 use super::saver::Saver;
@@ -26,8 +27,6 @@ use crate::{Attachment, Error, Throttle, Vmm};
 
 /// Has a link to the definition of each domain that starts when the host boots.
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
-
-const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -40,8 +39,8 @@ const KILL_PATIENCE: Duration = Duration::from_millis(100);
 /// A domain that is leaving this host.
 pub struct Departure {
     copy: DomainCopy,
-    /// The connection that has the job. A closed one has none.
-    job: Mutex<Option<Connection>>,
+    /// One whose connection is closed has ended.
+    job: Mutex<Option<Job>>,
     /// For calls during precopy, which may wait for a disk and must not hold up the job's.
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
@@ -76,12 +75,12 @@ impl Departure {
         let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
         let domain = xml.domain().map_err(|error| failed(&error))?;
         let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
+        let process = Arc::new(process);
         let open = || {
-            let mut job = libvirt.connect()?;
-            let now = job.begin(&domain, JOB)?.xml;
+            let (mut job, now) = Job::begin(libvirt, &domain, process.clone())?;
             let is_persistent = job.is_persistent(&domain)?;
             let definition = is_persistent.then(|| job.xml(&domain, XmlView::Definition));
-            let is_same = xml.is_same_machine(&DomainXml::parse(&now)?)
+            let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
                 && definition.transpose()? == offer.definition;
             let refusal = match is_same {
                 true => libvirt.refusal(&mut job, &domain, &process)?,
@@ -144,7 +143,7 @@ impl Departure {
 
     fn start(
         copy: DomainCopy,
-        job: Option<Connection>,
+        job: Option<Job>,
         saver: Option<Saver>,
         disks: Disks,
     ) -> Result<Arc<Self>, Error> {
@@ -164,7 +163,7 @@ impl Departure {
             // Whoever has the lock either has the job, or is ending it.
             if let Some(mut job) = this.job.try_lock()
                 && this.may_run_elsewhere()
-                && job.as_ref().is_none_or(Connection::is_closed)
+                && job.as_ref().is_none_or(|job| job.is_closed())
                 && this.stop_again(&mut job).is_err()
             {
                 *job = None;
@@ -175,7 +174,7 @@ impl Departure {
     }
 
     /// Takes the job back, and pauses a guest that someone has resumed meanwhile.
-    fn stop_again(&self, job: &mut Option<Connection>) -> Result<(), Error> {
+    fn stop_again(&self, job: &mut Option<Job>) -> Result<(), Error> {
         let failed = |error| Error::failed("stay paused", error);
         let job = self.ensure_job(job)?;
         if job.state(&self.copy.domain).map_err(failed)? != State::Paused(Migration) {
@@ -190,23 +189,19 @@ impl Departure {
     }
 
     /// Begin waits for any earlier call on the domain, so one that timed out cannot take effect later.
-    fn ensure_job<'a>(&self, job: &'a mut Option<Connection>) -> Result<&'a mut Connection, Error> {
+    fn ensure_job<'a>(&self, job: &'a mut Option<Job>) -> Result<&'a mut Job, Error> {
         self.copy.process()?;
-        if job.as_ref().is_none_or(Connection::is_closed) {
-            let begin = || {
-                let mut connection = self.copy.libvirt.connect()?;
-                // Its disks were checked at the start.
-                connection.begin(&self.copy.domain, JOB | flags::UNSAFE).map(|_| connection)
-            };
-            let connection = begin().map_err(|error| self.copy.blame("be locked", error))?;
+        if job.as_ref().is_none_or(|job| job.is_closed()) {
+            let begun = Job::begin_again(&self.copy.libvirt, &self.copy.domain);
+            let begun = begun.map_err(|error| self.copy.blame("be locked", error))?;
             self.copy.process()?;
-            *job = Some(connection);
+            *job = Some(begun);
         }
         Ok(job.as_mut().expect("it was just opened"))
     }
 
     /// Confirm, unlike `virsh destroy` or a signal, does not hand the shared disks back to root.
-    fn confirm(&self, mut job: MutexGuard<'_, Option<Connection>>) -> Result<(), Error> {
+    fn confirm(&self, mut job: MutexGuard<'_, Option<Job>>) -> Result<(), Error> {
         let confirmed = self.ensure_job(&mut job).and_then(|job| {
             job.confirm(&self.copy.domain, JOB, false).map_err(|it| self.copy.blame("be ended", it))
         });
@@ -260,6 +255,7 @@ impl Vmm for Departure {
             return Err(stopped());
         }
         self.set_pause(Pause::Asked)?;
+        job.keep_paused();
         let after = self
             .copy
             .watch(job.suspend(domain))

@@ -14,6 +14,7 @@ mod arrival;
 mod copy;
 mod departure;
 mod disk_owners;
+mod job;
 mod layout;
 mod record;
 mod saver;

@@ -1,0 +1,43 @@
+#!/usr/bin/env -S python3 -B
+"""libvirtd never notices that a client has hung up. A move that decant declines must still be made by libvirt.
+
+This is `fallback-fails.py` without the luck: a relay between the agent and libvirtd keeps each connection open.
+"""
+from rig import *
+
+def relay(listener, upstream):
+    def pump(source, sink):
+        try:
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+        except OSError:
+            pass
+    while True:
+        client, server = listener.accept()[0], socket.socket(socket.AF_UNIX)
+        server.connect(upstream)
+        kept.append(server)
+        for ends in (client, server), (server, client):
+            threading.Thread(target=pump, args=ends, daemon=True).start()
+
+def test():
+    a = Host("a", agent=False, proxy=False, libvirtd_conf="auth_unix_rw = 'none'\nkeepalive_interval = -1\n")
+    b, wrong = Host("b", agent=False, proxy=False), []
+    listener = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX)
+    threading.Thread(target=relay, args=(listener, f"{a.dir}/run/libvirt/libvirt-sock"), daemon=True).start()
+    with open(f"{a.dir}/agent.toml", "a") as config:
+        config.write("socket = '/run/relay'\n")
+    a.start("agent")
+    a.start("proxy")
+    # The source refuses the first after its Begin. For the second it finds no agent at the destination.
+    for vm, disk_more in ("web", "<shareable/>"), ("db", ""):
+        a.define(vm, mib=32, disk_more=disk_more)
+        a.virsh(f"start {vm}")
+        said = a.virsh(f"migrate --live --p2p {vm} qemu+tcp://b/system", proxied=True, check=False)
+        say(f"{vm}: {said or 'success'}; on b it is {b.state(vm)}")
+        b.state(vm).startswith("running") or wrong.append(f"{vm} did not move: {said}")
+    say(a.log("proxy"))
+    assert a.log("proxy").count("leaving a migration to libvirt") == 2, "decant did not decline both"
+    return wrong
+
+kept = []
+main(test)

@@ -1,0 +1,12 @@
+# X4. With no fault, moves that were left to libvirt failed at random
+
+**Showed.** Through the proxy, 10 to 18 of 60 moves of a domain that the engine refuses failed with "another migration job is already running for domain". At libvirtd's own socket none did.
+
+**Cause.** The agent opens a job in libvirt before it decides. It declined by closing that connection, and libvirtd ends the job only when it notices. The proxy passed the caller's Perform on at once, and libvirt does not wait for another migration's job.
+
+**Fix.** The job is a guard (`vmm/src/libvirt/job.rs`). Dropped before the pause, it ends itself with a cancelled Confirm, and waits for the reply. So every exit is covered. From the pause on it is disarmed, since that Confirm resumes the guest.
+The agent ends the job itself before it answers the proxy, because another thread may hold the last reference.
+
+**Cost.** One more call to libvirtd for each move that is declined or fails in precopy.
+
+**Test.** `checks/findings/proxy/declined-job.py`, in which libvirtd never sees a client hang up. `fallback-fails.py` is the case that first showed it.
