@@ -27,6 +27,9 @@ const FINISH3: Procedure = Procedure::remote(306);
 const CONFIRM3: Procedure = Procedure::remote(307);
 const REGISTER_EVENT: Procedure = Procedure::remote(316);
 const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
+const CREATE_CHECKPOINT: Procedure = Procedure::remote(411);
+const GET_CHECKPOINT_XML: Procedure = Procedure::remote(412);
+const LIST_CHECKPOINTS: Procedure = Procedure::remote(413);
 const MONITOR_COMMAND: Procedure = Procedure::qemu(1);
 
 /// Which of a domain's two descriptions to get, as it would go to another host.
@@ -105,9 +108,32 @@ impl Connection {
     /// Removes a definition. Its NVRAM file stays, since another host may share it.
     pub fn undefine(&mut self, domain: &Domain) -> Result<(), Error> {
         const KEEP_NVRAM: u32 = 8;
-        // libvirt's own migration drops those too.
+        // They have gone with the domain.
         const CHECKPOINTS_METADATA: u32 = 16;
         self.call(UNDEFINE_FLAGS, domain.encode().u32(KEEP_NVRAM | CHECKPOINTS_METADATA)).map(drop)
+    }
+
+    /// The XML of each of the domain's checkpoints, parents first, without its copy of the domain's.
+    pub fn checkpoints(&mut self, domain: &Domain) -> Result<Vec<String>, Error> {
+        const TOPOLOGICAL: u32 = 2;
+        const NO_DOMAIN: u32 = 2;
+        let reply = self.call(LIST_CHECKPOINTS, domain.encode().u32(1).u32(TOPOLOGICAL))?;
+        let names =
+            Decoder::new(&reply).array(|from| Ok((from.string()?, Domain::decode(from)?)))?;
+        let describe = |(name, _): (String, _)| {
+            let checkpoint = Encoder::default().bytes(name).fixed(&domain.encode().finish());
+            let reply = self.call(GET_CHECKPOINT_XML, checkpoint.u32(NO_DOMAIN))?;
+            Ok(Decoder::new(&reply).string()?)
+        };
+        names.into_iter().map(describe).collect()
+    }
+
+    /// Adds or replaces libvirt's record of a checkpoint whose bitmaps are in the disks already.
+    /// `xml` may come from another host.
+    pub fn redefine_checkpoint(&mut self, domain: &Domain, xml: &str) -> Result<(), Error> {
+        const REDEFINE: u32 = 1;
+        crate::checkpoint::vet(xml).map_err(Error::Xml)?;
+        self.call(CREATE_CHECKPOINT, domain.encode().bytes(xml).u32(REDEFINE)).map(drop)
     }
 
     /// Pauses the guest. Unlike [`Self::resume`], it is allowed during an outgoing migration.

@@ -5,6 +5,7 @@
 //! Numbers and layouts are those of libvirt's `remote_protocol.x` and `virnetprotocol.x`.
 
 mod calls;
+mod checkpoint;
 mod connection;
 pub mod message;
 mod types;

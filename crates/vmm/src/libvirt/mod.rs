@@ -11,7 +11,9 @@
 //! [`Departure`] or an [`Arrival`] stands in as its [`Vmm`].
 
 mod arrival;
+pub mod bar;
 mod copy;
+pub mod definition;
 mod departure;
 mod disk_owners;
 mod job;

@@ -1,0 +1,146 @@
+//! What a host keeps of a domain that is shut off: its definition, autostart and checkpoints.
+//!
+//! libvirt syncs no directory, so a power cut can undo any change to them. Each change here is on
+//! the disk when it returns, and may be repeated.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Connection, Domain};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
+/// Has a link to the definition of each domain that starts when the host boots.
+const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
+const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+
+/// Tells one writing of a definition from the next, even if both have the same text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stamp {
+    /// The host has no definition of that name.
+    Absent,
+    /// The file's inode, and the seconds and nanoseconds at which it was written.
+    File(u64, i64, i64),
+}
+
+impl Stamp {
+    /// Of the domain's definition as it is now.
+    pub fn of(domain: &Domain) -> Result<Self, Error> {
+        match xml_file(DEFINITION_DIR, domain).metadata() {
+            Ok(file) => Ok(Self::File(file.ino(), file.mtime(), file.mtime_nsec())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::Absent),
+            Err(error) => Err(Error::failed("read its definition", error)),
+        }
+    }
+}
+
+/// Keeps the next boot from starting the domain, even while a job bars libvirt's own call.
+/// libvirtd goes on saying that autostart is on, until [`set_autostart`] or its restart.
+pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
+    unless_missing(fs::remove_file(xml_file(AUTOSTART_DIR, domain)))
+        .and_then(|()| sync_directory(AUTOSTART_DIR))
+        .map_err(|error| Error::failed("be kept from autostart", error))
+}
+
+/// Does nothing to a domain that has no definition here. It waits for any job on the domain.
+pub fn set_autostart(
+    connection: &mut Connection,
+    domain: &Domain,
+    is_on: bool,
+) -> Result<(), Error> {
+    let mut set = || {
+        if !connection.is_persistent(domain)? {
+            return Ok(());
+        }
+        // libvirtd makes its link only on a change, and may not know that the link is gone.
+        connection.set_autostart(domain, false)?;
+        if is_on { connection.set_autostart(domain, true) } else { Ok(()) }
+    };
+    set().map_err(|error| Error::failed("have its autostart set", error))?;
+    sync()
+}
+
+/// Removes the definition of a domain that has left, and says whether none is there now.
+///
+/// The domain may have come back, or been edited. So the definition stays if the domain is active,
+/// or if it is no longer the one of `stamp`.
+pub fn undefine_inactive(
+    connection: &mut Connection,
+    domain: &Domain,
+    stamp: Option<Stamp>,
+) -> Result<bool, Error> {
+    let failed = |error| Error::failed("be undefined", error);
+    if connection.is_persistent(domain).map_err(failed)? {
+        let is_active = connection.active_domains().map_err(failed)?.contains(domain);
+        if is_active || !is_unchanged(domain, stamp)? {
+            tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
+            return Ok(false);
+        }
+        connection.undefine(domain).map_err(failed)?;
+    }
+    sync().map(|()| true)
+}
+
+/// Whether the definition is still the one of `stamp`. An earlier release recorded none.
+pub fn is_unchanged(domain: &Domain, stamp: Option<Stamp>) -> Result<bool, Error> {
+    stamp.map_or(Ok(true), |stamp| Ok(Stamp::of(domain)? == stamp))
+}
+
+/// Gives an arrived domain the [checkpoints](Connection::checkpoints) that it had on its source.
+/// One that libvirt refuses is logged, since the guest runs here by now.
+pub fn restore_checkpoints(
+    connection: &mut Connection,
+    domain: &Domain,
+    checkpoints: &[String],
+) -> Result<(), Error> {
+    for checkpoint in checkpoints {
+        match connection.redefine_checkpoint(domain, checkpoint) {
+            Err(error @ decant_libvirt::Error::Disconnected(_)) => {
+                return Err(Error::failed("be given its checkpoints", error));
+            }
+            Err(error) => {
+                tracing::error!(vm = domain.name, %error, checkpoint, "lost a checkpoint")
+            }
+            Ok(()) => {}
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a destination at which the domain's next start would restore memory from an earlier stay.
+pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
+    let image = Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name));
+    match image.exists() {
+        true => Err(format!(
+            "this host has an old managed save image of `{}`, which its next start would restore; \
+             remove {}, with `virsh managedsave-remove` if the domain is defined",
+            domain.name,
+            image.display()
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Writes libvirt's own changes to definitions and autostart to the disk.
+pub fn sync() -> Result<(), Error> {
+    let synced = [AUTOSTART_DIR, DEFINITION_DIR].into_iter().try_for_each(sync_directory);
+    synced.map_err(|error| Error::failed("have its definition synced", error))
+}
+
+fn sync_directory(path: &str) -> io::Result<()> {
+    unless_missing(File::open(path).and_then(|directory| directory.sync_all()))
+}
+
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn xml_file(directory: &str, domain: &Domain) -> PathBuf {
+    Path::new(directory).join(format!("{}.xml", domain.name))
+}
