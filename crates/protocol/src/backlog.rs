@@ -38,6 +38,9 @@ pub struct Batch {
     pub ticket: DiskTicket,
     pages: u32,
     data_pages: u32,
+    /// The ids under which it was sent before. On a path that has turned slow every copy times out, so
+    /// a late acknowledgement of any of them must count.
+    earlier: Vec<BatchId>,
 }
 
 impl Batch {
@@ -50,6 +53,7 @@ impl Batch {
             ticket: DiskTicket::default(),
             pages: 0,
             data_pages: 0,
+            earlier: Vec::new(),
         }
     }
 
@@ -255,8 +259,8 @@ impl Backlog {
         self.last_batch
     }
 
-    /// Handles an acknowledgement. Returns the batch, unless it was already queued for
-    /// retransmission.
+    /// Handles an acknowledgement. Returns the batch, unless another copy has settled it, or
+    /// [`Self::pause`] has made its pages pending.
     pub fn on_ack(&mut self, id: BatchId) -> Option<Batch> {
         self.on_partial_ack(id, &[])
     }
@@ -264,7 +268,12 @@ impl Backlog {
     /// Like [`Self::on_ack`], but the destination `refused` the deltas of some pages. Those pages
     /// are retransmitted whole.
     pub fn on_partial_ack(&mut self, id: BatchId, refused: &[Page]) -> Option<Batch> {
-        let (_, batch) = self.in_flight.remove(&id)?;
+        let batch = match self.in_flight.remove(&id) {
+            Some((_, batch)) => batch,
+            None if refused.is_empty() => self.take_later_copy(id)?,
+            // The later copy has the refused pages whole.
+            None => return None,
+        };
         if !refused.is_empty() {
             let mut again = Batch { is_retransmission: true, ..Batch::empty(batch.round) };
             let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
@@ -277,11 +286,22 @@ impl Backlog {
         Some(batch)
     }
 
+    fn take_later_copy(&mut self, id: BatchId) -> Option<Batch> {
+        let is_copy = |batch: &Batch| batch.earlier.contains(&id);
+        match self.retransmissions.iter().position(is_copy) {
+            Some(place) => self.retransmissions.remove(place),
+            None => self.in_flight.extract_if(.., |_, (_, it)| is_copy(it)).next().map(|it| it.1.1),
+        }
+    }
+
     /// Queues again, in their original rounds, the batches in flight on the `lost` streams. Both
     /// copies of a page are read after that round write-protected it, so either may win.
     pub fn retransmit(&mut self, lost: impl Fn(StreamId) -> bool) {
         let batches = self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream));
-        let batches = batches.map(|(_, (_, batch))| Batch { is_retransmission: true, ..batch });
+        let batches = batches.map(|(id, (_, mut batch))| {
+            batch.earlier.push(id);
+            Batch { is_retransmission: true, ..batch }
+        });
         self.retransmissions.extend(batches);
     }
 
@@ -422,14 +442,30 @@ mod tests {
         let clean_list = finalize_range(&mut backlog, ALL, &[]);
         let lost = backlog.on_sent(STREAM, clean_list.clone());
         backlog.retransmit(|stream| stream == STREAM);
-        let again = Batch { is_retransmission: true, ..clean_list };
-        assert_eq!((backlog.on_ack(lost), backlog.peek()), (None, Some(&again)));
+        let again = Batch { is_retransmission: true, earlier: vec![lost], ..clean_list };
+        assert_eq!(backlog.peek(), Some(&again));
         assert!(!backlog.is_settled());
 
         let resent = send_all(&mut backlog);
         assert!(!backlog.is_settled());
         resent.into_iter().for_each(|id| drop(backlog.on_ack(id)));
         assert!(backlog.is_settled());
+    }
+
+    #[test]
+    fn a_late_acknowledgement_settles_a_batch_once_unless_it_refuses_pages() {
+        let mut backlog = Backlog::missing(&PageSet::empty(200), PageSet::empty(200));
+        let first = send_all(&mut backlog);
+        backlog.retransmit(|_| true);
+        assert!(backlog.on_ack(first[0]).is_some(), "its next copy is queued");
+        let second = send_all(&mut backlog);
+        assert!(backlog.on_ack(first[1]).is_some(), "its next copy is in flight");
+        assert_eq!((second.len(), backlog.on_ack(second[0])), (3, None));
+        backlog.retransmit(|_| true);
+        assert!(backlog.on_ack(first[2]).is_some(), "it has timed out twice");
+        assert_eq!(backlog.on_partial_ack(first[3], &[199]), None);
+        assert!(!backlog.is_settled());
+        assert!(backlog.on_ack(second[2]).is_some() && backlog.is_settled());
     }
 
     #[test]

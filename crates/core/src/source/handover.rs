@@ -24,6 +24,8 @@ pub enum Input {
     Settled,
     /// Something failed on this host, or the guest's process ended.
     Failed(Cause),
+    /// The guest's pages can never be read again. A dead VMM alone is not that: a RAM file outlives it.
+    PagesLost(Cause),
     /// The held copy is about to be resumed, or cannot be read.
     Released,
 
@@ -103,6 +105,8 @@ pub struct Handover {
     is_committed: bool,
     /// Why the control connection was lost during the pause. The device state may be lost with it.
     interruption: Option<Cause>,
+    /// Why a committed guest's pages are gone. The destination may have them all, so it has the last word.
+    pages_lost: Option<Cause>,
     /// Why the attempt ended, if it has and did not complete.
     cause: Cause,
     outputs: VecDeque<Output>,
@@ -122,6 +126,7 @@ impl Handover {
             is_settled: false,
             is_committed: false,
             interruption: None,
+            pages_lost: None,
             cause: Cause::Restarted,
             outputs: VecDeque::new(),
         }
@@ -160,6 +165,7 @@ impl Handover {
             Input::AllowPostcopy => self.allows_postcopy = true,
             Input::Settled => self.is_settled = true,
             Input::Failed(cause) => self.fail(cause),
+            Input::PagesLost(cause) => self.on_pages_lost(cause),
             Input::Released => self.end_hold(),
             Input::Paused(state) => self.on_paused(state),
             Input::Resumed(result) => {
@@ -226,6 +232,16 @@ impl Handover {
         }
     }
 
+    fn on_pages_lost(&mut self, cause: Cause) {
+        if self.step != Step::Committed {
+            self.end_hold();
+            self.fail(cause);
+        } else if self.pages_lost.is_none() {
+            self.pages_lost = Some(cause);
+            self.tell();
+        }
+    }
+
     fn on_disconnected(&mut self, cause: Cause) {
         self.is_connected = false;
         match cause {
@@ -261,7 +277,7 @@ impl Handover {
     /// Takes an event which, if it ends the attempt, does so for `cause`.
     fn end_for(&mut self, event: Event, cause: Cause) {
         if self.ending == Ending::Open && self.step.on(event).0 != self.step {
-            self.cause = cause;
+            self.cause = self.pages_lost.clone().unwrap_or(cause);
             self.take_step(event);
         }
     }
@@ -360,7 +376,9 @@ impl Handover {
 
     fn tell(&mut self) {
         if !self.step.is_over() {
-            self.outputs.push_back(Output::Send(ToDestination::Step(self.step, None)));
+            let reason = self.pages_lost.as_ref().map(Cause::reason);
+            let step = if reason.is_some() { Step::Lost } else { self.step };
+            self.outputs.push_back(Output::Send(ToDestination::Step(step, reason)));
         }
     }
 

@@ -297,10 +297,12 @@ impl Runner {
             stop_reason: self.guest.as_ref().and_then(|guest| guest.vmm.stop_reason()),
         };
         let failure = outbox.and_then(|outbox| outbox.check().err());
+        let pages_lost = outbox.and_then(|outbox| outbox.reader.check().err());
         let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
         let inputs = [
             (!is_alive).then_some(Input::Failed(Cause::GuestExited)),
             failure.map(|error| Input::Failed(error.into())),
+            pages_lost.map(|error| Input::PagesLost(error.into())),
             this.is_postcopy_requested().then_some(Input::AllowPostcopy),
             this.is_released().then_some(Input::Released),
         ];

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
-use decant_api::{Phase, Postcopy};
+use decant_api::{Phase, Postcopy, VmOutcome};
 use decant_engine::LocalState;
 use decant_protocol::Round;
 use decant_protocol::cast::micros;
@@ -97,4 +97,20 @@ fn a_vmm_that_dies_in_postcopy_yields_no_wrong_page() {
     until("the destination gives up", || moves.into.migration().phase.is_over());
     assert!(!cut.has_seen_wrong_page.is_raised());
     assert!(moves.into.local_state() == LocalState::Dead && !pair.new.is_alive());
+}
+
+/// With no postcopy timeout, only the source's word can end this move.
+#[test]
+fn a_source_whose_vmm_has_died_in_postcopy_says_so() {
+    helper::play_role();
+    let (cut, pair, moves, vmm) = Cut::start(None);
+    drop(vmm);
+    pair.old.kill();
+    cut.heal();
+    until("the destination gives up", || moves.into.migration().phase.is_over());
+    until("the source gives up", || moves.out.migration().phase.is_over());
+    assert!(moves.into.local_state() == LocalState::Dead && !pair.new.is_alive());
+    let [ours, theirs] = [&moves.out, &moves.into].map(|side| side.migration().failure.unwrap());
+    assert_eq!([ours.vm_outcome, theirs.vm_outcome], [VmOutcome::Lost; 2]);
+    assert!(theirs.message.starts_with("the other host gave up"), "{theirs:?}");
 }
