@@ -57,7 +57,8 @@ impl Agent {
         fallbacks: Option<Fallbacks>,
         changes: watch::Sender<()>,
     ) -> Self {
-        let (engine, gate) = (host.engine.clone(), FenceGate::new(host.files.boot.clone()));
+        let gate = FenceGate::new(host.files.boot.clone(), config.state_dir.join("term"));
+        let engine = host.engine.clone();
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {

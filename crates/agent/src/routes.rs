@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{FromRequestParts, State};
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
@@ -194,8 +194,11 @@ async fn incoming_domain(
 async fn incoming_granted(
     caller: Caller,
     State(agent): State<Arc<Agent>>,
-    Json(it): Json<IncomingDomain>,
+    request: Request,
 ) -> Reply<Accepted> {
+    // The body is read only for a host.
+    caller.require(|who| matches!(who, Principal::Host(_)))?;
+    let Json::<IncomingDomain>(it) = Json::from_request(request, &()).await?;
     caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
     CommandAccess(agent).run(move |agent| agent.incoming_granted(&it)).await
 }

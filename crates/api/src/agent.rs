@@ -137,15 +137,15 @@ pub struct Watermark {
 
 /// A controller's proof that it still leads, sent as JSON in the header `decant-fence`.
 ///
-/// An agent refuses a command from an earlier term than the latest it has seen. An agent that has
-/// just started has seen none, so a token also expires, by the agent's own clock, before the
+/// An agent refuses a command from an earlier term than the latest it has seen. A host that has
+/// just booted has seen none, so a token also expires, by the agent's own clock, before the
 /// leader's lease does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FencingToken {
     /// Raised by each new leader.
     pub term: u64,
-    /// How often the leader has saved to its store in this term. A store that shows fewer saves was
-    /// restored from an old copy.
+    /// Starts each term at random, and is raised by each save to the store. A store that never had
+    /// this term and revision was lost, or restored from an old copy.
     #[serde(default, alias = "saves")]
     pub store_revision: u64,
     /// The host's [`Report::boot_id`].

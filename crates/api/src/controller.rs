@@ -118,7 +118,7 @@ pub struct AddHost {
     /// The address of the agent's API.
     #[schema(value_type = String)]
     pub address: SocketAddr,
-    /// The host's rack, for a rollout's limits.
+    /// The host's rack, for a rollout's limits. Left out, it is kept; empty, it is removed.
     pub rack: Option<String>,
 }
 

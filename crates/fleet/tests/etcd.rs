@@ -2,16 +2,21 @@
 //! controllers.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use decant_api::controller::AddHost;
+use decant_fleet::controller::{Config, Controller};
 use decant_fleet::state::{Change, HostIntent};
 use decant_fleet::store::{EtcdConfig, LEASE, Store};
+use decant_http::{ControllerClient, revocation_routes, serve};
+use decant_trust::{Authority, Identity, Principal};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;
 use tokio::runtime::Builder;
+use tokio::time::{sleep, timeout};
 
 struct Etcd {
     process: Child,
@@ -71,7 +76,7 @@ fn a_successor_sees_all_that_was_saved_and_its_predecessor_can_save_no_more() {
     let [old, new] = [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
     let [old_store, new_store] = [(); 2].map(|()| Store::etcd(&etcd.config).unwrap());
     let patiently = |store| async move {
-        let lead = tokio::time::timeout(Duration::from_secs(60), Store::lead(store, 0));
+        let lead = tokio::time::timeout(Duration::from_secs(60), Store::lead(store));
         lead.await.expect("no lead was won").unwrap()
     };
 
@@ -86,4 +91,81 @@ fn a_successor_sees_all_that_was_saved_and_its_predecessor_can_save_no_more() {
     assert!(first.certain_for().is_zero() && second.certain_for() <= LEASE);
     assert!(old.block_on(first.save(vec![host("late")])).is_err());
     new.block_on(second.save(vec![host("new")])).unwrap();
+}
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+async fn start_controller(etcd: &Etcd, certs: Option<&Path>) -> SocketAddr {
+    let config = Config {
+        listen: ([127, 0, 0, 1], 0).into(),
+        store: None,
+        etcd: Some(etcd.config.clone()),
+        patch_hook: Vec::new(),
+        certs: certs.map(Path::to_path_buf),
+        plaintext: certs.is_none(),
+    };
+    let controller = Controller::bind(config).await.unwrap();
+    let address = controller.address();
+    tokio::spawn(controller.run());
+    address
+}
+
+/// The leader's one host is silent, so it steps down.
+#[tokio::test]
+async fn a_watch_that_nobody_reads_does_not_keep_the_lease_of_a_term_that_has_ended() {
+    let etcd = Etcd::start();
+    let address = start_controller(&etcd, None).await;
+    let [api, watcher] = [(); 2].map(|()| ControllerClient::new(address, None));
+    let add = async |rack: String| {
+        api.add_host("a", &AddHost { address: ([127, 0, 0, 1], 1).into(), rack: Some(rack) }).await
+    };
+    let watching = async {
+        loop {
+            match add("r".into()).await.and(watcher.watch_host("a").await) {
+                Ok(watch) => return watch,
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    let _unread = timeout(PATIENCE, watching).await.unwrap();
+    // Enough to fill the stream's window. The term may end first.
+    for number in 0..25 {
+        if add(format!("{number}{}", "r".repeat(200_000))).await.is_err() {
+            break;
+        }
+    }
+    let store = Store::etcd(&etcd.config).unwrap();
+    timeout(PATIENCE, store.lead()).await.expect("nobody else can lead").unwrap();
+}
+
+#[tokio::test]
+async fn a_follower_fetches_the_revocation_list_that_it_missed() {
+    let (etcd, directory) = (Etcd::start(), TempDir::new().unwrap());
+    let authority = Authority::open_or_create(directory.path().join("authority")).unwrap();
+    let issue = |name: &str, principal| {
+        authority.issue(&principal, directory.path().join(name)).unwrap();
+        Identity::load(directory.path().join(name)).unwrap()
+    };
+    let [ann, thief] = ["ann", "thief"].map(|name| Principal::Operator(name.into()));
+    let (operator, agent) = (issue("ann", ann), issue("a", Principal::Host("a".into())));
+    issue("controller", Principal::controller());
+    issue("thief", thief.clone());
+    agent.accept_crl(authority.revoke(&[thief], &[]).unwrap()).unwrap();
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let host = HostIntent::new(listener.local_addr().unwrap(), None);
+    let routes = revocation_routes(Some(agent.clone()));
+    tokio::spawn(async { serve(listener, Some(agent), routes).await });
+    let store = Store::etcd(&etcd.config).unwrap();
+    let (leader, _) = timeout(PATIENCE, store.lead()).await.unwrap().unwrap();
+    leader.save(vec![Change::Host("a".into(), Some(host))]).await.unwrap();
+
+    let follower = start_controller(&etcd, Some(&directory.path().join("controller"))).await;
+    let api = ControllerClient::new(follower, Some(&operator));
+    let fetched = async {
+        while !api.revocations().await.is_ok_and(|list| list.number == 1) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, fetched).await.expect("the follower has no list");
 }

@@ -13,6 +13,7 @@ use axum::routing::{get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::EventKind;
+use decant_api::rollout::{Policy, Stage, StartRollout};
 use decant_api::{Migration, Phase, ProblemKind, Stats, Vm, VmSpec, VmState};
 use decant_fleet::controller::Controller;
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
@@ -87,8 +88,12 @@ impl Agent {
 /// Hosts `a`, which runs `vm`, and `b`.
 async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    // The hook runs until there is a file `go`.
+    let hook =
+        format!("cd {:?}; touch began; until [ -e go ]; do sleep 0.05; done", directory.path());
     let store = directory.path().join("store");
     let config = format!("listen = '127.0.0.1:0'\nstore = {store:?}\nplaintext = true");
+    let config = format!("{config}\npatch_hook = ['sh', '-c', '{hook}']");
     let controller = Controller::bind(toml::from_str(&config).unwrap()).await.unwrap();
     let api = ControllerClient::new(controller.address(), None);
     tokio::spawn(controller.run());
@@ -147,6 +152,21 @@ async fn a_host_whose_term_keeps_rising_ends_only_one_term() {
     let (api, [_, b], _store) = start().await;
     *b.term_step.lock() = 10;
     assert_eq!(terms_once_b_is_unreachable(&api).await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_hook_that_outlasts_its_term_is_heard_by_the_next() {
+    let (api, [a, _], directory) = start().await;
+    let policy = Policy { reboot: false, patch_timeout_ms: 120_000, ..Policy::default() };
+    api.start_rollout(&StartRollout { hosts: vec!["b".into()], policy }).await.unwrap();
+    eventually(async || directory.path().join("began").exists().then_some(())).await;
+    a.report.lock().watermark.term = 2;
+    let is_next = |kind: &_| *kind == EventKind::Leading { term: 3 };
+    eventually(async || api.events().await.ok()?.into_iter().find(|it| is_next(&it.kind))).await;
+
+    std::fs::write(directory.path().join("go"), "").unwrap();
+    let stage = async || Some(api.rollout().await.ok()?.hosts.remove(0).stage);
+    eventually(async || stage().await.filter(|stage| *stage == Stage::Patched)).await;
 }
 
 #[tokio::test]
@@ -215,7 +235,9 @@ async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controlle
     let delta = Delta::between(&report, &report);
     let reports = (serde_json::to_string(&delta).unwrap() + "\n").repeat(10).leak();
     let endless = || Body::from_stream(repeat(Ok::<_, Infallible>(&*reports)));
-    let router = Router::new().route("/v1/deltas", get(move || ready(endless())));
+    let router = Router::new()
+        .route("/v1/deltas", get(move || ready(endless())))
+        .route("/v1/stamp", get(async || Json(Report::default().watermark)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
     tokio::spawn(async { serve(listener, None, router).await });

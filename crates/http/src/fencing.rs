@@ -1,14 +1,17 @@
 //! Fencing tokens: an agent refuses the commands of a controller that may no longer lead.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::UNIX_EPOCH;
 
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::ProblemKind;
-use decant_api::agent::{FencingToken, Watermark};
+use decant_api::agent::{FencingToken, Watermark, counter_limit};
 use decant_trust::Principal;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -17,7 +20,8 @@ use crate::{Caller, ErrorResponse};
 
 pub(crate) const TOKEN_HEADER: &str = "decant-fence";
 
-/// Checks the [`FencingToken`] of each request to an agent, and counts the commands that it let in.
+/// Checks the [`FencingToken`] of each request to an agent, and counts the controllers' commands that it
+/// let in.
 ///
 /// A command is counted before its token is checked, and a [`Watermark`] reads the count last. So
 /// once a watermark shows a later term or time and nothing busy, an earlier command has either had
@@ -27,13 +31,32 @@ pub struct FenceGate {
     boot: String,
     /// The highest term seen, and the highest store revision in it.
     latest: Mutex<(u64, u64)>,
+    /// Keeps `latest` for the agent's successor, which may be the only witness of an old store.
+    file: PathBuf,
     busy: AtomicUsize,
 }
 
 impl FenceGate {
-    /// `boot` is the boot ID in the agent's reports.
-    pub fn new(boot: String) -> Arc<Self> {
-        Arc::new(Self { boot, latest: Mutex::default(), busy: AtomicUsize::new(0) })
+    /// `boot` is the boot ID in the agent's reports. `file` need not exist.
+    pub fn new(boot: String, file: PathBuf) -> Arc<Self> {
+        let saved = fs::read(&file).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        // A restart is the cure for a term that no controller can have had.
+        let limit = counter_limit(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let latest = saved.filter(|&(term, _)| term <= limit).unwrap_or_default();
+        Arc::new(Self { boot, latest: Mutex::new(latest), file, busy: AtomicUsize::new(0) })
+    }
+
+    fn note(&self, FencingToken { term, store_revision, .. }: &FencingToken) {
+        let mut latest = self.latest.lock();
+        if (*term, *store_revision) > *latest {
+            *latest = (*term, *store_revision);
+            let draft = self.file.with_added_extension("new");
+            let saved = fs::write(&draft, format!("[{term},{store_revision}]"));
+            // A full directory must not keep a controller from draining this host.
+            if let Err(error) = saved.and_then(|()| fs::rename(draft, &self.file)) {
+                tracing::warn!(%error, "cannot save the controller's term");
+            }
+        }
     }
 
     /// Applies the check to all of a router's routes.
@@ -77,10 +100,12 @@ async fn admit(
     let token = token_of(&request)?;
     if let Some(token) = &token {
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
-        let mut latest = gate.latest.lock();
-        *latest = (token.term, token.store_revision).max(*latest);
+        gate.note(token);
     }
-    if request.method().is_safe() {
+    // Anybody else could keep a request open, and so this host from being drained. The one command
+    // that a host may give is not fenced, so counting it would prove nothing.
+    let is_controller = caller.require(|who| matches!(who, Principal::Controller(_))).is_ok();
+    if request.method().is_safe() || !is_controller {
         return Ok(next.run(request).await);
     }
     gate.busy.fetch_add(1, SeqCst);

@@ -176,7 +176,12 @@ impl Inventory {
         self.check_fresh(attempt)?;
         let entry = self.entries.get(name).ok_or_else(|| RequestError::Unknown(name.clone()))?;
         match &entry.state {
-            _ if entry.spec != attempt.vm => Err(RequestError::Different(name.clone())),
+            // The attempt lacks the parameters that an older destination does not know.
+            _ if entry.spec
+                != (VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() }) =>
+            {
+                Err(RequestError::Different(name.clone()))
+            }
             _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),
             CopyState::Running => Ok(Entry {
                 epoch: attempt.epoch,

@@ -172,3 +172,11 @@ fn an_entry_of_the_first_release_loads_and_is_written_back_unchanged() {
         assert_eq!(serde_json::to_value(entry).unwrap(), old);
     }
 }
+
+#[test]
+fn a_vm_leaves_by_an_attempt_that_lacks_the_parameters_which_its_destination_does_not_know() {
+    let mut host = holding(CopyState::Running);
+    host.entries.get_mut("vm").unwrap().spec.parameters.max_brownout_ms = 7;
+    let leaving = host.admit_outgoing(&attempt(1, 6)).unwrap();
+    assert_eq!(leaving.spec.parameters.max_brownout_ms, 7);
+}

@@ -24,7 +24,7 @@ pub enum Command {
         /// The address of the host's agent; a name is looked up now, and its address kept
         #[arg(value_name = "HOST:PORT", value_parser = units::parse_address)]
         address: SocketAddr,
-        /// The host's rack
+        /// The host's rack; by default it is kept, and "" removes it
         #[arg(long)]
         rack: Option<String>,
     },
@@ -34,6 +34,8 @@ pub enum Command {
         /// The host
         name: String,
     },
+    /// Say that every host has been added again, after the store was lost or put back
+    Confirm,
     /// List the hosts
     List,
     /// Close a host to further VMs
@@ -86,6 +88,11 @@ impl Command {
             Self::Remove { name } => {
                 controller.remove_host(&name).await?;
                 output.done(format!("host {name} removed"));
+                return Ok(());
+            }
+            Self::Confirm => {
+                controller.confirm_hosts().await?;
+                output.done("the list of hosts is complete; VMs may be booted".into());
                 return Ok(());
             }
             Self::List => {

@@ -26,7 +26,7 @@ Example:
     Resume,
     /// End the rollout; hosts that are being patched still return
     Abort,
-    /// Say that a host has been patched, if no hook does
+    /// Say that a host has been patched, if no hook does; or that a failed host's hook is over
     #[command(after_help = "Example:\n  decant rollout done a")]
     Done {
         /// The host
@@ -86,7 +86,7 @@ impl Command {
             Self::Abort => output.result(&controller.abort_rollout().await?, headline),
             Self::Done { host } => {
                 controller.patch_done(&host).await?;
-                output.done(format!("host {host} returns to service once it has rebooted, or with --no-reboot once its agent answers"));
+                output.done(format!("unless it has failed, host {host} returns to service once it has rebooted, or with --no-reboot once its agent answers"));
             }
         }
         Ok(())

@@ -50,6 +50,11 @@ enum Unreachable {
     StaleTerm,
     #[error("it claims term {0}, which no controller can have had; restart its agent")]
     FalseTerm(u64),
+    #[error(
+        "it claims term {0}, and so once more that the store is old; it is believed again after \
+         `decant host confirm`. If the store was not put back, the host lies"
+    )]
+    RepeatedClaim(u64),
     #[error("{0}")]
     Rejected(String),
 }
@@ -92,8 +97,8 @@ impl AgentConnection {
     }
 
     /// Feeds the agent's reports to the fleet, for ever.
-    pub async fn follow(&self, term: &Term, mut store_unchecked: bool) {
-        let mut backoff = MIN_BACKOFF;
+    pub async fn follow(&self, term: &Term) {
+        let (mut backoff, mut store_unchecked) = (MIN_BACKOFF, true);
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
@@ -146,8 +151,10 @@ impl AgentConnection {
     /// Ends the leader's term because the agent has seen the term `seen`, unless that claim is implausible.
     fn report_stale_term(&self, term: &Term, seen: u64) -> Result<(), Unreachable> {
         let limit = counter_limit(term.steady_ms()).max(term.leadership.term());
-        if seen > limit || term.stale_term_reporters.contains(&self.host) {
+        if seen > limit {
             return Err(Unreachable::FalseTerm(seen));
+        } else if term.read(|fleet| fleet.is_witness(&self.host)) {
+            return Err(Unreachable::RepeatedClaim(seen));
         }
         let _ = term.stale_term.set((seen, self.host.clone()));
         Ok(())

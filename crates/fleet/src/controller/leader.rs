@@ -1,6 +1,6 @@
 //! One term of leadership: the loops that plan and save, round a shared [`Fleet`].
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -55,49 +55,58 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn start(
-        leadership: Leadership,
-        intent: Intent,
-        setup: Setup,
-        stale_term_reporters: BTreeSet<String>,
-    ) -> Arc<Self> {
+    pub fn start(leadership: Leadership, intent: Intent, setup: Setup) -> Arc<Self> {
         let hosts = intent.hosts.clone();
         let mut fleet = Fleet::new(intent, rand::make_rng());
-        if !setup.patch_hook.is_empty() {
+        if setup.hook.is_some() {
             fleet.adopt_hooks();
         }
         let leader = Arc::new(Self {
-            term: Term::new(leadership, fleet, stale_term_reporters),
+            term: Term::new(leadership, fleet),
             setup,
             event_recorder: Mutex::default(),
             connections: Mutex::default(),
             term_ended: CancellationToken::new(),
         });
         for (name, host) in hosts {
-            leader.connect(&name, host.address, true);
+            leader.connect(&name, host.address);
         }
         leader.spawn(leader.clone().keep_publishing());
+        leader.spawn(leader.clone().keep_hearing_hooks());
         leader
     }
 
     pub async fn run(self: &Arc<Self>) -> End {
         let _over = self.term_ended.drop_guard_ref();
-        tokio::select! {
+        let end = tokio::select! {
             never = self.keep_planning() => never,
             error = self.keep_saving() => End::Store(error),
             () = self.term.leadership.lost() => End::Store(store::Error::Deposed),
             (term, host) = self.wait_for_stale_term() => End::StaleTerm { term, host },
             () = self.wait_until_isolated(), if self.term.leadership.is_contested() => End::Isolated,
+        };
+        // A request that is still being served holds this leader, and must not keep the lease.
+        self.term.leadership.resign();
+        end
+    }
+
+    async fn keep_hearing_hooks(self: Arc<Self>) -> Option<()> {
+        let hook = self.setup.hook.as_ref()?;
+        loop {
+            let end = hook.next_end().await;
+            self.update(|fleet| fleet.handle_hook_end(end.clone()));
+            self.saved().await.ok()?;
+            hook.forget(&end);
         }
     }
 
     /// Returns once an agent has shown the term to be stale. Either this controller was deposed,
     /// and can save nothing, or the store was restored from an old backup.
     async fn wait_for_stale_term(&self) -> (u64, String) {
-        let claim = self.term.stale_term.wait().await.clone();
-        self.update(Fleet::handle_old_store);
+        let (term, host) = self.term.stale_term.wait().await.clone();
+        self.update(|fleet| fleet.handle_old_store(&host, term));
         let _ = self.saved().await;
-        claim
+        (term, host)
     }
 
     async fn wait_until_isolated(&self) {
@@ -210,15 +219,7 @@ impl Leader {
     }
 
     /// Starts to follow a host's agent, unless that is being done at this address.
-    ///
-    /// `from_store` says that the host was known before this term, so that its agent may know more
-    /// than the store.
-    pub fn connect(
-        self: &Arc<Self>,
-        host: &str,
-        address: SocketAddr,
-        from_store: bool,
-    ) -> Arc<AgentConnection> {
+    pub fn connect(self: &Arc<Self>, host: &str, address: SocketAddr) -> Arc<AgentConnection> {
         if let Some(connection) =
             self.connection(host).filter(|connection| connection.address == address)
         {
@@ -231,7 +232,7 @@ impl Leader {
         }
         let (leader, follower) = (self.clone(), connection.clone());
         self.spawn(async move {
-            let following = limit_cpu(follower.follow(&leader.term, from_store));
+            let following = limit_cpu(follower.follow(&leader.term));
             follower.closed.run_until_cancelled(following).await
         });
         connection

@@ -11,7 +11,6 @@ mod revocations;
 mod routes;
 mod term;
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,6 +22,7 @@ use tokio::sync::watch;
 use crate::store::{self, Store};
 pub use config::Config;
 use events::Events;
+use hook::Hook;
 use leader::{End, Leader};
 
 /// Why the controller could not start, or go on.
@@ -54,7 +54,7 @@ pub struct Controller {
 #[derive(Clone, Debug)]
 struct Setup {
     identity: Option<Identity>,
-    patch_hook: Vec<String>,
+    hook: Option<Hook>,
     events: Events,
 }
 
@@ -68,7 +68,7 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        let setup = Setup { identity, patch_hook: config.patch_hook, events: Events::new() };
+        let setup = Setup { identity, hook: Hook::new(config.patch_hook), events: Events::new() };
         Ok(Self { listener, setup, store })
     }
 
@@ -95,31 +95,28 @@ async fn lead(
     setup: &Setup,
     current_leader: &CurrentLeader,
 ) -> Result<Infallible, Error> {
-    let (mut floor, mut stale_term_reporters) = (0, BTreeSet::new());
     loop {
-        let end = match store.lead(floor).await {
+        let lead = tokio::select! {
+            lead = store.lead() => lead,
+            never = revocations::keep_fetching(store, setup.identity.as_ref()) => never,
+        };
+        let end = match lead {
             Ok((leadership, intent)) => {
                 tracing::info!(term = leadership.term(), hosts = intent.hosts.len(), "leading");
-                let leader =
-                    Leader::start(leadership, intent, setup.clone(), stale_term_reporters.clone());
+                let leader = Leader::start(leadership, intent, setup.clone());
                 current_leader.send_replace(Some(leader.clone()));
                 leader.run().await
             }
             Err(error) => End::Store(error),
         };
         current_leader.send_replace(None);
-        if !matches!(end, End::StaleTerm { .. }) {
-            stale_term_reporters.clear();
-        }
         match end {
             End::StaleTerm { term, host } => {
                 tracing::warn!(
                     term,
                     host,
-                    "an agent knows more than the store; if that was restored, empty hosts are now cordoned"
+                    "an agent knows more than the store; if that was lost or put back, empty hosts are now cordoned, and no VM boots until `decant host confirm`"
                 );
-                floor = term;
-                stale_term_reporters.insert(host);
             }
             End::Isolated => {
                 tracing::warn!("no agent answers; leaving the lead to another controller");

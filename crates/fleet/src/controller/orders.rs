@@ -9,7 +9,7 @@ use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
+use crate::state::{self, Boot, Fleet, HookEnd, Order, Repair, make_printable};
 use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
@@ -19,7 +19,7 @@ impl Leader {
     pub async fn carry_out(self: &Arc<Self>, order: Order) {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
-            Order::Patch { host } => self.patch(&host).await,
+            Order::Patch { host } => self.patch(host),
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
@@ -31,6 +31,21 @@ impl Leader {
                 self.update(|fleet| fleet.finished(&order, None));
             }
         }
+    }
+
+    fn patch(&self, host: String) {
+        tracing::info!(host, "handed over to be patched");
+        let Some(hook) = &self.setup.hook else { return };
+        let Some((address, rollout_ms, policy)) = self.read(|fleet| {
+            Some((fleet.host(&host).ok()?.address, fleet.rollout_started_ms()?, fleet.policy()))
+        }) else {
+            return;
+        };
+        if self.term.leadership.certain_for().is_zero() {
+            let failure = Some("was not started, since its controller lost the lead".into());
+            return hook.note_end(HookEnd { host, rollout_ms, failure, was_killed: false });
+        }
+        hook.start(host, address.ip(), rollout_ms, Duration::from_millis(policy.patch_timeout_ms));
     }
 
     pub async fn start_move(&self, outgoing: Outgoing) -> Result<(), Error> {

@@ -1,13 +1,37 @@
-//! Keeps the leader and each agent on the newer of their two revocation lists.
+//! Keeps each controller and each agent on the newer of their two revocation lists.
 
 use std::time::{Duration, Instant};
 
 use decant_api::ProblemKind;
 use decant_http::{AgentClient, Error, revocation_list};
 use decant_trust::{Crl, Identity};
+use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{sleep, timeout};
+
+use crate::store::Store;
 
 /// How often an agent is asked whether it has a list that the leader missed.
 const INTERVAL: Duration = Duration::from_secs(30);
+
+/// How often a follower asks, and how many agents.
+const FOLLOWER_INTERVAL: Duration = Duration::from_secs(5);
+const FOLLOWER_AGENTS: usize = 3;
+
+/// Exchanges lists with a few agents at a time, while this controller waits for the lead. It may
+/// have been down when a list was published.
+pub(super) async fn keep_fetching(store: &Store, identity: Option<&Identity>) -> ! {
+    loop {
+        let hosts = store.some_hosts().await.unwrap_or_default();
+        let chosen = hosts.iter().sample(&mut rand::rng(), FOLLOWER_AGENTS);
+        let exchanges = chosen.into_iter().map(async |(name, host)| {
+            let agent = AgentClient::new(name, host.address, identity);
+            // A host that does not answer is the leader's to report.
+            let _ = timeout(FOLLOWER_INTERVAL, CrlSync::new(name, &agent, identity).run()).await;
+        });
+        tokio::join!(join_all(exchanges), sleep(FOLLOWER_INTERVAL));
+    }
+}
 
 /// The exchanges of lists over one connection to an agent.
 pub(super) struct CrlSync<'a> {

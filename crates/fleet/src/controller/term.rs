@@ -1,6 +1,5 @@
 //! The state of one term of leadership, which the leader's loops and its agent connections share.
 
-use std::collections::BTreeSet;
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -21,17 +20,10 @@ pub(super) struct Term {
     pub changed: watch::Sender<()>,
     /// Set when an agent shows that our term or store is stale: the agent's term, and its host.
     pub stale_term: SetOnce<(u64, String)>,
-    /// The hosts that made the terms just before this one stale. They may not end this term too, or
-    /// one lying host could keep every controller from leading.
-    pub stale_term_reporters: BTreeSet<String>,
 }
 
 impl Term {
-    pub fn new(
-        leadership: Leadership,
-        fleet: Fleet,
-        stale_term_reporters: BTreeSet<String>,
-    ) -> Self {
+    pub fn new(leadership: Leadership, fleet: Fleet) -> Self {
         Self {
             leadership,
             began: (Instant::now(), now_ms()),
@@ -40,7 +32,6 @@ impl Term {
             wake_saver: Notify::new(),
             changed: watch::Sender::new(()),
             stale_term: SetOnce::new(),
-            stale_term_reporters,
         }
     }
 

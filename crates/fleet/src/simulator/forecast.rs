@@ -1,6 +1,7 @@
 //! A rollout's dry run.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
@@ -12,13 +13,16 @@ use crate::state::{Error, Intent, Order};
 /// A tick is about this fraction of one host's turn, which bounds both the error and the number of
 /// plans.
 const TICKS_PER_TURN: u64 = 200;
+/// A year, which keeps the simulated clock from wrapping.
+const MAX_PATCH_MS: u64 = 365 * 86_400_000;
+/// A dry run cannot be cancelled, and its caller has gone by then.
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Simulates a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
 pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
     let DryRun { mut rollout, link_rate, patch_ms } = request;
-    if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms {
-        let advice =
-            "give a link of at least 10mbit, and a time to patch that is below the timeout";
+    if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms.min(MAX_PATCH_MS) {
+        let advice = "give a link of at least 10mbit, and a time to patch that is below the timeout and a year";
         return Err(Error::Invalid(advice.into()));
     }
     let used = |report: &Report| report.vms.iter().map(|vm| vm.spec.memory_mib << 20).sum::<u64>();
@@ -36,7 +40,8 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
 fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
     let mut patching: VecDeque<PlannedPatch> = VecDeque::new();
-    loop {
+    let started = Instant::now();
+    while started.elapsed() < TIMEOUT {
         let now_ms = simulator.now_ms();
         while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
             simulator.set_reachable(&turn.host, true);
@@ -71,4 +76,5 @@ fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Fo
             return Ok(forecast);
         }
     }
+    Err(Error::Invalid("the dry run takes too long; name fewer hosts".into()))
 }

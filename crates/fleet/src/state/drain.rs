@@ -11,7 +11,7 @@ impl Fleet {
     /// Closes a host to further VMs.
     pub fn cordon(&mut self, name: &str) -> Result<(), Error> {
         self.known(name)?;
-        self.amend(name, |intent| intent.cordoned = true);
+        self.amend(name, |intent| intent.set_cordon(true));
         Ok(())
     }
 
@@ -20,8 +20,11 @@ impl Fleet {
         if self.known(name)?.is_out() {
             return Err(Error::InRollout(name.into()));
         }
+        self.check_no_hook(name)?;
         self.amend(name, |intent| {
-            (intent.cordoned, intent.drain, intent.max_brownout_ms) = (false, false, None)
+            intent.set_cordon(false);
+            // The operator thus vouches that it is not about to reboot, whatever the store has missed.
+            (intent.drain, intent.max_brownout_ms, intent.outdated) = (false, None, false)
         });
         Ok(())
     }
@@ -35,7 +38,8 @@ impl Fleet {
     pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
         self.known(name)?;
         self.amend(name, |intent| {
-            (intent.cordoned, intent.drain) = (true, true);
+            intent.set_cordon(true);
+            intent.drain = true;
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {

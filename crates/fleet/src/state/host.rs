@@ -134,9 +134,8 @@ impl HostRecord {
 
     /// Whether the host may hold VMs that this controller has never heard of.
     pub fn is_unknown(&self) -> bool {
-        let failed = matches!(self.intent.rollout_step, Some(RolloutStep::Failed { .. }))
-            && self.intent.cordoned;
-        self.report.is_none() && !self.is_patching() && !failed
+        // A host that is being patched was empty, and has been closed since, unless the store is old.
+        self.report.is_none() && (!self.is_patching() || self.intent.outdated)
     }
 
     pub fn capacity_mib(&self) -> u64 {

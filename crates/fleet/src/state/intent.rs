@@ -18,6 +18,9 @@ pub struct Intent {
     pub rollout: Option<RolloutIntent>,
     /// The final outcomes of the migrations that an agent may still report.
     pub outcomes: BTreeMap<MigrationId, Outcome>,
+    /// The hosts that have shown the store to be old or lost, each with the term that it knew. While
+    /// there are any, the list of hosts may be incomplete.
+    pub witnesses: BTreeMap<String, u64>,
 }
 
 /// The final outcome of a migration. Its hosts forget their parts of it when they reboot.
@@ -54,6 +57,13 @@ pub struct HostIntent {
     /// found.
     #[serde(default)]
     pub outdated: bool,
+    /// The host's boot ID when its hook was ordered. It is kept while that hook, or what it began on
+    /// the host, may still reboot it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished_hook: Option<String>,
+    /// Only a failed patch has cordoned the host, so one that works opens it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordoned_by_failure: bool,
 }
 
 impl HostIntent {
@@ -67,7 +77,14 @@ impl HostIntent {
             max_brownout_ms: None,
             rollout_step: None,
             outdated: false,
+            unfinished_hook: None,
+            cordoned_by_failure: false,
         }
+    }
+
+    /// Sets the cordon, which no rollout then lifts.
+    pub(super) fn set_cordon(&mut self, cordoned: bool) {
+        (self.cordoned, self.cordoned_by_failure) = (cordoned, false);
     }
 }
 
@@ -125,6 +142,8 @@ pub enum Change {
     Outcome(MigrationId, Option<Outcome>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
+    /// Replaces [`Intent::witnesses`].
+    Witnesses(BTreeMap<String, u64>),
 }
 
 /// Counts changes, and holds those not yet handed to the store.

@@ -16,6 +16,7 @@ mod liveness;
 #[cfg(test)]
 mod lying_host_tests;
 mod moves;
+mod old_store;
 mod orders;
 mod overview;
 mod quota;
@@ -23,6 +24,8 @@ mod registry;
 mod repairs;
 mod requests;
 mod rollout;
+#[cfg(test)]
+mod rollout_tests;
 #[cfg(test)]
 mod script;
 #[cfg(test)]
@@ -50,6 +53,7 @@ pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 pub use repairs::Repair;
 pub use requests::Error;
+pub use rollout::HookEnd;
 pub(crate) use validation::make_printable;
 
 /// All that one controller knows.
@@ -60,6 +64,10 @@ pub struct Fleet {
     unheard: BTreeSet<String>,
     registry: BTreeMap<String, Vm>,
     rollout: Option<RolloutIntent>,
+    /// See [`Intent::witnesses`].
+    witnesses: BTreeMap<String, u64>,
+    /// Whether a hook patches the hosts that are handed over.
+    has_hook: bool,
     moves: MoveRecords,
     backoff: Backoff,
     rates: PathRates,
@@ -87,6 +95,8 @@ impl Fleet {
                 .collect(),
             registry: intent.vms,
             rollout: intent.rollout,
+            witnesses: intent.witnesses,
+            has_hook: false,
             moves: MoveRecords::new(intent.outcomes),
             backoff: Backoff::default(),
             rates: PathRates::default(),
@@ -121,11 +131,11 @@ impl Fleet {
         self.apply(delta);
         let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
         self.moves.retire_unexpected(is_unheard, &mut self.changes);
-        let host = &self.hosts[&name];
-        if host.intent.outdated {
-            let may_reboot = host.live_copies().next().is_none() && !host.is_out();
-            self.amend(&name, |it| (it.outdated, it.cordoned) = (false, it.cordoned || may_reboot));
-        }
+        self.close_if_it_may_reboot(&name);
+        let boot_now = self.hosts[&name].report.as_ref().map(|report| report.boot_id.clone());
+        self.amend(&name, |it| {
+            drop(it.unfinished_hook.take_if(|it| Some(&*it) != boot_now.as_ref()))
+        });
     }
 
     /// Takes in what has changed on a host since its last report or delta.
@@ -189,18 +199,6 @@ impl Fleet {
     /// Why a host is unreachable, if it is.
     pub fn unreachable_reason(&self, name: &str) -> Option<&str> {
         self.hosts.get(name).filter(|host| !host.reachable)?.unreachable_reason.as_deref()
-    }
-
-    /// Notes that the store is older than what agents remember. Any host may have been called
-    /// drained since, and be about to reboot. Such a host is empty, so each that is empty at its
-    /// next whole report is cordoned.
-    pub fn handle_old_store(&mut self) {
-        let _ = self.pause_rollout(
-            "the store is older than what agents remember; check which hosts are being patched",
-        );
-        for name in self.hosts_where(|host| host.last_change == 0) {
-            self.amend(&name, |intent| intent.outdated = true);
-        }
     }
 
     /// The hosts whose agents answer.

@@ -25,8 +25,7 @@ pub enum Order {
         /// The command.
         repair: Repair,
     },
-    /// Run the operator's hook, if there is one, and tell [`Fleet::patch_done`] or
-    /// [`Fleet::patch_failed`].
+    /// Run the operator's hook, if there is one, and tell [`Fleet::handle_hook_end`].
     Patch {
         /// The host to patch.
         host: String,

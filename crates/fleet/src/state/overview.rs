@@ -40,7 +40,9 @@ impl Fleet {
         let because = |reason| vec![Blocker { vm: None, reason }];
         let (condition, blockers) = match (self.stage(name, host), view.drain) {
             (Stage::Patching | Stage::Returning, _) => (Condition::Patching, vec![]),
-            (Stage::Failed { reason }, _) if view.cordoned => (Condition::Failed, because(reason)),
+            (Stage::Failed { reason }, None) if view.cordoned => {
+                (Condition::Failed, because(reason))
+            }
             _ if !view.reachable => {
                 let unreachable_reason =
                     view.unreachable_reason.unwrap_or_else(|| "its agent does not answer".into());

@@ -49,6 +49,21 @@ pub enum Error {
         "host `{0}` is out for the rollout, which will uncordon it; see `decant rollout status`"
     )]
     InRollout(String),
+    #[error(
+        "host `{0}` is being patched, and may reboot at any moment; wait until it is back or has \
+         failed, as `decant rollout status` shows"
+    )]
+    Patching(String),
+    #[error(
+        "the patch hook of host `{0}` was not seen to end, and may still reboot it; reboot it, or \
+         make sure that nothing of the hook is left and say `decant rollout done {0}`"
+    )]
+    UnfinishedHook(String),
+    #[error(
+        "the agent of host `{0}` says that the store was lost or put back, so a host that is not \
+         listed may have this VM; add every host, then say `decant host confirm`"
+    )]
+    Unconfirmed(String),
     #[error("host `{0}` is not waiting to be patched; see `decant rollout status`")]
     NotPatching(String),
     #[error("cannot place VM `{vm}`: {reason}")]
@@ -90,17 +105,20 @@ impl From<Error> for Problem {
 }
 
 impl Fleet {
-    /// Makes a host known, or changes its address or rack.
+    /// Makes a host known, or changes its address or rack. An empty rack is none.
     pub fn add_host(
         &mut self,
         name: &str,
         AddHost { address, rack }: AddHost,
     ) -> Result<(), Error> {
         Principal::Host(name.into()).check().map_err(|error| Error::Invalid(error.to_string()))?;
+        let rack = rack.or_else(|| self.hosts.get(name)?.intent.rack.clone());
+        let rack = rack.filter(|rack| !rack.is_empty());
         if self.hosts.contains_key(name) {
             self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
         } else {
-            let intent = HostIntent::new(address, rack);
+            let outdated = !self.witnesses.is_empty();
+            let intent = HostIntent { outdated, ..HostIntent::new(address, rack) };
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
             self.hosts.insert(name.into(), HostRecord { last_change, ..HostRecord::new(intent) });
         }
@@ -111,9 +129,14 @@ impl Fleet {
     /// it.
     pub fn remove_host(&mut self, name: &str) -> Result<(), Error> {
         let host = self.known(name)?;
-        if host.reachable && !host.is_empty() {
+        if host.is_patching() {
+            return Err(Error::Patching(name.into()));
+        } else if host.reachable && !host.is_empty() {
             return Err(Error::NotEmpty(name.into()));
+        } else if host.reachable {
+            self.check_no_hook(name)?;
         }
+        self.drop_from_rollout(name);
         self.unheard.remove(name);
         self.needs_step = true;
         for id in self.hosts.remove(name).into_iter().flat_map(|host| host.listed) {
@@ -132,6 +155,7 @@ impl Fleet {
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
+        self.check_hosts_confirmed()?;
         self.check_not_hidden(&spec.name)?;
         if self.registry.contains_key(&spec.name) {
             return Err(Error::NameTaken(spec.name));
@@ -263,6 +287,7 @@ impl Fleet {
     }
 
     fn check_only_copy(&self, copy: &Vm) -> Result<(), Error> {
+        self.check_hosts_confirmed()?;
         let vm = copy.spec.name.clone();
         let rival =
             self.copies_of(&vm).find(|it| it.host != copy.host && it.state != VmState::Failed);

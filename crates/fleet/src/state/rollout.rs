@@ -19,6 +19,19 @@ const HOSTS_PER_FAILURE: usize = 20;
 /// How long a blocked host stays draining, with its reservations. Transient failures are shorter.
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
 
+/// How a run of the patch hook ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HookEnd {
+    /// The host that it was run for.
+    pub host: String,
+    /// When its rollout started. A result may come late, and must not count for another.
+    pub rollout_ms: u64,
+    /// Why it failed.
+    pub failure: Option<String>,
+    /// It was killed, which need not end what it began on the host.
+    pub was_killed: bool,
+}
+
 impl Fleet {
     /// Starts a rollout, unless the last one is still at work.
     pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
@@ -32,8 +45,8 @@ impl Fleet {
         {
             return Err(Error::Invalid("with a limit of 0, no host could be patched".into()));
         }
-        hosts.iter().try_for_each(|name| self.known(name).map(drop))?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
+        hosts.iter().try_for_each(|name| self.check_no_hook(name))?;
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|host| host.intent.rollout_step.is_some()) {
             self.amend(&name, |intent| intent.rollout_step = None);
@@ -71,15 +84,52 @@ impl Fleet {
         Ok(())
     }
 
-    /// Notes that a host's patching is done. It returns to service once its agent is back.
+    /// Notes that a host's patching is done. It returns to service once its agent is back, unless it
+    /// has failed already.
     pub fn patch_done(&mut self, name: &str) -> Result<(), Error> {
-        match self.known(name)?.intent.rollout_step.clone() {
-            Some(RolloutStep::Patching { boot, .. }) => {
-                self.set_rollout_step(name, Some(RolloutStep::Patching { boot, done: true }));
-                Ok(())
+        let host = self.known(name)?;
+        let is_patched = host.intent.rollout_step == Some(RolloutStep::Patched);
+        if !(host.is_patching() || is_patched || host.intent.unfinished_hook.is_some()) {
+            return Err(Error::NotPatching(name.into()));
+        }
+        self.amend(name, |intent| intent.unfinished_hook = None);
+        self.await_return(name);
+        Ok(())
+    }
+
+    /// Takes in the end of a hook, whichever term started it.
+    pub fn handle_hook_end(&mut self, HookEnd { host, rollout_ms, failure, was_killed }: HookEnd) {
+        if self.rollout_started_ms() != Some(rollout_ms) || !self.hosts.contains_key(&host) {
+            return;
+        }
+        if !was_killed {
+            self.amend(&host, |intent| intent.unfinished_hook = None);
+        }
+        match failure {
+            Some(cause) => self.patch_failed(&host, format!("the patch hook {cause}")),
+            None => self.await_return(&host),
+        }
+    }
+
+    fn await_return(&mut self, name: &str) {
+        self.amend(name, |intent| {
+            if let Some(RolloutStep::Patching { done, .. }) = &mut intent.rollout_step {
+                *done = true;
             }
-            Some(RolloutStep::Patched) => Ok(()),
-            _ => Err(Error::NotPatching(name.into())),
+        });
+    }
+
+    pub(super) fn check_no_hook(&self, name: &str) -> Result<(), Error> {
+        match self.known(name)?.intent.unfinished_hook {
+            Some(_) => Err(Error::UnfinishedHook(name.into())),
+            None => Ok(()),
+        }
+    }
+
+    /// A host that is removed and added again must not be due for a second hook.
+    pub(super) fn drop_from_rollout(&mut self, name: &str) {
+        if self.rollout.as_ref().is_some_and(|rollout| rollout.hosts.contains(name)) {
+            let _ = self.amend_rollout(|rollout| rollout.hosts.retain(|host| host != name));
         }
     }
 
@@ -87,21 +137,23 @@ impl Fleet {
     pub fn patch_failed(&mut self, name: &str, reason: String) {
         if self.hosts.get(name).is_some_and(HostRecord::is_patching) {
             self.amend(name, |it| {
+                it.cordoned_by_failure |= !it.cordoned;
                 (it.rollout_step, it.cordoned) = (Some(RolloutStep::Failed { reason }), true)
             });
             self.count_failure();
         }
     }
 
-    /// Stops waiting for hooks that an earlier controller started: the reboot will tell that they
-    /// worked.
+    /// Notes that there is a hook, and stops waiting for the runs that an earlier term started: the
+    /// reboot will tell that they worked.
     ///
     /// A hook is never run again: its first run might still be going, and reboot the host when VMs
     /// are back on it.
     pub fn adopt_hooks(&mut self) {
+        self.has_hook = true;
         if self.policy().reboot {
             for name in self.hosts_where(HostRecord::is_patching) {
-                self.patch_done(&name).expect("it is being patched");
+                self.await_return(&name);
             }
         }
     }
@@ -156,20 +208,26 @@ impl Fleet {
                     if state == State::Running && self.is_drained(&name, host) =>
                 {
                     let rollout_step = RolloutStep::Patching { boot: boot_now.into(), done: false };
-                    self.set_rollout_step(&name, Some(rollout_step));
+                    let hook = self.has_hook.then(|| boot_now.to_owned());
+                    self.amend(&name, |it| {
+                        (it.rollout_step, it.unfinished_hook) = (Some(rollout_step), hook)
+                    });
                     let host = self.host_mut(&name);
                     (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
                 }
                 RolloutStep::Patching { boot, done: true, .. }
                     if host.is_empty() && (boot != boot_now || !policy.reboot) =>
                 {
-                    self.set_rollout_step(&name, Some(RolloutStep::Patched));
+                    self.amend(&name, |it| {
+                        it.set_cordon(it.cordoned && !it.cordoned_by_failure);
+                        it.rollout_step = Some(RolloutStep::Patched);
+                    });
                 }
                 &RolloutStep::Patching { done, .. } => {
                     let host = self.host_mut(&name);
                     let since_ms = *host.patching_ms.get_or_insert(now_ms);
                     if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms {
-                        let reason = timeout_reason(done, host.reachable).into();
+                        let reason = timeout_reason(done, host).into();
                         self.patch_failed(&name, reason);
                     }
                 }
@@ -252,6 +310,11 @@ impl Fleet {
         self.rollout.as_ref().map(|rollout| &rollout.state)
     }
 
+    /// When the latest rollout started, which tells it from any other.
+    pub fn rollout_started_ms(&self) -> Option<u64> {
+        self.rollout.as_ref().map(|rollout| rollout.started_ms)
+    }
+
     /// The latest rollout's policy.
     pub fn policy(&self) -> Policy {
         self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
@@ -276,8 +339,11 @@ impl Fleet {
     }
 }
 
-fn timeout_reason(done: bool, reachable: bool) -> &'static str {
-    match (done, reachable) {
+fn timeout_reason(done: bool, host: &HostRecord) -> &'static str {
+    match (done, host.reachable) {
+        _ if host.intent.unfinished_hook.is_some() => {
+            "its hook was not seen to end in time, and may still reboot it"
+        }
         (false, _) => "its patching was not reported done in time",
         (true, false) => "its agent did not come back in time",
         (true, true) => "it did not come back empty from a reboot in time",

@@ -57,7 +57,7 @@ impl Script {
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
         let (vms, rollout, outcomes) =
             (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
-        let intent = Intent { hosts, vms, rollout, outcomes };
+        let intent = Intent { hosts, vms, rollout, outcomes, witnesses: self.fleet.witnesses };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 

@@ -34,7 +34,7 @@ pub(super) struct Lease {
     writes: Mutex<u64>,
     /// The lease cannot expire before this. Closed once it is given up.
     expiry: watch::Receiver<Instant>,
-    _renewer: AbortOnDropHandle<()>,
+    renewer: AbortOnDropHandle<()>,
 }
 
 impl Lease {
@@ -59,8 +59,8 @@ impl Lease {
         let (renewed, expiry) = watch::channel(expiry_from_now());
         let id = gateway.grant(LEASE).await?;
         let renewer = tokio::spawn(keep_renewing(gateway.clone(), id, renewed));
-        let _renewer = AbortOnDropHandle::new(renewer);
-        let lease = Self { gateway: gateway.clone(), id, writes: Mutex::new(0), expiry, _renewer };
+        let renewer = AbortOnDropHandle::new(renewer);
+        let lease = Self { gateway: gateway.clone(), id, writes: Mutex::new(0), expiry, renewer };
         let mark = lease.mark(0);
         let won =
             lease.retry(|| gateway.swap((LEADER, Condition::Absent), (&mark, id), &[])).await?;
@@ -69,6 +69,10 @@ impl Lease {
 
     pub fn certain_for(&self) -> Duration {
         self.expiry.borrow().saturating_duration_since(Instant::now())
+    }
+
+    pub fn stop_renewing(&self) {
+        self.renewer.abort();
     }
 
     pub async fn lost(&self) {
@@ -85,8 +89,7 @@ impl Lease {
             if page.is_empty() {
                 return Ok(entries);
             }
-            entries
-                .extend(page.into_iter().map(|(key, value)| (key[RECORDS.len()..].into(), value)));
+            entries.extend(page.into_iter().map(without_prefix));
         }
     }
 
@@ -130,6 +133,16 @@ impl Lease {
             }
         }
     }
+}
+
+/// The first records whose keys start with `prefix`. It needs no lease.
+pub(super) async fn first_page(gateway: &Gateway, prefix: &str) -> Result<Vec<Entry>, Error> {
+    let page = gateway.range(&format!("{RECORDS}{prefix}"), None).await?;
+    Ok(page.into_iter().map(without_prefix).collect())
+}
+
+fn without_prefix((key, value): Entry) -> Entry {
+    (key[RECORDS.len()..].into(), value)
 }
 
 /// Call this before sending a renewal, since etcd counts the TTL from when it gets the request.

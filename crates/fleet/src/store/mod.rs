@@ -1,12 +1,14 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `saves`, `rollout`, `hosts/NAME`, `vms/NAME` and
-//! `outcomes/ID`.
+//! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`,
+//! `hosts/NAME`, `vms/NAME` and `outcomes/ID`.
 
 mod embedded;
 mod etcd;
 mod gateway;
+mod lineage;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,14 +18,17 @@ use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::state::{Change, Intent};
+use crate::state::{Change, HostIntent, Intent};
 use embedded::Embedded;
 use etcd::Lease;
 pub use gateway::EtcdConfig;
 use gateway::Gateway;
+use lineage::{Gaps, Position};
 
 const TERM: &str = "term";
 const STORE_REVISION: &str = "saves";
+const GAPS: &str = "gaps";
+const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
@@ -86,8 +91,8 @@ impl Store {
         Ok(Self(Backend::Etcd(Arc::new(Gateway::new(config)?))))
     }
 
-    /// Waits for the lead, and takes it in a term above every earlier one and above `floor`.
-    pub async fn lead(&self, floor: u64) -> Result<(Leadership, Intent), Error> {
+    /// Waits for the lead, and takes it in a term above every earlier one that is known of.
+    pub async fn lead(&self) -> Result<(Leadership, Intent), Error> {
         let (records, backend) = match &self.0 {
             Backend::Embedded(file) => (file.load()?, Backend::Embedded(file.clone())),
             Backend::Etcd(gateway) => {
@@ -95,13 +100,25 @@ impl Store {
                 (lease.load().await?, Backend::Etcd(lease))
             }
         };
-        let (inherited, intent) = decode(records)?;
-        let term = inherited.0.max(floor).saturating_add(1);
-        // What agents know of terms up to `floor` has been allowed for already.
-        let inherited = if floor > 0 { inherited.max((floor, u64::MAX)) } else { inherited };
-        let leadership = Leadership { term, store_revision: AtomicU64::new(0), inherited, backend };
-        leadership.write(vec![number(TERM, term), number(STORE_REVISION, 0)]).await?;
+        let (last, mut gaps, intent) = decode(records)?;
+        let floor = intent.witnesses.values().copied().max();
+        let term = last.0.max(floor.unwrap_or(0)).saturating_add(1);
+        let revision = lineage::first_revision();
+        gaps.skip(last, (term, revision));
+        floor.into_iter().for_each(|floor| gaps.forgive(floor));
+        let gaps_record = (GAPS.into(), Some(encode(&gaps)));
+        let records = vec![number(TERM, term), number(STORE_REVISION, revision), gaps_record];
+        let leadership = Leadership { term, store_revision: revision.into(), gaps, backend };
+        leadership.write(records).await?;
         Ok((leadership, intent))
+    }
+
+    /// Some of the hosts, for a controller that does not lead. A lone controller has no such time.
+    pub async fn some_hosts(&self) -> Result<BTreeMap<String, HostIntent>, Error> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(BTreeMap::new()),
+            Backend::Etcd(gateway) => Ok(decode(etcd::first_page(gateway, HOSTS).await?)?.2.hosts),
+        }
     }
 }
 
@@ -110,8 +127,7 @@ impl Store {
 pub struct Leadership {
     term: u64,
     store_revision: AtomicU64,
-    /// The last leader's term and revision, as the store had them.
-    inherited: (u64, u64),
+    gaps: Gaps,
     backend: Backend<Lease>,
 }
 
@@ -121,14 +137,15 @@ impl Leadership {
         self.term
     }
 
-    /// The store's revision: how many saves have succeeded in this term.
+    /// The store's revision, which each save raises by one.
     pub fn store_revision(&self) -> u64 {
         self.store_revision.load(Relaxed)
     }
 
-    /// Whether the store lacks a save that an earlier leader told an agent of.
+    /// Whether the store lacks a save that some leader told an agent of.
     pub fn is_behind(&self, watermark: &Watermark) -> bool {
-        (watermark.term, watermark.store_revision) > self.inherited
+        let told = (watermark.term, watermark.store_revision);
+        told > (self.term, self.store_revision()) || self.gaps.contains(told)
     }
 
     /// Whether other controllers may be waiting to take over.
@@ -141,6 +158,14 @@ impl Leadership {
         match &self.backend {
             Backend::Embedded(_) => LEASE,
             Backend::Etcd(lease) => lease.certain_for(),
+        }
+    }
+
+    /// Lets the lease run out, whoever still holds this. It is not revoked, since fencing tokens that
+    /// were given out are good until then.
+    pub fn resign(&self) {
+        if let Backend::Etcd(lease) = &self.backend {
+            lease.stop_renewing();
         }
     }
 
@@ -175,6 +200,7 @@ fn record(change: Change) -> Record {
         Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
         Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
+        Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
     }
 }
 
@@ -186,17 +212,22 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("intent can be written as JSON")
 }
 
-/// Parses the store's records into the last term and revision, and the intent.
-fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
+/// Parses the store's records into its position, its gaps and the intent.
+fn decode(records: Vec<Entry>) -> Result<(Position, Gaps, Intent), Error> {
     fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })
     }
     let (mut term, mut store_revision, mut intent) = (0, 0, Intent::default());
+    let mut gaps = Gaps::default();
     for (key, value) in records {
         if key == TERM {
             term = parse(&key, &value)?;
         } else if key == STORE_REVISION {
             store_revision = parse(&key, &value)?;
+        } else if key == GAPS {
+            gaps = parse(&key, &value)?;
+        } else if key == WITNESSES {
+            intent.witnesses = parse(&key, &value)?;
         } else if key == ROLLOUT {
             intent.rollout = Some(parse(&key, &value)?);
         } else if let Some(name) = key.strip_prefix(HOSTS) {
@@ -208,7 +239,7 @@ fn decode(records: Vec<Entry>) -> Result<((u64, u64), Intent), Error> {
             intent.outcomes.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         }
     }
-    Ok(((term, store_revision), intent))
+    Ok(((term, store_revision), gaps, intent))
 }
 
 #[cfg(test)]
@@ -216,6 +247,43 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    /// Leads for a term with this many saves, and gives what an agent then remembers.
+    async fn term(path: &Path, saves: usize) -> Watermark {
+        let (leadership, _) = Store::embedded(path).unwrap().lead().await.unwrap();
+        for _ in 0..saves {
+            leadership.save(Vec::new()).await.unwrap();
+        }
+        let (term, store_revision) = (leadership.term(), leadership.store_revision());
+        Watermark { term, store_revision, ..Watermark::default() }
+    }
+
+    #[tokio::test]
+    async fn an_old_or_lost_store_is_found_out_however_many_terms_have_passed() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [first, restored, lost] = ["a", "b", "c"].map(|name| directory.path().join(name));
+        let before = term(&first, 1).await;
+        std::fs::copy(&first, &restored).unwrap();
+        let after = term(&first, 1).await;
+        for _ in 0..3 {
+            for (path, lacks) in
+                [(&first, [false; 2]), (&restored, [false, true]), (&lost, [true; 2])]
+            {
+                let (leadership, _) = Store::embedded(path).unwrap().lead().await.unwrap();
+                leadership.save(Vec::new()).await.unwrap();
+                assert_eq!([before, after].map(|it| leadership.is_behind(&it)), lacks, "{path:?}");
+                assert!(!leadership.is_behind(&Watermark::default()));
+            }
+        }
+
+        // Once the loss has been allowed for, it is not found again.
+        let (leadership, _) = Store::embedded(&lost).unwrap().lead().await.unwrap();
+        let witnesses = [("a".into(), after.term)].into();
+        leadership.save(vec![Change::Witnesses(witnesses)]).await.unwrap();
+        drop(leadership);
+        let (leadership, _) = Store::embedded(&lost).unwrap().lead().await.unwrap();
+        assert!(!leadership.is_behind(&before) && !leadership.is_behind(&after));
+    }
 
     /// Controllers of two releases may share etcd, so each must read what the other writes.
     #[test]
@@ -244,7 +312,7 @@ mod tests {
             },
         });
         let entries = old.as_object().unwrap().iter().map(|(key, it)| (key.clone(), encode(it)));
-        let (counters, intent) =
+        let (counters, _, intent) =
             decode(entries.chain([("saves".into(), encode(&5))]).collect()).unwrap();
         assert_eq!(counters, (0, 5));
 

@@ -57,6 +57,8 @@ routes! {
     ADD_HOST = PUT "/v2/hosts/{name}", fn add_host(name: &str; takes AddHost) gives Host;
     /// Forget a host
     REMOVE_HOST = DELETE "/v2/hosts/{name}", fn remove_host(name: &str) gives_nothing;
+    /// Say that every host has been added again, after the store was lost or put back
+    CONFIRM_HOSTS = POST "/v2/confirm-hosts", fn confirm_hosts() gives_nothing;
     /// Close a host to further VMs
     CORDON = POST "/v2/hosts/{name}/cordon", fn cordon(name: &str) gives Host;
     /// Open a host and end its drain

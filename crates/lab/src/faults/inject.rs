@@ -61,7 +61,7 @@ pub fn inject<'a>(
                 Kind::StoreRollback => fs::write(Control::embedded_store(), old.store)?,
                 _ => fs::remove_file(Control::embedded_store())?,
             }
-            let heal = || control.start_controllers().and_then(|()| testbed.add_hosts());
+            let heal = || control.start_controllers().and_then(|()| testbed.mend_store());
             Ok(Injected::until(Box::new(heal)))
         }
         Kind::GuestExit | Kind::Withhold | Kind::Corrupt | Kind::Cancel | Kind::Hurry => {

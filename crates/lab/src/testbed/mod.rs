@@ -263,6 +263,16 @@ impl Testbed {
         Ok(())
     }
 
+    /// Does what the runbook says after the store was lost or put back, with no host about to reboot.
+    pub fn mend_store(&self) -> Result<()> {
+        self.add_hosts()?;
+        self.insist(async |api| api.confirm_hosts().await)?;
+        for host in &self.hosts {
+            self.insist(async |api| api.uncordon(&host.name).await)?;
+        }
+        Ok(())
+    }
+
     fn watch_controller(&self) {
         let (api, log) = (&self.api, &self.log);
         if self.fleet.is_rollout() {

@@ -44,6 +44,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::HOST, host)
         .on(route::ADD_HOST, add_host)
         .on(route::REMOVE_HOST, remove_host)
+        .on(route::CONFIRM_HOSTS, confirm_hosts)
         .on(route::WATCH_HOST, watch_host)
         .on(route::HOST_MIGRATIONS, host_migrations)
         .on(route::CORDON, |at, name| amend(at, name, Fleet::cordon))
@@ -144,15 +145,23 @@ async fn add_host(
     Json(request): Json<AddHost>,
 ) -> Reply<Host> {
     let address = request.address;
-    let connection = leader.update(|fleet| {
-        fleet.add_host(&name, request).map(|()| leader.connect(&name, address, false))
-    })?;
+    let connection = leader
+        .update(|fleet| fleet.add_host(&name, request).map(|()| leader.connect(&name, address)))?;
     leader.saved().await?;
     leader
         .term_ended
         .run_until_cancelled(connection.closed.run_until_cancelled(connection.tried.wait()))
-        .await;
+        .await
+        // As when this very host has shown the store to be lost. Clients then ask the next leader.
+        .ok_or_else(|| {
+            ErrorResponse::new(ProblemKind::NotLeader, "the lead was lost; ask again")
+        })?;
     host(Leading(leader), Path(name)).await
+}
+
+async fn confirm_hosts(Leading(leader): Leading) -> Result<(), ErrorResponse> {
+    leader.update(Fleet::confirm_hosts);
+    leader.saved().await
 }
 
 async fn remove_host(

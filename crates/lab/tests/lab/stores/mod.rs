@@ -268,6 +268,9 @@ fn a_store_from_an_old_disk_pauses_the_rollout_and_regains_command(store: Store)
     call(&testbed, async |api| api.patch_done("b").await);
     reboot(&testbed, "b");
     eventually("b's return", || stage(&testbed, "b") == Stage::Patched);
+    // The store may have missed a drain of `b`, after its return.
+    assert!(call(&testbed, async |api| api.host("b").await).cordoned);
+    call(&testbed, async |api| api.uncordon("b").await);
     migrate(&testbed, &MigrateVm::default());
 }
 

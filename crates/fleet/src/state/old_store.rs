@@ -1,0 +1,65 @@
+//! What to do once an agent has shown that the store was put back to an older copy, or lost.
+//!
+//! Any host may have been called drained since, or handed to a hook, and be about to reboot. And
+//! hosts that the store does not list may run VMs.
+
+use super::{Change, Error, Fleet, RolloutStep};
+use crate::planner::Patch;
+
+impl Fleet {
+    /// Notes that the agent of `witness` remembers a save, in `term`, that the store lacks.
+    pub fn handle_old_store(&mut self, witness: &str, term: u64) {
+        let _ = self.pause_rollout(
+            "the store is older than what agents remember; check which hosts are being patched",
+        );
+        for name in self.hosts_where(|_| true) {
+            self.amend(&name, |intent| intent.outdated = true);
+            self.close_if_it_may_reboot(&name);
+        }
+        // Last, since the next term takes this record to mean that the rest is saved.
+        self.witnesses.insert(witness.into(), term);
+        self.changes.record(Change::Witnesses(self.witnesses.clone()));
+    }
+
+    /// Whether a host has called the store old since the operator last confirmed the hosts. It is
+    /// not believed again, or one lying host could keep every controller from leading.
+    pub fn is_witness(&self, host: &str) -> bool {
+        self.witnesses.contains_key(host)
+    }
+
+    /// Notes the operator's word that every host which may run a VM has been added.
+    pub fn confirm_hosts(&mut self) {
+        if !std::mem::take(&mut self.witnesses).is_empty() {
+            self.changes.record(Change::Witnesses(self.witnesses.clone()));
+        }
+    }
+
+    pub(super) fn check_hosts_confirmed(&self) -> Result<(), Error> {
+        match self.witnesses.keys().next() {
+            Some(witness) => Err(Error::Unconfirmed(witness.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// Judges an outdated host, if it answers. One that was called drained is empty, so each that is
+    /// empty is cordoned. Its hook may have been run too, so the rollout runs none.
+    pub(super) fn close_if_it_may_reboot(&mut self, name: &str) {
+        let host = &self.hosts[name];
+        if !(host.intent.outdated && host.reachable) {
+            return;
+        }
+        let is_empty = host.live_copies().next().is_none();
+        let awaits_hook = self.patch_status(name, host) != Patch::Done && !host.is_patching();
+        self.amend(name, |intent| {
+            intent.outdated = false;
+            if is_empty {
+                intent.set_cordon(true);
+            }
+            if is_empty && awaits_hook {
+                let reason = "the store is old, and it may have been handed over since; \
+                              make sure that it is not about to reboot, then uncordon it";
+                intent.rollout_step = Some(RolloutStep::Failed { reason: reason.into() });
+            }
+        });
+    }
+}

@@ -1,0 +1,192 @@
+//! A host that may be about to reboot gets no VM and no second hook, whatever the store has missed.
+
+use decant_api::VmState::{Held, Running};
+use decant_api::controller::{AddHost, ResolveVm, StartVm};
+use decant_api::overview::Condition;
+use decant_api::rollout::{Policy, Stage, StartRollout};
+
+use super::script::{Script, spec};
+use super::*;
+
+fn start(script: &mut Script, host: &str) -> Result<(), Error> {
+    let policy = Policy { max_failures: Some(9), ..Policy::default() };
+    script.fleet.start_rollout(StartRollout { hosts: vec![host.into()], policy }, script.now_ms)
+}
+
+/// Steps until the store has caught up, and gives the hosts that were handed over.
+fn handovers(script: &mut Script) -> Vec<String> {
+    let orders = (0..3).flat_map(|_| {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        script.step()
+    });
+    let host = |order| if let Order::Patch { host } = order { Some(host) } else { None };
+    orders.filter_map(host).collect()
+}
+
+/// The hook runs for `b`.
+fn patching() -> Script {
+    let mut script = Script::new();
+    script.fleet.adopt_hooks();
+    start(&mut script, "b").unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    script
+}
+
+fn hook_ends(script: &mut Script, rollout_ms: u64, failure: Option<&str>, was_killed: bool) {
+    let (host, failure) = ("b".into(), failure.map(String::from));
+    script.fleet.handle_hook_end(HookEnd { host, rollout_ms, failure, was_killed });
+    script.step();
+}
+
+fn stage(script: &Script) -> Stage {
+    script.fleet.rollout().unwrap().hosts.remove(0).stage
+}
+
+fn is_cordoned(script: &Script, host: &str) -> bool {
+    script.fleet.host(host).unwrap().cordoned
+}
+
+fn boot(script: &mut Script) -> Result<Boot, Error> {
+    script.fleet.start_vm(StartVm { spec: spec(), host: None })
+}
+
+#[test]
+fn a_host_that_once_failed_in_a_rollout_is_not_taken_for_empty() {
+    let mut script = patching();
+    hook_ends(&mut script, 0, Some("failed"), false);
+    script.fleet.uncordon("b").unwrap();
+    script.says("b", Some((Running, 2)), None);
+    script.says("a", None, None);
+    script.drain("b");
+    assert_eq!(script.fleet.overview(0).hosts[1].condition, Condition::Draining);
+
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, None);
+    script.fleet.handle_unreachable("b", "cut off");
+    assert_eq!(script.fleet.vm_states(), [Running]);
+    assert!(script.fleet.destroy_failed_vm("vm").is_err());
+    assert!(matches!(boot(&mut script), Err(Error::Silent { .. })));
+}
+
+#[test]
+fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_operator_says() {
+    let cures: [fn(&mut Script); 2] =
+        [|it| it.reboots("b"), |it| it.fleet.patch_done("b").unwrap()];
+    for (cure, is_killed) in cures.into_iter().zip([false, true]) {
+        let mut script = patching().with_a_new_controller();
+        script.fleet.adopt_hooks();
+        script.says("a", Some((Running, 1)), None);
+        script.says("b", None, None);
+        script.step();
+        if is_killed {
+            hook_ends(&mut script, 0, Some("was killed"), true);
+        }
+        script.now_ms += Policy::default().patch_timeout_ms;
+        script.step();
+        assert!(matches!(stage(&script), Stage::Failed { .. }));
+
+        let refusal = Err(Error::UnfinishedHook("b".into()));
+        assert_eq!(script.fleet.uncordon("b"), refusal);
+        assert_eq!(script.fleet.remove_host("b"), refusal);
+        assert_eq!(start(&mut script, "b"), refusal);
+        cure(&mut script);
+        script.fleet.uncordon("b").unwrap();
+    }
+}
+
+#[test]
+fn the_end_of_an_earlier_rollouts_hook_does_not_count() {
+    let mut script = patching();
+    hook_ends(&mut script, 7, None, false);
+    assert_eq!(stage(&script), Stage::Patching);
+}
+
+#[test]
+fn a_host_that_is_being_patched_is_not_removed_and_one_that_is_added_again_is_not_patched_again() {
+    let mut script = Script::new();
+    let rollout = StartRollout { hosts: vec!["a".into(), "b".into()], ..StartRollout::default() };
+    script.fleet.start_rollout(rollout, 0).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    assert_eq!(script.fleet.remove_host("b"), Err(Error::Patching("b".into())));
+
+    script.fleet.patch_failed("b", "it is off".into());
+    script.fleet.resume_rollout().unwrap();
+    script.fleet.remove_host("b").unwrap();
+    script.add("b");
+    assert_eq!(handovers(&mut script), [""; 0]);
+}
+
+#[test]
+fn a_patch_that_works_lifts_the_cordon_of_one_that_failed_but_not_the_operators() {
+    for by_operator in [false, true] {
+        let mut script = patching();
+        hook_ends(&mut script, 0, Some("failed"), false);
+        if by_operator {
+            script.fleet.cordon("b").unwrap();
+        }
+        start(&mut script, "b").unwrap();
+        assert_eq!(handovers(&mut script), ["b"]);
+        script.reboots("b");
+        hook_ends(&mut script, 0, None, false);
+        assert_eq!((stage(&script), is_cordoned(&script, "b")), (Stage::Patched, by_operator));
+    }
+}
+
+#[test]
+fn a_new_address_keeps_the_rack() {
+    let mut script = Script::new();
+    let mut rack_after = |rack: Option<&str>| {
+        let host = AddHost { address: ([127, 0, 0, 1], 2).into(), rack: rack.map(String::from) };
+        script.fleet.add_host("a", host).unwrap();
+        script.fleet.host("a").unwrap().rack
+    };
+    assert_eq!(
+        [Some("r"), None, Some("")].map(&mut rack_after).map(|it| it.is_some()),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn after_an_old_store_an_empty_host_gets_no_hook_and_no_vm_wherever_the_rollout_had_it() {
+    // The copy has `b` as waiting, draining or patching.
+    for (steps, resumes) in [(0, true), (1, true), (1, false), (3, true)] {
+        let mut script = Script::new();
+        start(&mut script, "b").unwrap();
+        for _ in 0..steps {
+            script.fleet.handle_saved(script.fleet.changes_made());
+            script.step();
+        }
+        let mut script = script.with_a_new_controller();
+        script.fleet.handle_old_store("a", 1);
+        script.says("a", Some((Running, 1)), None);
+        script.says("b", None, None);
+        if resumes { script.fleet.resume_rollout() } else { script.fleet.abort_rollout(0) }
+            .unwrap();
+        assert_eq!(handovers(&mut script), [""; 0]);
+        let _ = script.fleet.patch_done("b");
+        script.reboots("b");
+        script.step();
+        assert_eq!([is_cordoned(&script, "a"), is_cordoned(&script, "b")], [false, true]);
+    }
+}
+
+#[test]
+fn after_a_lost_store_empty_hosts_are_cordoned_and_no_guest_starts_until_the_hosts_are_confirmed() {
+    let mut script = Script::without_the_vm();
+    script.fleet.handle_old_store("a", 1);
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, None);
+    script.says("b", None, None);
+    script.add("c");
+    assert!(["a", "b", "c"].iter().all(|host| is_cordoned(&script, host)));
+    script.fleet.uncordon("c").unwrap();
+
+    let refusal = Error::Unconfirmed("a".into());
+    assert_eq!(boot(&mut script), Err(refusal.clone()));
+    script.says("a", Some((Held, 1)), None);
+    assert_eq!(script.fleet.resolve_vm("vm", ResolveVm { resume: true }), Err(refusal));
+    script.fleet.confirm_hosts();
+    script.fleet.resolve_vm("vm", ResolveVm { resume: true }).unwrap();
+    script.add("d");
+    assert!(!is_cordoned(&script, "d"));
+}
