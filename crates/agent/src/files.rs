@@ -3,7 +3,7 @@
 //! ```text
 //! state_dir/   boot, epochs, term, engine/, fallback/, proxy.sock
 //!              vms/ID/   entry, and the VMM's identity, sockets, log and list of cgroups
-//! memory_dir/  ID.ram (empty for a domain, whose RAM is libvirt's), ID.ram.final
+//! memory_dir/  ID.ram (empty for a domain, whose RAM is libvirt's), ID.ram.final, ID.ram.domain
 //! ```
 //!
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
@@ -15,6 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use decant_vmm::libvirt::BELONGINGS_EXTENSION;
 use decant_vmm::{Process, cgroup, output};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -144,9 +145,10 @@ impl VmDir {
         unless_absent(fs::remove_dir_all(&self.path))
     }
 
-    /// The RAM file comes last, since it is how [`Files::vm_dirs`] finds the other.
-    fn memory_files(&self) -> [PathBuf; 2] {
-        [self.ram.with_added_extension("final"), self.ram.clone()]
+    /// The RAM file comes last, since it is how [`Files::vm_dirs`] finds the others.
+    fn memory_files(&self) -> [PathBuf; 3] {
+        let beside = |extension| self.ram.with_added_extension(extension);
+        [beside("final"), beside(BELONGINGS_EXTENSION), self.ram.clone()]
     }
 }
 

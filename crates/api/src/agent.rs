@@ -210,6 +210,9 @@ pub struct Offer {
     pub definition: Option<String>,
     /// Whether it starts when its host boots.
     pub autostart: bool,
+    /// The XML of each of its checkpoints, parents first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checkpoints: Vec<String>,
     /// QEMU's names for the blocks of guest RAM, sorted.
     pub regions: Vec<String>,
     /// The bytes in each of its other blocks, by name: ROMs, flash, video memory and ACPI tables.

@@ -90,6 +90,12 @@ impl Connection {
         }
     }
 
+    /// The domain's definition, unless it is transient.
+    pub fn definition(&mut self, domain: &Domain) -> Result<Option<String>, Error> {
+        let is_persistent = self.is_persistent(domain)?;
+        is_persistent.then(|| self.xml(domain, XmlView::Definition)).transpose()
+    }
+
     /// Whether the domain starts when its host boots.
     pub fn autostart(&mut self, domain: &Domain) -> Result<bool, Error> {
         Ok(Decoder::new(&self.call(GET_AUTOSTART, domain.encode())?).u32()? != 0)

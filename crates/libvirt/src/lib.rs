@@ -55,6 +55,11 @@ impl Error {
         matches!(self, Self::Refused { code: 42, .. })
     }
 
+    /// Whether libvirt says that the domain's state forbids the call (`VIR_ERR_OPERATION_INVALID`).
+    pub fn is_invalid(&self) -> bool {
+        matches!(self, Self::Refused { code: 55, .. })
+    }
+
     /// Whether libvirt says that a lease is held (`VIR_ERR_RESOURCE_BUSY`).
     pub fn is_busy(&self) -> bool {
         matches!(self, Self::Refused { code: 87, .. })

@@ -8,7 +8,7 @@ use decant_api::{Migration, MigrationEngine, Problem, ProblemKind, VmSpec};
 use decant_engine::{Guest, Move};
 use decant_libvirt::flags;
 use decant_vmm::Kind;
-use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey};
+use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey, definition};
 
 use super::Agent;
 use crate::discovery::Baseline;
@@ -108,6 +108,8 @@ impl Agent {
         size_mib: u64,
         start: impl FnOnce(&std::path::Path) -> Result<Migration, Problem>,
     ) -> Result<Migration, Problem> {
+        definition::check_no_managed_save(&handle_of(&attempt.vm)?)
+            .map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
         let mut host = self.fresh_host();
         let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
         let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib)?;

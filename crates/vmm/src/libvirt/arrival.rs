@@ -3,6 +3,9 @@
 //! Until Finish, libvirt destroys the waiting QEMU if the agent or libvirtd dies. That must not cost
 //! the VM, even after the commit. So Finish leaves the guest paused, and only then is it recorded that
 //! the guest may run: a QEMU that has ended with no such record has [never run](Vmm::never_ran).
+//!
+//! The domain is defined between the two, as in libvirt's own migration. So a move that fails any
+//! earlier has nothing to undo, and the source never removes the only definition.
 
 use std::fs;
 use std::io::{self, Write};
@@ -15,7 +18,9 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, flags};
 use parking_lot::Mutex;
 
+use super::belongings::Belongings;
 use super::copy::DomainCopy;
+use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
@@ -31,6 +36,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A domain that is coming to this host.
 pub struct Arrival {
     copy: DomainCopy,
+    belongings: Belongings,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
     /// Where QEMU waits for the rest of the stream.
@@ -55,13 +61,12 @@ impl Arrival {
         super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
         let start = || {
             let mut job = libvirt.connect()?;
-            let was_defined = job.is_persistent(domain)?;
             let uri = format!("unix://{}", socket_path(domain).display());
             let (xml, cookie) = (xml.with_shared_memory(ALIGN_LIBRARY), offer.cookie.clone());
             job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE)?;
-            Ok::<_, decant_libvirt::Error>((job, was_defined))
+            Ok::<_, decant_libvirt::Error>(job)
         };
-        let (mut job, was_defined) = start().map_err(|error| failed(&error))?;
+        let job = start().map_err(|error| failed(&error))?;
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
         let maps = maps.map_err(|_| Error::Exited)?;
@@ -69,7 +74,6 @@ impl Arrival {
             layout::find_region(&maps, name)
                 .ok_or_else(|| failed(&format!("no file holds `{name}`")))
         };
-        let adds_definition = offer.definition.is_some() && !was_defined;
         let record = Record {
             name: domain.name.clone(),
             uuid: domain.uuid.to_string(),
@@ -78,16 +82,18 @@ impl Arrival {
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             keeps_definition: false,
-            side: Side::Destination { adds_definition, may_have_run: false },
+            stamp: None,
+            replaced_definition: None,
+            side: Side::Destination { adds_definition: false, may_have_run: false },
         };
+        let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
+        let belongings = Belongings { definition, checkpoints };
+        belongings.save(file)?;
         let copy = DomainCopy::create(libvirt, file, record)?;
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
-        // Now, so that the source never removes the only definition.
-        if let Some(definition) = &offer.definition {
-            job.define(definition).map_err(|error| failed(&error))?;
-        }
         Ok(Arc::new(Self {
             copy,
+            belongings,
             job: Some(job).into(),
             stream: Some(stream).into(),
             refused_since: OnceLock::new(),
@@ -102,6 +108,7 @@ impl Arrival {
     ) -> Result<Arc<Self>, Error> {
         Ok(Arc::new(Self {
             copy: DomainCopy::open(libvirt, file, record)?,
+            belongings: Belongings::load(file)?,
             job: None.into(),
             stream: None.into(),
             refused_since: OnceLock::new(),
@@ -130,6 +137,48 @@ impl Arrival {
                 self.copy.kill();
                 Err(Error::Exited)
             }
+        }
+    }
+
+    /// Records what the definition replaces, writes it, and records which writing is the move's.
+    fn define(&self, connection: &mut Connection) -> Result<(), Error> {
+        let (domain, record) = (&self.copy.domain, self.copy.record());
+        let (Some(definition), None) = (&self.belongings.definition, record.stamp) else {
+            return Ok(());
+        };
+        let failed = |error| Error::failed("be defined", error);
+        if !self.progress().0 && record.replaced_definition.is_none() {
+            let replaced_definition = connection.definition(domain).map_err(failed)?;
+            let adds_definition = replaced_definition.is_none();
+            let side = Side::Destination { adds_definition, may_have_run: false };
+            self.copy.change(|record| Record { replaced_definition, side, ..record })?;
+        }
+        connection.define(definition).map_err(failed)?;
+        let stamp = Some(Stamp::of(domain)?);
+        self.copy.change(|record| Record { stamp, ..record })
+    }
+
+    /// The source removes its definition once it has heard that the guest runs, and has every page.
+    fn on_running(&self) -> Result<(), Error> {
+        if let Err(error) = definition::sync() {
+            tracing::warn!(vm = self.copy.domain.name, %error, "a power cut may undo the definition");
+        }
+        Ok(())
+    }
+
+    /// Undoes [`Self::define`], unless the domain has come here by other means since.
+    fn undo_define(&self) -> Result<(), Error> {
+        let (domain, record) = (&self.copy.domain, self.copy.record());
+        match &record.replaced_definition {
+            Some(replaced) if definition::is_unchanged(domain, record.stamp)? => {
+                self.copy.ask("get its old definition back", |connection, _| {
+                    let is_back = connection.active_domains()?.contains(domain);
+                    if is_back { Ok(()) } else { connection.define(replaced) }
+                })?;
+                definition::sync()
+            }
+            None if self.progress().0 => self.copy.undefine().map(drop),
+            _ => Ok(()),
         }
     }
 
@@ -193,11 +242,16 @@ impl Vmm for Arrival {
             true => self.copy.libvirt.connect().map_err(failed)?,
             false => self.finish(job.take())?,
         };
+        if !was_asked && let Err(error) = self.define(&mut connection) {
+            tracing::warn!(vm = domain.name, %error, "giving the VM back to its source");
+            self.copy.kill();
+            return Err(Error::Exited);
+        }
         self.set_may_have_run(true)?;
         self.copy.process()?;
-        let Err(error) = self.copy.resume(&mut connection) else { return Ok(()) };
+        let Err(error) = self.copy.resume(&mut connection) else { return self.on_running() };
         match connection.state(domain) {
-            Ok(State::Running | State::Asleep | State::Halted) => Ok(()),
+            Ok(State::Running | State::Asleep | State::Halted) => self.on_running(),
             // A disk is locked, most likely, and perhaps by a source that someone has resumed.
             Ok(State::Paused(PauseReason::User)) if !was_asked && self.is_alive() => {
                 self.set_may_have_run(false)?;
@@ -241,16 +295,21 @@ impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
         if end == End::Runs {
-            return self.copy.ask("be started at boot", |connection, _| {
-                // QEMU did that at the load, but the guest may have been resumed much later.
-                self.copy.announce(connection);
-                self.copy.set_autostart(connection, true)
-            });
+            let mut connection = self.copy.connect("be handed back")?;
+            // QEMU did that at the load, but the guest may have been resumed much later.
+            self.copy.announce(&mut connection);
+            self.copy.set_autostart(true)?;
+            let checkpoints = &self.belongings.checkpoints;
+            return definition::restore_checkpoints(
+                &mut connection,
+                &self.copy.domain,
+                checkpoints,
+            );
         }
         self.kill();
         self.job.lock().take();
         self.copy.await_cleanup()?;
-        if self.progress() == (true, false) { self.copy.undefine() } else { Ok(()) }
+        if self.progress().1 { Ok(()) } else { self.undo_define() }
     }
 }
 

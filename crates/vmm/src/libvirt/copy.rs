@@ -11,9 +11,9 @@ use decant_libvirt::{Connection, Domain};
 use parking_lot::Mutex;
 use serde_json::json;
 
-use super::Libvirt;
 use super::disk_owners::DiskOwner;
 use super::record::{Record, Side};
+use super::{Libvirt, definition};
 use crate::{Attachment, Error, Process, RamLayout, Region};
 
 /// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end.
@@ -77,8 +77,8 @@ impl DomainCopy {
         self.change(|record| Record { side, ..record })
     }
 
-    pub fn keeps_definition(&self) -> bool {
-        self.record.lock().keeps_definition
+    pub fn record(&self) -> Record {
+        self.record.lock().clone()
     }
 
     /// Nothing changes unless the record could be saved.
@@ -161,26 +161,23 @@ impl DomainCopy {
         Ok(())
     }
 
-    /// Removes the domain's definition, if it has one.
-    pub fn undefine(&self) -> Result<(), Error> {
-        self.ask("be undefined", |connection, domain| match connection.is_persistent(domain)? {
-            true => connection.undefine(domain),
-            false => Ok(()),
-        })
+    /// A connection of its own, whether or not QEMU lives.
+    pub fn connect(&self, action: &'static str) -> Result<Connection, Error> {
+        self.libvirt.connect().map_err(|error| Error::failed(action, error))
+    }
+
+    /// Removes the definition that the move was to remove, and says whether none is left.
+    pub fn undefine(&self) -> Result<bool, Error> {
+        let mut connection = self.connect("be undefined")?;
+        definition::undefine_inactive(&mut connection, &self.domain, self.record().stamp)
     }
 
     /// Does nothing unless the domain started with its source, and has a definition here.
-    pub fn set_autostart(
-        &self,
-        connection: &mut Connection,
-        is_on: bool,
-    ) -> Result<(), decant_libvirt::Error> {
-        if !self.autostart || !connection.is_persistent(&self.domain)? {
+    pub fn set_autostart(&self, is_on: bool) -> Result<(), Error> {
+        if !self.autostart {
             return Ok(());
         }
-        // libvirtd makes its link only on a change, and may not know that the link is gone.
-        connection.set_autostart(&self.domain, false)?;
-        if is_on { connection.set_autostart(&self.domain, true) } else { Ok(()) }
+        definition::set_autostart(&mut self.connect("have its autostart set")?, &self.domain, is_on)
     }
 
     /// Tells the switches where the guest's addresses are now. Times are in milliseconds.

@@ -16,6 +16,7 @@ use crate::Error;
 const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 /// Has a link to the definition of each domain that starts when the host boots.
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
+const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 
 /// Tells one writing of a definition from the next, even if both have the same text.
@@ -68,7 +69,7 @@ pub fn set_autostart(
 /// Removes the definition of a domain that has left, and says whether none is there now.
 ///
 /// The domain may have come back, or been edited. So the definition stays if the domain is active,
-/// or if it is no longer the one of `stamp`.
+/// or if it is no longer the one of `stamp`. It also stays if libvirt would refuse for ever.
 pub fn undefine_inactive(
     connection: &mut Connection,
     domain: &Domain,
@@ -81,7 +82,13 @@ pub fn undefine_inactive(
             tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
             return Ok(false);
         }
-        connection.undefine(domain).map_err(failed)?;
+        match connection.undefine(domain) {
+            Err(error) if error.is_invalid() => {
+                tracing::warn!(vm = domain.name, %error, "keeping a definition that libvirt will not remove");
+                return Ok(false);
+            }
+            outcome => outcome.map_err(failed)?,
+        }
     }
     sync().map(|()| true)
 }
@@ -109,7 +116,9 @@ pub fn restore_checkpoints(
             Ok(()) => {}
         }
     }
-    Ok(())
+    let directories = [&format!("{CHECKPOINT_DIR}/{}", domain.name), CHECKPOINT_DIR];
+    let synced = directories.into_iter().try_for_each(sync_directory);
+    synced.map_err(|error| Error::failed("be given its checkpoints", error))
 }
 
 /// Refuses a destination at which the domain's next start would restore memory from an earlier stay.

@@ -1,40 +1,35 @@
 //! The source's end of a domain's move.
 //!
 //! Begin opens a job in libvirt, which keeps others from changing, resuming or migrating the domain.
-//! With no Perform, libvirt never resumes it either. The job ends with its connection, so it is
-//! opened again whenever libvirtd or the agent has been away during the pause.
+//! The job ends with its connection, so it is opened again whenever libvirtd or the agent has been
+//! away during the pause. Meanwhile [the bar](super::bar) keeps the guest from being resumed.
 
-use std::fs;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
-use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
-use parking_lot::{Mutex, MutexGuard};
+use decant_libvirt::{Connection, Domain, DomainXml, State, flags};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::copy::DomainCopy;
+use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
 use super::job::{JOB, Job};
 use super::layout::Layout;
 use super::record::{Pause, Record, Side};
 use super::saver::Saver;
-use super::{End, Libvirt, Mover, find_qemu, read_status};
+use super::steps::{RUN_AGAIN, STOP, Step};
+use super::{End, Libvirt, Mover, bar, find_qemu, read_status};
 use crate::qemu::{Disks, await_reads, vcpu_threads};
 use crate::{Attachment, Error, Throttle, Vmm};
-
-/// Has a link to the definition of each domain that starts when the host boots.
-const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How long `kill` waits for another call to finish with the job.
-const KILL_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A domain that is leaving this host.
 pub struct Departure {
@@ -46,6 +41,8 @@ pub struct Departure {
     /// `None` once the move has ended, and in a later agent.
     saver: Mutex<Option<Saver>>,
     disks: Disks,
+    /// The definition that the destination was given. A later agent has no use for it.
+    offered_definition: Option<String>,
 }
 
 impl Departure {
@@ -54,14 +51,14 @@ impl Departure {
         let ask = || {
             let mut connection = libvirt.connect()?;
             let begun = connection.begin(domain, flags::LIVE)?;
-            let is_persistent = connection.is_persistent(domain)?;
-            let definition = is_persistent.then(|| connection.xml(domain, XmlView::Definition));
+            let definition = connection.definition(domain)?;
             let Layout { regions, sizes, .. } = Layout::query(&mut connection, domain)?;
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,
                 cookie: begun.cookie,
-                definition: definition.transpose()?,
-                autostart: is_persistent && connection.autostart(domain)?,
+                autostart: definition.is_some() && connection.autostart(domain)?,
+                definition,
+                checkpoints: connection.checkpoints(domain)?,
                 regions: regions.into_iter().map(|region| region.name).collect(),
                 small_blocks: sizes,
             })
@@ -78,10 +75,10 @@ impl Departure {
         let process = Arc::new(process);
         let open = || {
             let (mut job, now) = Job::begin(libvirt, &domain, process.clone())?;
-            let is_persistent = job.is_persistent(&domain)?;
-            let definition = is_persistent.then(|| job.xml(&domain, XmlView::Definition));
             let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
-                && definition.transpose()? == offer.definition;
+                && job.definition(&domain)? == offer.definition
+                && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
+                && job.checkpoints(&domain)? == offer.checkpoints;
             let refusal = match is_same {
                 true => libvirt.refusal(&mut job, &domain, &process)?,
                 false => Some("it was changed while its destination was being prepared".into()),
@@ -101,6 +98,8 @@ impl Departure {
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             keeps_definition: false,
+            stamp: None,
+            replaced_definition: None,
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
@@ -115,7 +114,7 @@ impl Departure {
         } else {
             Disks::Drain
         };
-        Self::start(copy, Some(job), Some(saver), disks)
+        Self::start(copy, Some(job), Some(saver), disks, offer.definition.clone())
     }
 
     /// Leaves the domain's definition on this host, as `virsh migrate` does by default.
@@ -131,14 +130,16 @@ impl Departure {
         let copy = DomainCopy::open(libvirt, file, record)?;
         // The engine is about to serve pages, and libvirtd may be away. Its status file can tell.
         let is_still_paused = match read_status(&copy.domain) {
-            Ok(status) => status.contains("<domstatus state='paused' reason='migration'"),
+            Ok(status) => {
+                is_paused_for(&status, "migration") || is_paused_for(&status, "api error")
+            }
             Err(_) if !copy.is_alive() => true,
             Err(error) => return Err(copy.blame("be found", error)),
         };
         if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
             copy.set_side(Side::Source(Pause::Broken))?;
         }
-        Self::start(copy, None, None, Disks::Drain)
+        Self::start(copy, None, None, Disks::Drain, None)
     }
 
     fn start(
@@ -146,9 +147,10 @@ impl Departure {
         job: Option<Job>,
         saver: Option<Saver>,
         disks: Disks,
+        offered_definition: Option<String>,
     ) -> Result<Arc<Self>, Error> {
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
-        let this = Arc::new(Self { copy, job, monitor, saver, disks });
+        let this = Arc::new(Self { copy, job, monitor, saver, disks, offered_definition });
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
         thread
@@ -173,11 +175,15 @@ impl Departure {
         }
     }
 
-    /// Takes the job back, and pauses a guest that someone has resumed meanwhile.
+    /// Takes the job back, and pauses a guest that someone has resumed meanwhile, having removed the
+    /// bar. `ApiError` is what libvirt says once the bar has refused its own attempt.
     fn stop_again(&self, job: &mut Option<Job>) -> Result<(), Error> {
         let failed = |error| Error::failed("stay paused", error);
         let job = self.ensure_job(job)?;
-        if job.state(&self.copy.domain).map_err(failed)? != State::Paused(Migration) {
+        if !matches!(
+            job.state(&self.copy.domain).map_err(failed)?,
+            State::Paused(Migration | ApiError)
+        ) {
             tracing::error!(
                 vm = self.copy.domain.name,
                 "someone resumed a guest that was handed over"
@@ -201,12 +207,57 @@ impl Departure {
     }
 
     /// Confirm, unlike `virsh destroy` or a signal, does not hand the shared disks back to root.
-    fn confirm(&self, mut job: MutexGuard<'_, Option<Job>>) -> Result<(), Error> {
+    ///
+    /// It removes the definition within the job, or a `virsh start` that waits for that would boot
+    /// the domain again.
+    fn confirm(&self, undefines: bool) -> Result<(), Error> {
+        let (mut job, domain) = (self.job.lock(), &self.copy.domain);
         let confirmed = self.ensure_job(&mut job).and_then(|job| {
-            job.confirm(&self.copy.domain, JOB, false).map_err(|it| self.copy.blame("be ended", it))
+            let undefines = undefines && self.has_same_definition()?;
+            let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
+            job.confirm(domain, flags, false).map_err(|it| self.copy.blame("be ended", it))
         });
         *job = None;
         confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })
+    }
+
+    /// `virsh define` and `virsh edit` take no job, so the job does not keep them out.
+    fn stamp_definition(&self, job: &mut Job) -> Result<(), Error> {
+        let stamp = Some(Stamp::of(&self.copy.domain)?);
+        let now = job.definition(&self.copy.domain).map_err(|it| self.copy.blame("pause", it))?;
+        if now != self.offered_definition && !self.copy.record().keeps_definition {
+            return Err(Error::failed("pause", "its definition was changed during the move"));
+        }
+        self.copy.change(|record| Record { stamp, ..record })
+    }
+
+    fn has_same_definition(&self) -> Result<bool, Error> {
+        definition::is_unchanged(&self.copy.domain, self.copy.record().stamp)
+    }
+
+    fn take_steps(&self, action: &'static str, job: &mut Job, steps: &[Step]) -> Result<(), Error> {
+        let (domain, failed) = (&self.copy.domain, |error| self.copy.blame(action, error));
+        steps.iter().try_for_each(|step| match *step {
+            Step::Record(pause) => self.set_pause(pause),
+            Step::RemoveAutostart if !self.copy.autostart => Ok(()),
+            Step::RemoveAutostart => definition::remove_autostart_link(domain),
+            Step::RaiseBar => bar::raise(job, domain).map_err(failed),
+            Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
+            Step::LowerBar => bar::lower(job, domain).map_err(failed),
+            Step::Resume => self.cancel_and_resume(job).map_err(failed),
+            Step::RestoreAutostart => self.copy.set_autostart(true),
+        })
+    }
+
+    fn cancel_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        let domain = &self.copy.domain;
+        self.copy.watch(job.confirm(domain, JOB, true))?;
+        // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
+        // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
+        match job.state(domain)? {
+            State::Paused(Migration | ApiError | User) => self.copy.resume(job),
+            _ => Ok(()),
+        }
     }
 
     fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
@@ -254,13 +305,10 @@ impl Vmm for Departure {
         if before != State::Running && !is_paused_for_us(before) {
             return Err(stopped());
         }
-        self.set_pause(Pause::Asked)?;
+        self.stamp_definition(job)?;
         job.keep_paused();
-        let after = self
-            .copy
-            .watch(job.suspend(domain))
-            .and_then(|()| job.state(domain))
-            .map_err(|it| failed(&it))?;
+        self.take_steps("pause", job, &STOP)?;
+        let after = job.state(domain).map_err(|it| failed(&it))?;
         if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
 
@@ -272,12 +320,6 @@ impl Vmm for Departure {
         };
         let stream = saver.save(job, &self.copy, self.copy.process()?);
         let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
-        if self.copy.autostart {
-            // Or a reboot of this host would start a second copy. The job bars libvirt's own call.
-            let link = Path::new(AUTOSTART_DIR).join(format!("{}.xml", self.copy.domain.name));
-            fs::remove_file(link)
-                .map_err(|error| Error::failed("be kept from autostart", error))?;
-        }
         self.set_pause(Pause::Saved)?;
         Ok(stream)
     }
@@ -290,24 +332,19 @@ impl Vmm for Departure {
         let mut job = self.job.lock();
         if self.pause_reached() == Pause::None {
             *job = None;
-            return self.copy.process().map(drop);
+            self.copy.process()?;
+            // Someone may have paused it to force the move through, under a job that was then lost.
+            if !read_status(&self.copy.domain).is_ok_and(|it| is_paused_for(&it, "migration")) {
+                return Ok(());
+            }
         }
         self.ensure_job(&mut job)?;
-        self.set_pause(Pause::Asked)?;
-        let (mut job, domain) = (job.take().expect("it was just opened"), &self.copy.domain);
-        let mut resume = || {
-            self.copy.watch(job.confirm(domain, JOB, true))?;
-            // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
-            // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
-            if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
-                self.copy.resume(&mut job)?;
-            }
-            self.copy.set_autostart(&mut job, true)
-        };
-        resume().map_err(|error| self.copy.blame("resume", error))?;
+        // The lock is kept, so that the guard takes no new job meanwhile.
+        let mut job = job.take().expect("it was just opened");
+        self.take_steps("resume", &mut job, &RUN_AGAIN)?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);
-        self.set_pause(Pause::None)
+        Ok(())
     }
 
     fn has_run(&self) -> Result<bool, Error> {
@@ -340,11 +377,11 @@ impl Vmm for Departure {
         Throttle::start(self.copy.process()?, vcpu_threads(&vcpus), percent)
     }
 
-    /// While libvirtd is away, a guest that was handed over stays paused until [`Mover::conclude`].
+    /// A guest that was handed over stays paused until [`Mover::conclude`], which knows whether its
+    /// definition goes with it.
     fn kill(&self) {
-        match self.may_run_elsewhere() {
-            true => drop(self.job.try_lock_for(KILL_PATIENCE).map(|job| self.confirm(job))),
-            false => self.copy.kill(),
+        if !self.may_run_elsewhere() {
+            self.copy.kill();
         }
     }
 
@@ -359,16 +396,23 @@ impl Mover for Departure {
         if end == End::Runs {
             return self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) });
         }
-        self.confirm(self.job.lock())?;
+        let undefines = end == End::Gone && !self.copy.record().keeps_definition;
+        self.confirm(undefines)?;
         if self.may_run_elsewhere() {
             self.copy.await_cleanup()?;
         }
-        match end {
-            End::Gone if !self.copy.keeps_definition() => self.copy.undefine(),
-            _ if self.may_run_elsewhere() => self
-                .copy
-                .ask("be ended", |connection, _| self.copy.set_autostart(connection, false)),
-            _ => Ok(()),
+        // QEMU may have ended without Confirm, or libvirtd in the middle of it.
+        if undefines && self.copy.undefine()? {
+            return Ok(());
+        }
+        match self.may_run_elsewhere() && self.has_same_definition()? {
+            true => self.copy.set_autostart(false),
+            false => Ok(()),
         }
     }
+}
+
+/// Reads libvirtd's status file, which is there while libvirtd is not.
+fn is_paused_for(status: &str, reason: &str) -> bool {
+    status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
 }

@@ -3,8 +3,8 @@
 //! decant plays libvirt's migration client, and replaces only Perform:
 //!
 //! ```text
-//! source       Begin ─ precopy ─ Suspend, save devices ─ commit ─ postcopy ─ Confirm, undefine
-//! destination     Prepare, define ──────────────── load ───── Finish (paused), Resume
+//! source       Begin ─ precopy ─ bar, Suspend, save devices ─ commit ─ postcopy ─ Confirm, undefine
+//! destination     Prepare ──────────────────────────── load ───── Finish (paused), define, Resume
 //! ```
 //!
 //! A domain at rest is libvirt's alone, and [`Survey`] only looks at it. For each move a
@@ -12,6 +12,7 @@
 
 mod arrival;
 pub mod bar;
+mod belongings;
 mod copy;
 pub mod definition;
 mod departure;
@@ -20,6 +21,7 @@ mod job;
 mod layout;
 mod record;
 mod saver;
+mod steps;
 mod stream;
 mod survey;
 
@@ -35,6 +37,7 @@ use decant_libvirt::{Connection, Domain};
 use serde::Deserialize;
 
 pub use self::arrival::Arrival;
+pub use self::belongings::BELONGINGS_EXTENSION;
 pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
 use self::record::{Record, Side};

@@ -10,6 +10,7 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use super::definition::Stamp;
 use super::disk_owners::DiskOwner;
 use crate::Region;
 
@@ -32,6 +33,13 @@ pub struct Record {
     /// Whether a source keeps its definition when the domain has left.
     #[serde(default)]
     pub keeps_definition: bool,
+    /// Of the definition that the move may remove: a source's at its pause, or the one that a
+    /// destination wrote.
+    #[serde(default)]
+    pub stamp: Option<Stamp>,
+    /// The definition that a destination had of its own, to be put back if the guest never runs.
+    #[serde(default)]
+    pub replaced_definition: Option<String>,
     pub side: Side,
 }
 
@@ -48,12 +56,12 @@ pub enum Side {
 }
 
 /// How far the source's pause has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Pause {
     /// If the guest is paused, that is someone else's doing.
     None,
-    /// decant may have paused it, and no other host can run it.
+    /// decant may have barred and paused it, and no other host can run it.
     Asked,
     /// Its devices are saved, so it may be running elsewhere.
     Saved,

@@ -145,7 +145,7 @@ impl Survey {
         activity: &Activity,
     ) -> Result<Option<String>, Box<dyn std::error::Error>> {
         let qemu = find_qemu(domain)?.ok_or(format!("{STATUS_DIR} does not lead to its QEMU"))?;
-        let (process, texts) = (qemu.identity()?, (xml, definition(&mut self.connection, domain)?));
+        let (process, texts) = (qemu.identity()?, (xml, self.connection.definition(domain)?));
         let last = self.verdicts.get(&domain.uuid).filter(|last| last.process == process);
         let is_current = |last: &&Verdict| {
             last.texts == texts && (last.refusal.is_none() || last.at.elapsed() < REFUSAL_LIFETIME)
@@ -182,7 +182,7 @@ impl Libvirt {
         qemu: &Process,
     ) -> Result<Option<String>, Error> {
         let vet = |xml: &str| Ok::<_, Error>(self.policy().vet(&DomainXml::parse(xml)?).err());
-        let of_definition = definition(connection, domain)?.as_deref().map(vet).transpose()?;
+        let of_definition = connection.definition(domain)?.as_deref().map(vet).transpose()?;
         let refusal = (self.check_injection().err())
             .or(vet(&connection.xml(domain, XmlView::Live)?)?)
             .or(of_definition.flatten().map(|reason| format!("in its definition, {reason}")))
@@ -203,11 +203,6 @@ impl Libvirt {
 /// Neither its state nor its job's statistics say which way a domain is migrating.
 fn is_incoming(domain: &Domain) -> bool {
     read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
-}
-
-fn definition(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
-    let is_persistent = connection.is_persistent(domain)?;
-    is_persistent.then(|| connection.xml(domain, XmlView::Definition)).transpose()
 }
 
 /// libvirt uses it wherever the host has it, and the XML does not say. In doubt, the answer is yes.

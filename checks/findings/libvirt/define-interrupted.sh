@@ -1,0 +1,15 @@
+#!/bin/bash
+# define-interrupted.sh none|own: b's libvirtd defines the domain, and its answer is lost. b had no definition, or one of its own.
+. "$(dirname "$0")/lib/hosts.sh"
+host a; TABLE="socket = \"$W/relay.sock\"" host b
+python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" drop 11 "$W/struck" &
+device=$(disk /srv/vms/web.qcow2); boot a web "$device"
+[ "$1" = none ] || define b web "$device" "<title>b's own</title>"
+before=$(v b dumpxml --inactive --migratable web 2>/dev/null)
+fleet a b; await 60 listed web || fail "web is not listed"
+timeout 120 decant vm migrate web --to b 2>&1 | tail -n 1
+[ -e "$W/struck" ] || fail "b defined nothing"
+await 60 runs a web || bug "the VM did not stay"
+is_as_before() { [ "$(v b dumpxml --inactive --migratable web 2>/dev/null)" = "$before" ]; }
+await 30 is_as_before || bug "the VM stayed on a, and b keeps the move's definition"
+fine "b is as it was"

@@ -1,0 +1,11 @@
+#!/bin/bash
+# `virsh suspend` in precopy, to force the move through. The source's libvirtd is then restarted, which fails the move.
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b; FILL=96 boot a web
+fleet a b; await 60 listed web || fail "web is not listed"; throttle a 5mbit
+decant vm migrate web --to b --postcopy never --no-wait >/dev/null 2>&1; await 60 phase active || fail "no precopy"
+v a suspend web >/dev/null || fail suspend
+end "${LIBVIRTD[a]}"; start_libvirtd a; throttle a 10gbit
+await 120 phase failed || fail "the move did not fail"
+await 40 runs a web || bug "the VM stayed, and is $(state a web)"
+fine "the guest runs on"

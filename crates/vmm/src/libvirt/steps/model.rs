@@ -1,0 +1,137 @@
+//! Every state that a source's steps reach under the real handover, while its agent and libvirtd die
+//! at any point, and anyone tries to resume the guest whenever no job forbids it.
+
+use std::collections::HashSet;
+
+use decant_protocol::handover::destination::Step as Peer;
+use decant_protocol::handover::source::{Action, Event, Step as Handover};
+
+use super::{Pause, RUN_AGAIN, STOP, Step};
+
+#[derive(Clone, Copy)]
+struct Plan<'a> {
+    stop: &'a [Step],
+    run_again: &'a [Step],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Source {
+    handover: Handover,
+    record: Pause,
+    /// How many of the bar's two nodes QEMU has.
+    nodes: u8,
+    is_running: bool,
+    autostarts: bool,
+    has_job: bool,
+    /// What the agent has yet to do.
+    to_do: Vec<Step>,
+}
+
+impl Source {
+    fn on(&self, event: Event, plan: Plan<'_>) -> Self {
+        let (handover, action) = self.handover.on(event);
+        let to_do = match action {
+            Some(Action::Pause) => [plan.stop, &[Step::Record(Pause::Saved)]].concat(),
+            Some(Action::Resume) if self.record != Pause::None => plan.run_again.to_vec(),
+            _ => Vec::new(),
+        };
+        Self { handover, to_do, ..self.clone() }
+    }
+
+    /// Does the next step, or the first half of one that takes two calls.
+    fn advance(&self) -> Self {
+        let mut next = self.clone();
+        let step = self.to_do[0];
+        match step {
+            Step::Record(pause) => next.record = pause,
+            Step::RemoveAutostart => next.autostarts = false,
+            Step::RestoreAutostart => next.autostarts = true,
+            Step::RaiseBar => next.nodes = (self.nodes + 1).min(2),
+            Step::LowerBar => next.nodes = self.nodes.saturating_sub(1),
+            Step::Suspend => next.is_running = false,
+            Step::Resume => next = Self { has_job: false, ..self.cont() },
+        }
+        if next.nodes != 1 || !matches!(step, Step::RaiseBar | Step::LowerBar) {
+            next.to_do.remove(0);
+        }
+        next
+    }
+
+    fn cont(&self) -> Self {
+        Self { is_running: self.is_running || self.nodes < 2, ..self.clone() }
+    }
+
+    fn successors(&self, plan: Plan<'_>) -> Vec<Self> {
+        let without_job = Self { has_job: false, ..self.clone() };
+        let mut all = vec![without_job.on(Event::Restarted { guest: true }, plan)];
+        all.extend((!self.has_job).then(|| self.cont()));
+        if self.to_do.is_empty() {
+            let events = [Event::Switchover, Event::Ready, Event::Abort, Event::TimedOut];
+            let events = events.into_iter().chain([Event::Heard(Peer::Renounced)]);
+            all.extend(events.map(|event| self.on(event, plan)));
+            all.push(without_job);
+        } else {
+            all.push(self.advance());
+            // libvirtd dies. That fails a pause, and a resume is tried again from its start.
+            let is_pausing = self.handover == Handover::Pausing;
+            let event = if is_pausing { Event::Abort } else { Event::Restarted { guest: true } };
+            all.push(without_job.on(event, plan));
+        }
+        all
+    }
+
+    fn broken_promise(&self) -> Option<&'static str> {
+        let has_left = matches!(self.handover, Handover::Committed | Handover::InDoubt);
+        let has_stayed = self.handover == Handover::Stayed && self.to_do.is_empty();
+        [
+            (has_left && self.is_running, "a second copy runs"),
+            (has_left && self.autostarts, "a reboot would start a second copy"),
+            (has_stayed && !self.is_running, "the guest is left paused"),
+            (has_stayed && self.nodes > 0, "the bar is left up"),
+            (has_stayed && !self.autostarts, "autostart is lost"),
+        ]
+        .into_iter()
+        .find_map(|(is_broken, promise)| is_broken.then_some(promise))
+    }
+}
+
+fn check(plan: Plan<'_>) -> HashSet<&'static str> {
+    let mut open = vec![Source {
+        handover: Handover::Precopy,
+        record: Pause::None,
+        nodes: 0,
+        is_running: true,
+        autostarts: true,
+        has_job: true,
+        to_do: Vec::new(),
+    }];
+    let mut seen = HashSet::new();
+    while let Some(source) = open.pop() {
+        if seen.insert(source.clone()) {
+            open.extend(source.successors(plan));
+        }
+    }
+    seen.iter().filter_map(Source::broken_promise).collect()
+}
+
+#[test]
+fn no_death_lets_a_second_copy_run_or_leaves_the_guest_paused() {
+    assert_eq!(check(Plan { stop: &STOP, run_again: &RUN_AGAIN }), HashSet::new());
+}
+
+#[test]
+fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
+    let [record, autostart, bar, suspend] = STOP;
+    let [asked, lower, resume, restore, done] = RUN_AGAIN;
+    let faulty: [(&[Step], &[Step], _); 6] = [
+        (&[record, autostart, suspend], &RUN_AGAIN, "a second copy runs"),
+        (&[record, bar, suspend], &RUN_AGAIN, "a reboot would start a second copy"),
+        (&[bar, record, autostart, suspend], &RUN_AGAIN, "the bar is left up"),
+        (&[autostart, record, bar, suspend], &RUN_AGAIN, "autostart is lost"),
+        (&STOP, &[asked, resume, lower, restore, done], "the guest is left paused"),
+        (&STOP, &[asked, lower, resume, done, restore], "autostart is lost"),
+    ];
+    for (stop, run_again, promise) in faulty {
+        assert!(check(Plan { stop, run_again }).contains(promise), "{stop:?} {run_again:?}");
+    }
+}

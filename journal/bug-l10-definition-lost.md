@@ -1,0 +1,14 @@
+# L10 (X5). Three ways to lose a domain's definition
+
+**Showed.** A restarted agent undefined a domain that `virsh migrate` had brought meanwhile. A `virsh edit` during precopy was dropped. A cancelled move overwrote the destination's own definition. And a libvirtd that froze in the define kept the definition of a move that failed.
+
+**Cause.** The destination defined the domain at Prepare, kept no copy of what it replaced, and later undefined by UUID, whoever had written the definition. The source compared its definition only at the start, and a define takes no job.
+
+**Fix.** The destination defines between Finish and Resume, as libvirt's own migration does, so a move that fails any earlier has nothing to undo. It records what it replaces first, and puts that back if the guest never runs.
+Both ends record a *stamp* of the definition's file, its inode and time, and remove only that writing of it, and only from a domain that is not active. The source compares again just before the pause, and fails the move. A later edit is kept, and logged.
+
+**Cost.** The define, with libvirt's `fsync`, is now in the pause. A definition that the destination's libvirt refuses shows only then: the VM stays, and the cause is in the destination's log. The record has two new fields, and old records load.
+
+**Test.** In `checks/findings/libvirt`: `late-undefine.sh`, `redefined.sh precopy` and `pause`, `define-interrupted.sh none` and `own`.
+
+**Still open.** libvirt has no conditional undefine, so a define that lands between the look at the stamp and the next call is still lost.

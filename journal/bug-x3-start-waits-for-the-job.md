@@ -1,0 +1,11 @@
+# X3. A start that waited for the move's job booted the domain again on the source
+
+**Showed.** A client called `virDomainCreate` during a move with `--undefinesource`. Both calls succeeded, and the domain ran on both hosts.
+
+**Cause.** Confirm ended QEMU and the job, which woke the waiter. The undefine was a later call.
+
+**Fix.** Confirm has `UNDEFINE_SOURCE`, so libvirt removes the definition within the job. `kill` no longer confirms, since it does not know whether the VM has moved or is lost; `conclude` does.
+
+**Cost.** The source's paused QEMU ends up to 5 ms later.
+
+**Test.** `checks/findings/libvirt/started-after-confirm.sh` starts the domain in the gap. `proxy/started-again.py` is the first case.
