@@ -15,7 +15,7 @@ A cloud keeps its own record of where each VM is, and loses a VM that is moved b
 A prototype in Python, with a toy engine, moved servers over 50 times under an unmodified Nova 31. It taught us three things.
 
 1. **Nova believes the source alone.** When the prototype failed the call because its agent had died in postcopy, Nova rolled back, and the guest ran on the
-   destination with no network. So the call stays open however long the agent is away, and nothing times out after the commit.
+   destination with no network. So the call stays open however long the agent is away, and at first nothing timed out after the commit ([it does now](bug-x1-lost-host-never-reported.md)).
 2. **Nova plugs ports only at the end,** or in a postcopy that it asked for. Eight seconds of postcopy made ping silent for 11.0-11.8 s, against 1.6-3.1 s with stock libvirt.
    A false event cut that to 2.9-4.5 s, but if the guest then died, Nova's rollback deleted its only port binding (3 times in 3). We left the lie out, and hold
    an unasked postcopy to the caller's downtime limit instead.

@@ -59,6 +59,12 @@ fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io
         Request::Steer(id, steer) => {
             return send(socket, &agent.steer_proxied(id, steer).map_err(|it| it.message));
         }
+        Request::Resolve { vm, resume } => {
+            let outcome = agent.resolve_proxied(&vm, resume);
+            let refusal = outcome.as_ref().err().map(tracing::field::display);
+            tracing::info!(target: decant_http::AUDIT, vm, resume, refusal, "root asked to resolve");
+            return send(socket, &outcome);
+        }
         Request::Follow(id) => id,
         Request::Start(id, order) => match agent.start_proxied(id, &order, identity) {
             Ok(()) => id,
@@ -88,7 +94,7 @@ fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result
             send(socket, &Update::Progress(progress))?;
         }
         if migration.phase.is_over() && is_handed_back {
-            return send(socket, &Update::Ended(outcome(migration)));
+            return send(socket, &Update::Ended(outcome(migration, agent.holds_copy_of(id))));
         }
         // The proxy says no more, so this is a sleep that its death cuts short.
         if socket.read(&mut [0]).is_ok() {
@@ -119,16 +125,18 @@ fn progress(migration: &Migration) -> Progress {
     }
 }
 
-fn outcome(migration: Migration) -> Outcome {
+fn outcome(migration: Migration, is_held: bool) -> Outcome {
     let Some(Failure { vm_outcome, message, .. }) = migration.failure else {
         return Outcome::Completed;
     };
     let guest = match vm_outcome {
         VmOutcome::Stayed if migration.phase == Phase::Cancelled => return Outcome::Cancelled,
         VmOutcome::Stayed => STAYED,
-        VmOutcome::InDoubt => {
-            "the guest may have run on the destination, so it is kept paused here"
+        VmOutcome::InDoubt if is_held => {
+            "the guest may have run on the destination, so it is kept paused here until \
+             `decant vm resolve --local`"
         }
+        VmOutcome::InDoubt => "the guest may run on the destination, and has no copy here",
         VmOutcome::Lost => "the guest is lost",
     };
     Outcome::Failed(format!("{message}; {guest}"))

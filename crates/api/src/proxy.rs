@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::MigrationId;
 
-/// From the proxy.
+/// From the proxy, or from root.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Request {
@@ -17,6 +17,13 @@ pub enum Request {
     Follow(MigrationId),
     /// Is answered by one `Result<(), String>`.
     Steer(MigrationId, Steer),
+    /// Resumes or discards a held copy, on an operator's word. Is answered by one `Result<(), Problem>`.
+    Resolve {
+        /// The domain's name.
+        vm: String,
+        /// See [`crate::agent::Resolve::resume`].
+        resume: bool,
+    },
 }
 
 /// A migration that libvirt's caller has asked for, and that libvirt would allow it.

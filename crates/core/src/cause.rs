@@ -73,7 +73,7 @@ impl Cause {
     }
 
     /// The cause as the peer is told it.
-    pub(crate) fn reason(&self) -> Reason {
+    pub fn reason(&self) -> Reason {
         Reason { cancelled: self.kind() == FailureKind::Cancelled, text: self.to_string() }
     }
 

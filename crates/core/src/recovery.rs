@@ -93,6 +93,16 @@ pub fn without_record(marked: Option<Step>) -> LocalState {
     }
 }
 
+/// The step that a committed source starts from if its guest is gone, and the destination has `ended`
+/// so. With no process to vouch for it the record may be an old one, so only these two words count.
+pub fn without_guest(ended: Option<Destination>) -> Source {
+    match ended {
+        Some(Destination::Completed) => Source::Completed,
+        Some(Destination::Lost) => Source::Lost,
+        _ => Source::Committed,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

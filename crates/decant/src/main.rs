@@ -120,7 +120,7 @@ fn with_noun(mut error: clap::Error) -> clap::Error {
 async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
     match command {
         Command::Host(command) => command.run(&session.open()?).await,
-        Command::Vm(command) => command.run(&session.open()?).await,
+        Command::Vm(command) => command.run(&session).await,
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
         Command::Doctor(args) => args.run(&session).await,

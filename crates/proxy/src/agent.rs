@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use decant_api::MigrationId;
 use decant_api::proxy::{Request, Steer};
+use decant_api::{MigrationId, Problem};
 use serde::de::DeserializeOwned;
 
 /// As long as libvirt waits for a domain's job.
@@ -39,6 +39,11 @@ impl Agent {
         };
         ask().unwrap_or_else(|error| Err(format!("decant's agent does not answer: {error}")))
     }
+}
+
+/// Has the agent at `socket` resume or discard a held copy, and gives its answer.
+pub fn resolve(socket: PathBuf, vm: String, resume: bool) -> io::Result<Result<(), Problem>> {
+    Agent(socket).ask(&Request::Resolve { vm, resume })?.read()
 }
 
 impl Answers {

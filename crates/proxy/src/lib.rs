@@ -28,6 +28,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::Agent;
+pub use crate::agent::resolve;
 use crate::job::Jobs;
 use crate::session::Session;
 

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
+use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing, Resolve};
 use decant_api::proxy::{Order, Steer};
 use decant_api::{Migration, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
-use decant_engine::Guest;
+use decant_engine::{DestinationStep, Guest};
 use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml};
 use decant_trust::{Identity, Principal};
@@ -26,6 +26,10 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a destination that may be preparing is asked for its answer.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How much longer than the destination the source waits in postcopy. The source's timeout fails the
+/// call, after which a cloud takes the guest for the source's. It must not still be saved there.
+const SOURCE_GRACE_MS: u64 = 10_000;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -62,6 +66,8 @@ impl Agent {
         let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
         let _vm_lock = self.vm_locks.lock(&domain.name);
         let mut connection = libvirt.connect().map_err(internal)?;
+        let max_downtime_ms = connection.max_downtime(&domain).map_err(internal)?;
+        let timeout_ms = u64::from(libvirt.proxy_timeout_s.get()) * 1000;
         let mut attempt = Attempt {
             id,
             ticket: format!("{:032x}", rand::random::<u128>()),
@@ -69,7 +75,7 @@ impl Agent {
             epoch: now_ms().max(epoch + 1),
             source: self.config.name.clone(),
             destination: String::new(),
-            parameters: parameters(order, connection.max_downtime(&domain).map_err(internal)?),
+            parameters: parameters(order, max_downtime_ms, timeout_ms),
         };
         let file = {
             let host = self.fresh_host();
@@ -93,6 +99,7 @@ impl Agent {
             let incoming = IncomingDomain { attempt: attempt.clone(), offer };
             let address = prepare_destination(addresses, &incoming, identity)
                 .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
+            attempt.parameters.postcopy_timeout_ms = Some(timeout_ms + SOURCE_GRACE_MS);
             self.send_proxied(Outgoing { attempt, address }, departure.clone(), file)
                 .map_err(StartError::Failed)
         };
@@ -162,6 +169,30 @@ impl Agent {
         Ok(())
     }
 
+    /// Resolves a held copy with no controller, unless its last destination says that this is wrong.
+    pub fn resolve_proxied(&self, name: &str, resume: bool) -> Result<(), Problem> {
+        let entry = self.fresh_host().inventory.entries.get(name).cloned();
+        let entry = entry.ok_or_else(|| RequestError::Unknown(name.into()))?;
+        if !matches!(entry.state, CopyState::Held(_) | CopyState::Resuming) {
+            return Err(RequestError::NotHeld(name.into()).into());
+        }
+        let moving = self.engine.moves().into_iter().find(|it| Some(it.id()) == entry.attempt);
+        if let Some(moving) = moving
+            && let Some(step) = self.engine.ask_destination(&moving)
+            && let Some(objection) = objection(step, resume)
+        {
+            let message = format!("`{}` {objection}", moving.migration().destination);
+            return Err(Problem::new(ProblemKind::Conflict, message));
+        }
+        self.resolve(name, Resolve { epoch: entry.epoch, resume })
+    }
+
+    /// Whether this host keeps a copy that the migration `id` has left paused.
+    pub fn holds_copy_of(&self, id: MigrationId) -> bool {
+        let is_it = |it: &Entry| it.attempt == Some(id) && matches!(it.state, CopyState::Held(_));
+        self.fresh_host().inventory.entries.values().any(is_it)
+    }
+
     /// Gives a domain's entry once that `is_ready`, or after a while.
     fn await_entry(&self, uuid: &str, is_ready: fn(Option<&Entry>) -> bool) -> Option<Entry> {
         let deadline = Instant::now() + INVENTORY_TIMEOUT;
@@ -177,18 +208,30 @@ impl Agent {
 }
 
 /// A cloud plugs the guest's network only when the move ends, so a brownout is an outage like the
-/// pause, and has the same limit. Postcopy has no timeout: after one, the source would keep its copy
-/// paused until an operator resolved it, which no cloud does.
-fn parameters(order: &Order, max_downtime_ms: u64) -> Parameters {
+/// pause, and has the same limit.
+fn parameters(order: &Order, max_downtime_ms: u64, postcopy_timeout_ms: u64) -> Parameters {
     let throttle = if order.allows_throttling { Parameters::MAX_THROTTLE_PERCENT } else { 0 };
     Parameters {
         postcopy: if order.allows_postcopy { Postcopy::Auto } else { Postcopy::Never },
         max_downtime_ms,
         max_brownout_ms: max_downtime_ms,
         max_throttle_percent: throttle,
-        postcopy_timeout_ms: None,
+        postcopy_timeout_ms: Some(postcopy_timeout_ms),
         bandwidth: order.bandwidth,
         ..Parameters::default()
+    }
+}
+
+/// What a destination at `step` has against resuming its source's held copy, or discarding it.
+fn objection(step: DestinationStep, resume: bool) -> Option<&'static str> {
+    use DestinationStep::*;
+    match (step, resume) {
+        (Receiving | Loaded | Running, _) => {
+            Some("may still need this copy's pages; try again when its side of the move has ended")
+        }
+        (Completed, true) => Some("has taken the guest over, so this copy is stale; discard it"),
+        (Lost, true) => Some("ran the guest before losing it, so this copy is stale; discard it"),
+        (Renounced | Unknown, true) | (_, false) => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! `decant vm`.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -8,7 +9,7 @@ use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
 use decant_api::{Parameters, Postcopy, Vm, VmSpec};
 
 use super::migration::watch_to_end;
-use crate::session::{Session, Wait};
+use crate::session::{Session, SessionArgs, Wait};
 use crate::show::{planned, table, word};
 use crate::{Error, units};
 
@@ -64,7 +65,9 @@ pub enum Command {
     },
     /// Resolve a held copy, which may or may not have run on its last destination
     #[command(group = clap::ArgGroup::new("resolution").required(true))]
-    #[command(after_help = "Example:\n  decant vm resolve web --discard")]
+    #[command(
+        after_help = "Examples:\n  decant vm resolve web --discard\n  sudo decant vm resolve web --resume --local"
+    )]
     #[command(alias = "release")]
     Resolve {
         /// The VM
@@ -75,6 +78,9 @@ pub enum Command {
         /// Throw it away
         #[arg(long, group = "resolution")]
         discard: bool,
+        /// Ask this host's agent and no controller, on a host that has `proxy_socket`. FILE is that agent's configuration
+        #[arg(long, value_name = "FILE", num_args = 0..=1, require_equals = true, default_missing_value = crate::doctor::AGENT_CONFIG)]
+        local: Option<PathBuf>,
     },
 }
 
@@ -148,8 +154,13 @@ impl ParameterArgs {
 }
 
 impl Command {
-    pub async fn run(self, session: &Session) -> Result<(), Error> {
-        let Session { controller, output } = session;
+    pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
+        if let Self::Resolve { name, resume, local: Some(config), .. } = self {
+            resolve_locally(&config, &name, resume)?;
+            session.output().done(resolved(&name, resume));
+            return Ok(());
+        }
+        let session @ Session { controller, output } = &session.open()?;
         match self {
             Self::Start(start) => {
                 let vm = controller.start_vm(&start.into()).await?;
@@ -181,9 +192,9 @@ impl Command {
                 }
                 output.done(format!("{name} destroyed"));
             }
-            Self::Resolve { name, resume, discard: _ } => {
+            Self::Resolve { name, resume, .. } => {
                 controller.resolve_vm(&name, &ResolveVm { resume }).await?;
-                output.done(format!("{name} {}", if resume { "resumed" } else { "discarded" }));
+                output.done(resolved(&name, resume));
             }
         }
         Ok(())
@@ -208,6 +219,19 @@ impl From<Start> for StartVm {
             host,
         }
     }
+}
+
+fn resolve_locally(config: &Path, name: &str, resume: bool) -> Result<(), Error> {
+    let socket = decant_agent::Config::load(config)?.socket_for_proxy();
+    let socket = socket.ok_or(Error::Usage("--local is for a host that has `proxy_socket`"))?;
+    let answer = decant_proxy::resolve(socket, name.into(), resume).map_err(|error| {
+        Error::Unreachable(format!("the agent does not answer: {error}; start it, and use sudo"))
+    })?;
+    Ok(answer.map_err(decant_http::Error::Refused)?)
+}
+
+fn resolved(name: &str, resume: bool) -> String {
+    format!("{name} {}", if resume { "resumed" } else { "discarded" })
 }
 
 /// Ends when the reader has seen enough, or with an error when the VM is gone.

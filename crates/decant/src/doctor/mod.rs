@@ -17,7 +17,7 @@ use crate::Error;
 use crate::session::SessionArgs;
 use crate::show::{table, word};
 
-const AGENT_CONFIG: &str = "/etc/decant/agent.toml";
+pub const AGENT_CONFIG: &str = "/etc/decant/agent.toml";
 const CONTROLLER_CONFIG: &str = "/etc/decant/controller.toml";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Certificates with fewer days left get a warning.

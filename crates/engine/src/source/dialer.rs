@@ -80,13 +80,14 @@ impl Dialer {
         Ok(Opening { session, control, features, peer, reason, setup: began.elapsed() })
     }
 
-    /// Tells the destination the outcome, if it can be reached at the first try.
-    pub fn send_outcome(&self, outcome: &ToDestination) {
-        if let Ok(Opening { mut control, .. }) = self.open_session() {
-            control.sender.tell(outcome);
-            // The destination closes the connection, so that nothing unread makes it a reset.
-            while control.receiver.message::<ToSource>().is_ok() {}
-        }
+    /// Tells the destination the outcome, if it can be reached at the first try. Gives the step
+    /// that it had reached before.
+    pub fn send_outcome(&self, outcome: &ToDestination) -> Result<Peer, Error> {
+        let Opening { mut control, peer, .. } = self.open_session()?;
+        control.sender.tell(outcome);
+        // The destination closes the connection, so that nothing unread makes it a reset.
+        while control.receiver.message::<ToSource>().is_ok() {}
+        Ok(peer)
     }
 
     /// Also gives the features agreed.

@@ -15,6 +15,7 @@ mod deltas;
 mod dialer;
 mod dirty_log;
 mod disk_barrier;
+mod orphan;
 mod outbox;
 mod parking;
 mod policy;
@@ -39,6 +40,7 @@ use decant_api::Milestone;
 use decant_api::agent::Outgoing;
 use decant_core::recovery::{self, Marker};
 use decant_core::source::Source;
+use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
 
 use self::connections::Machine;
@@ -76,6 +78,29 @@ pub fn start(
 
 /// Carries on with an attempt that an earlier agent left at `step`.
 pub fn recover(
+    host: &Arc<Host>,
+    this: &Move,
+    step: Step,
+    guest: Option<Guest>,
+) -> Result<(), Error> {
+    if step == Step::Committed && guest.is_none() {
+        let (host, this) = (host.clone(), this.clone());
+        orphan::ask(Dialer::new(host.clone(), this.clone()), move |step| {
+            if let Err(error) = start_from(&host, &this, step, None) {
+                tracing::error!(%error, "cannot conclude a migration");
+            }
+        });
+        return Ok(());
+    }
+    start_from(host, this, step, guest)
+}
+
+pub fn ask_destination(host: &Arc<Host>, this: &Move) -> Option<Peer> {
+    this.address()?;
+    Dialer::new(host.clone(), this.clone()).open_session().ok().map(|opening| opening.peer)
+}
+
+fn start_from(
     host: &Arc<Host>,
     this: &Move,
     step: Step,

@@ -172,7 +172,7 @@ impl Runner {
             Action::Close(id) => self.session().close(id),
             Action::SendOutcome(outcome) => {
                 let dialer = self.dialer.clone();
-                self.background("outcome", move |_| dialer.send_outcome(&outcome));
+                self.background("outcome", move |_| _ = dialer.send_outcome(&outcome));
             }
         }
     }

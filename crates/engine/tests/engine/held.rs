@@ -95,3 +95,27 @@ fn a_running_guest_outlives_the_news_that_its_source_is_in_doubt() {
     until("the guest has arrived", || into.local_state() == LocalState::Running);
     assert_eq!(into.migration().phase, Phase::Completed);
 }
+
+/// Its guest ended while its agent was down, which harms nobody if every page had arrived.
+#[test]
+fn a_committed_source_that_restarts_without_its_guest_asks_the_destination() {
+    let pair = Pair::new(Postcopy::Never);
+    let (records, copy) = (pair.old.path.with_file_name("a"), pair.old.path.with_file_name("copy"));
+    let (copied, to) = (Flag::default(), copy.clone());
+    let moves = pair.start(move |frame| {
+        if is_commit(frame) && !copied.is_raised() {
+            // The commit is recorded before it is sent. A status that is being saved may be missed.
+            _ = std::process::Command::new("cp").arg("-rT").args([&records, &to]).status();
+            copied.raise();
+        }
+        Fate::Pass
+    });
+    pair.moved(&moves);
+    std::fs::remove_file(&pair.old.path).unwrap();
+
+    let successor = Pair::engine_on(copy);
+    let recovered = successor.recover(|_| None).unwrap().remove(0);
+    assert!(recovered.cancel().is_err());
+    until("the source is done", || recovered.migration().phase.is_over());
+    assert_eq!((recovered.migration().failure, recovered.local_state()), (None, LocalState::Gone));
+}

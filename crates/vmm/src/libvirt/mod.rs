@@ -28,6 +28,7 @@ mod survey;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -74,6 +75,8 @@ pub struct Libvirt {
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
     /// controller may.
     pub proxy_socket: Option<PathBuf>,
+    /// The postcopy timeout of the moves that they order from this host, in seconds.
+    pub proxy_timeout_s: NonZeroU32,
 }
 
 impl Default for Libvirt {
@@ -88,6 +91,8 @@ impl Default for Libvirt {
             fallback_migrate_uri: "tcp://{address}".into(),
             local_directories: Vec::new(),
             proxy_socket: None,
+            // Generous, since it also ends a guest whose source's agent is only slow to come back.
+            proxy_timeout_s: NonZeroU32::new(120).expect("it is not zero"),
         }
     }
 }

@@ -1,0 +1,44 @@
+#!/usr/bin/env -S python3 -B
+"""usage: held-copy.py whole|stale timeout=SECONDS
+
+The source loses its destination just after the commit, for longer than the timeout, and holds its copy. There is no controller.
+`whole`: the destination has lost power before it ran the guest. The copy must be resumed on request.
+`stale`: the guest runs there, behind a cut. The copy must be discarded on request, and never resumed."""
+from rig import *
+
+def test():
+    a, b = Host("a", mbit=5), Host("b")
+    a.boot_guest(mib=64)
+    a.virsh("migrate-setmaxdowntime web 8000")
+    nova = Nova(a.connect().domain(), "b", downtime_ms=8000)
+    nova.await_precopy()
+    b.signal("libvirtd", signal.SIGSTOP)  # Only to hold the moment after the commit open.
+    a.slow(None)
+    wait(lambda: b.phase().startswith("postcopy"), 120, "the commit")
+    of_source, of_destination = (it.report()["migrations"][0]["parameters"]["postcopy_timeout_ms"] for it in (a, b))
+    wrong = ["the destination does not time out first"] * (not (of_destination and of_destination < of_source))
+    if "whole" in sys.argv:
+        b.power_off()
+    else:
+        a.kill("agent")
+        b.signal("libvirtd", signal.SIGCONT)
+        wait(lambda: b.phase() == "completed", 60, "the guest to arrive")
+        b.cut()
+        a.start("agent")
+    wait(lambda: nova.said, 2 * PATIENCE)
+    say(nova)
+    wrong += ["the call does not say that the copy is kept"] * ("kept paused" not in (nova.said or ""))
+    resolve = lambda how: a.sh(f"{W}/decant vm resolve web --{how} --local={a.dir}/agent.toml", check=False)
+    runs = lambda: a.state().startswith("running")
+    if "whole" in sys.argv:
+        say("--resume:", resolve("resume"))
+        return wrong + ["the guest does not run unharmed"] * (not runs() or Mailbox(a).wrong_pages() > 0)
+    b.cut(False)
+    wait(lambda: "error" not in a.sh("virsh -c qemu+tcp://b/system hostname", check=False), 60, "the cut to heal")
+    say("--resume:", said := resolve("resume"))
+    wrong += ["the stale copy was not refused"] * ("this copy is stale" not in said or runs())
+    say("--discard:", resolve("discard"))
+    wrong += ["the stale copy is still there"] * (not wait(lambda: not a.qemu(), 60))
+    return wrong + ["the guest was harmed"] * (Mailbox(b).wrong_pages() > 0)
+
+main(test)

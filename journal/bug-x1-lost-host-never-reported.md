@@ -1,0 +1,12 @@
+# X1. Under the proxy, a host that was lost after the commit was never reported
+
+**Showed.** With the source's QEMU or either host lost in postcopy, the Migrate call never returned, and the destination's copy waited for its pages for ever, holding the disk's lock. The open job also made the proxy refuse to resume or move the domain's next QEMU. K16 is the same bug.
+
+**Cause.** The agent gave the proxy's moves no postcopy timeout, on purpose: a call that fails while the guest runs on at the destination makes Nova record the wrong host.
+
+**Fix.** They have one, `proxy_timeout_s`, of 120 s by default. The source's is 10 s longer than the destination's, so by the time that the call fails, a guest that lacked pages is dead. The source does not count while its own agent is down.
+A source whose QEMU has ended says so at once, which is C4. The copy that the timeout leaves held is resolved as in [X2](bug-x2-held-copy-needs-controller.md).
+
+**Cost.** A guest in postcopy now dies if its source's agent is down for 120 s, where it used to wait. If the destination has every page and is cut off for longer than the timeout, or its agent is down for that long, the call fails though the guest runs there. It says that it may.
+
+**Test.** `checks/findings/proxy/held-copy.py whole`. `source-copy-dies.py`, `source-host-lost.py` and `destination-host-lost.py` first showed it.
