@@ -95,7 +95,9 @@ impl Agent {
         let resumes = released.map(|(vm, Entry { epoch, .. })| {
             let agent = self.clone();
             tokio::task::spawn_blocking(move || {
-                if let Err(error) = agent.resolve(&vm, Resolve { epoch, resume: true }) {
+                if let Err(error) =
+                    agent.resolve(&vm, Resolve { epoch, resume: true, is_elsewhere: false })
+                {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
             })
@@ -218,7 +220,7 @@ impl Agent {
         }
         drop(host);
         match guest {
-            _ if is_domain => self.resolve_domain(&entry, resolve.resume)?,
+            _ if is_domain => self.resolve_domain(&entry, resolve)?,
             Some(guest) if resolve.resume => guest.vmm.resume().map_err(internal)?,
             // A held copy is paused, so it does no harm until it is killed in the background.
             _ => {}
@@ -237,7 +239,7 @@ impl Agent {
             return Ok(migration);
         }
         if attempt.vm.vmm == LIBVIRT {
-            return self.incoming_fallback(attempt);
+            return self.incoming_fallback(attempt, None);
         }
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
@@ -259,7 +261,7 @@ impl Agent {
             return Ok(migration);
         }
         if attempt.vm.vmm == LIBVIRT {
-            return self.outgoing_domain(outgoing);
+            return self.outgoing_domain(outgoing, None);
         }
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;

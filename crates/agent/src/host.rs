@@ -367,8 +367,8 @@ pub fn exited(vm_dir: &VmDir) -> CopyState {
 
 /// A copy's state according to its migration. `None` means that the VM lives elsewhere.
 fn state_of(moving: &dyn Moving) -> Option<CopyState> {
-    let reason =
-        || moving.migration().failure.map_or_else(|| "its move failed".into(), |f| f.message);
+    let waits = || "it has arrived, and waits for word that its source's copy has ended".into();
+    let reason = || moving.migration().failure.map_or_else(waits, |failure| failure.message);
     match moving.local_state() {
         LocalState::Leaving => Some(CopyState::Leaving),
         LocalState::Incoming => Some(CopyState::Incoming),

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FEATURES_HEADER, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE,
-    QUEUED_FEATURE, Report, Resolve, Watermark,
+    Accepted, Attempt, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder, IncomingDomain, Offer,
+    Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
@@ -44,6 +44,9 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::INCOMING_DOMAIN, incoming_domain)
         .on(route::INCOMING_GRANTED, incoming_granted)
         .on(route::OUTGOING, outgoing)
+        .on(route::OFFER_FALLBACK, offer_fallback)
+        .on(route::INCOMING_FALLBACK, incoming_fallback)
+        .on(route::OUTGOING_FALLBACK, outgoing_fallback)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
         .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
@@ -205,6 +208,24 @@ async fn incoming_granted(
 
 async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
     access.run(move |agent| agent.outgoing(&outgoing)).await
+}
+
+async fn offer_fallback(access: CommandAccess, Json(it): Json<Attempt>) -> Reply<FallbackOffer> {
+    access.run(move |agent| agent.offer_fallback(&it)).await
+}
+
+async fn incoming_fallback(
+    access: CommandAccess,
+    Json(it): Json<FallbackOrder>,
+) -> Reply<Migration> {
+    access.run(move |agent| agent.incoming_offered(&it)).await
+}
+
+async fn outgoing_fallback(
+    access: CommandAccess,
+    Json(it): Json<FallbackOrder>,
+) -> Reply<Migration> {
+    access.run(move |agent| agent.outgoing_offered(&it)).await
 }
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {

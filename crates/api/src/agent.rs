@@ -228,6 +228,28 @@ pub struct IncomingDomain {
     pub offer: Offer,
 }
 
+/// What the destination of libvirt's own migration must know of a domain, beside what libvirt sends.
+/// A domain that was offered arrives paused, and the destination's agent resumes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FallbackOffer {
+    /// Whether the source's QEMU will be kept from resuming. If not, the destination holds its copy
+    /// until it is resolved.
+    pub is_barred: bool,
+    /// Whether the domain starts when its host boots.
+    pub autostart: bool,
+    /// The XML of its checkpoints, parents first.
+    pub checkpoints: Vec<String>,
+}
+
+/// Tells either host of libvirt's own migration to begin.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FallbackOrder {
+    /// The attempt, and its destination's address.
+    pub outgoing: Outgoing,
+    /// What its source offered.
+    pub offer: FallbackOffer,
+}
+
 /// A destination's answer to another host, which has no report to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
@@ -253,4 +275,7 @@ pub struct Resolve {
     /// True resumes the copy: the caller vouches that the VM never ran elsewhere. False discards
     /// it.
     pub resume: bool,
+    /// With a discard: another host has the whole VM, so a domain's definition goes too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_elsewhere: bool,
 }

@@ -111,12 +111,21 @@ impl Connection {
         self.call(DEFINE_XML, Encoder::default().bytes(xml)).map(drop)
     }
 
-    /// Removes a definition. Its NVRAM file stays, since another host may share it.
+    /// Removes a definition. Its NVRAM file and its TPM's state stay, since another host may share them.
     pub fn undefine(&mut self, domain: &Domain) -> Result<(), Error> {
         const KEEP_NVRAM: u32 = 8;
         // They have gone with the domain.
         const CHECKPOINTS_METADATA: u32 = 16;
-        self.call(UNDEFINE_FLAGS, domain.encode().u32(KEEP_NVRAM | CHECKPOINTS_METADATA)).map(drop)
+        const KEEP_TPM: u32 = 64;
+        const INVALID_ARGUMENT: i32 = 8;
+        let flags = KEEP_NVRAM | CHECKPOINTS_METADATA;
+        match self.call(UNDEFINE_FLAGS, domain.encode().u32(flags | KEEP_TPM)) {
+            // Before libvirt 8.9, which could not share a TPM's state either.
+            Err(Error::Refused { code: INVALID_ARGUMENT, .. }) => {
+                self.call(UNDEFINE_FLAGS, domain.encode().u32(flags)).map(drop)
+            }
+            reply => reply.map(drop),
+        }
     }
 
     /// The XML of each of the domain's checkpoints, parents first, without its copy of the domain's.

@@ -3,12 +3,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing};
+use decant_api::agent::{
+    Attempt, FallbackOffer, FallbackOrder, IncomingDomain, Offer, Outgoing, Resolve,
+};
 use decant_api::{Migration, MigrationEngine, Problem, ProblemKind, VmSpec};
 use decant_engine::{Guest, Move};
 use decant_libvirt::flags;
 use decant_vmm::Kind;
-use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey, definition};
+use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey, bar, definition};
 
 use super::Agent;
 use crate::discovery::Baseline;
@@ -89,14 +91,41 @@ impl Agent {
         })
     }
 
+    /// Describes a domain that libvirt itself will move.
+    pub fn offer_fallback(&self, attempt: &Attempt) -> Result<FallbackOffer, Problem> {
+        self.check_host_name(&attempt.source)?;
+        self.fallbacks()?.offer(attempt)
+    }
+
+    /// As [`Self::incoming`], for a domain that was so described.
+    pub fn incoming_offered(&self, order: &FallbackOrder) -> Result<Migration, Problem> {
+        let attempt = &order.outgoing.attempt;
+        let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
+        let repeated = self.check_incoming(attempt)?;
+        repeated.map_or_else(|| self.incoming_fallback(attempt, Some(&order.offer)), Ok)
+    }
+
+    /// As [`Self::outgoing`], for a domain that was so described.
+    pub fn outgoing_offered(&self, order: &FallbackOrder) -> Result<Migration, Problem> {
+        let attempt = &order.outgoing.attempt;
+        let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
+        self.check_host_name(&attempt.source)?;
+        let repeated = self.repeated(attempt)?;
+        repeated.map_or_else(|| self.outgoing_domain(&order.outgoing, Some(&order.offer)), Ok)
+    }
+
     /// Keeps room for a domain that libvirt itself will bring. The caller has the VM's lock.
-    pub(super) fn incoming_fallback(&self, attempt: &Attempt) -> Result<Migration, Problem> {
+    pub(super) fn incoming_fallback(
+        &self,
+        attempt: &Attempt,
+        offer: Option<&FallbackOffer>,
+    ) -> Result<Migration, Problem> {
         if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
             return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
         }
         let fallbacks = self.fallbacks()?;
         self.receive_domain(attempt, u64::MAX, |_| {
-            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt)?))
+            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer)?))
         })
     }
 
@@ -123,7 +152,11 @@ impl Agent {
     }
 
     /// Sends a domain away by the engine that its settings name. The caller has the VM's lock.
-    pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
+    pub(super) fn outgoing_domain(
+        &self,
+        outgoing: &Outgoing,
+        offer: Option<&FallbackOffer>,
+    ) -> Result<Migration, Problem> {
         let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
         let departure = match attempt.vm.engine() {
             Some(MigrationEngine::Decant) => Some(self.begin_departure(attempt)?),
@@ -143,7 +176,7 @@ impl Agent {
                 (self.engine.send(outgoing.clone(), guest).map_err(from_engine))
                     .map(|moving| self.follow_domain(name, moving, mover, true))
             }
-            None => (self.fallbacks().and_then(|fallbacks| fallbacks.send(outgoing)))
+            None => (self.fallbacks().and_then(|fallbacks| fallbacks.send(outgoing, offer)))
                 .map(|moving| self.follow(name, moving)),
         };
         started.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))
@@ -175,17 +208,25 @@ impl Agent {
         self.follow(name, DomainMove::follow(moving, mover, is_source, self.changes.clone()))
     }
 
-    /// Resumes or ends a held domain. Its definition stays, since it may be the only one.
-    pub(super) fn resolve_domain(&self, entry: &Entry, resume: bool) -> Result<(), Problem> {
+    /// Resumes or ends a held domain. Its definition stays if it may be the only one.
+    pub(super) fn resolve_domain(&self, entry: &Entry, resolve: Resolve) -> Result<(), Problem> {
+        let resume = resolve.resume;
         let mover = self.host.lock().mover(&entry.spec.name);
         if let Some(mover) = mover {
             return mover.conclude(if resume { End::Runs } else { End::Dead }).map_err(internal);
         }
-        // libvirt's own migration left it paused.
+        if let Some(outcome) =
+            entry.attempt.and_then(|id| self.fallbacks.as_ref()?.resolve(id, resolve))
+        {
+            return outcome;
+        }
+        // The record of the move that left it paused is lost.
         let (domain, job) = (handle_of(&entry.spec)?, flags::CHANGE_PROTECTION | flags::UNSAFE);
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
-            (decant_libvirt::State::Paused(_), true) => connection.resume(&domain),
+            (decant_libvirt::State::Paused(_), true) => {
+                bar::lower(&mut connection, &domain).and_then(|()| connection.resume(&domain))
+            }
             (decant_libvirt::State::Paused(_), false) => {
                 connection.begin(&domain, job).and_then(|_| connection.confirm(&domain, job, false))
             }

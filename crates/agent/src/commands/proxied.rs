@@ -184,7 +184,7 @@ impl Agent {
             let message = format!("`{}` {objection}", moving.migration().destination);
             return Err(Problem::new(ProblemKind::Conflict, message));
         }
-        self.resolve(name, Resolve { epoch: entry.epoch, resume })
+        self.resolve(name, Resolve { epoch: entry.epoch, resume, is_elsewhere: false })
     }
 
     /// Whether this host keeps a copy that the migration `id` has left paused.

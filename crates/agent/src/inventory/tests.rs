@@ -143,8 +143,9 @@ fn only_a_running_vm_leaves_and_only_with_a_higher_epoch() {
 
 #[test]
 fn a_release_touches_only_the_held_copy_that_it_names() {
-    let resolution_of =
-        |state, epoch, resume| holding(state).resolution_of("vm", Resolve { epoch, resume }).ok();
+    let resolution_of = |state, epoch, resume| {
+        holding(state).resolution_of("vm", Resolve { epoch, resume, is_elsewhere: false }).ok()
+    };
     let held = || CopyState::Held(String::new());
     assert_eq!(resolution_of(held(), 5, true), Some(Resolution::Resume));
     assert_eq!(resolution_of(held(), 5, false), Some(Resolution::Discard));

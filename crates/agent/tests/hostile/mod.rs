@@ -35,7 +35,8 @@ async fn a_hosts_certificate_gives_no_command_and_reads_nothing() {
     let ([a, b], _certs) = hosts(["a", "b"]).await;
     let vm = a.api.start_vm(&spec("vm", 8)).await.unwrap();
     let outgoing = plan(1, &vm, &a, &b);
-    let (id, release) = (outgoing.attempt.id, Resolve { epoch: vm.epoch, resume: false });
+    let (id, release) =
+        (outgoing.attempt.id, Resolve { epoch: vm.epoch, resume: false, is_elsewhere: false });
     b.api.incoming(&outgoing.attempt).await.unwrap();
 
     for (host, caller) in [(&a, "a"), (&a, "b"), (&b, "a")] {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, IncomingDomain, Outgoing};
+use decant_api::agent::{Attempt, FallbackOrder, IncomingDomain, Outgoing};
 use decant_api::{Failure, FailureKind, MigrationEngine, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
@@ -78,19 +78,54 @@ impl Leader {
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
-        if let Err((host, error)) = self.prepare_destination(attempt).await {
+        let prepared = match self.prepare_fallback(outgoing).await {
+            Ok(None) => self.prepare_destination(attempt).await.map(|()| None),
+            prepared => prepared,
+        };
+        let fallback = prepared.map_err(|(host, error)| {
             self.update(|fleet| fleet.charge_refusal(host, &error.to_string()));
-            return Err((error, VmOutcome::Stayed));
-        }
+            (error, VmOutcome::Stayed)
+        })?;
 
-        let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
+        let start = self.ask(&attempt.source, async |agent| match &fallback {
+            Some(order) => agent.outgoing_fallback(order).await,
+            None => agent.outgoing(outgoing).await,
+        });
         let Err(error) = start.await else { return Ok(()) };
         self.update(|fleet| fleet.charge_refusal(&attempt.source, &error.to_string()));
+        let may_have_begun = matches!(error, Error::Unanswered { sent: true, .. });
+        // A destination cannot keep libvirt's own migration from happening, and must be there to
+        // resume the guest. It is cancelled as an orphan if the source turns out not to have begun.
+        if may_have_begun && attempt.vm.engine() == Some(MigrationEngine::Libvirt) {
+            return Err((error, VmOutcome::InDoubt));
+        }
         let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
-        // A destination cannot keep libvirt's own migration from happening.
-        let is_renounced = cancel.await.is_ok_and(|it| it.engine == MigrationEngine::Decant);
-        let certain = is_renounced || !matches!(error, Error::Unanswered { sent: true, .. });
+        let certain = cancel.await.is_ok() || !may_have_begun;
         Err((error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt }))
+    }
+
+    /// Gives the destination of libvirt's own migration its source's offer. `None` for any other
+    /// migration, and if either agent is of a release that has no such route.
+    async fn prepare_fallback<'a>(
+        &self,
+        outgoing: &'a Outgoing,
+    ) -> Result<Option<FallbackOrder>, (&'a str, Error)> {
+        let attempt @ Attempt { vm, source, destination, .. } = &outgoing.attempt;
+        if vm.engine() != Some(MigrationEngine::Libvirt) {
+            return Ok(None);
+        }
+        let prepare = async {
+            let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await;
+            let offer = offer.map_err(|error| (source.as_str(), error))?;
+            let order = FallbackOrder { outgoing: outgoing.clone(), offer };
+            let told = self.ask(destination, async |agent| agent.incoming_fallback(&order).await);
+            told.await.map_err(|error| (destination.as_str(), error))?;
+            Ok(order)
+        };
+        match prepare.await {
+            Err((_, Error::Refused(problem))) if problem.kind == ProblemKind::NotFound => Ok(None),
+            prepared => prepared.map(Some),
+        }
     }
 
     /// For a domain, the destination needs the source's offer. A failure names the host that failed.

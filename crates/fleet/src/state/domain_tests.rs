@@ -2,9 +2,12 @@
 
 use decant_api::agent::{Attempt, Report};
 use decant_api::controller::MigrateVm;
-use decant_api::{DomainSettings, MigrationEngine, Vm, VmState};
+use decant_api::{
+    DomainSettings, Failure, FailureKind, Migration, MigrationEngine, Phase, Vm, VmOutcome, VmState,
+};
 
 use super::script::Script;
+use super::{Order, Repair};
 
 fn domain(host: &str, uuid: &str, engine: Option<MigrationEngine>, state: VmState) -> Vm {
     let why = (engine != Some(MigrationEngine::Decant)).then(|| "it has a \x1b[1mTPM".into());
@@ -44,7 +47,7 @@ fn a_domain_that_vanishes_in_a_move_has_not_been_shut_off() {
     let mut script = with_a_domain(Some(MigrationEngine::Decant));
     let order = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
     lists(&mut script, "a", Vec::new());
-    script.fleet.finished(&super::Order::Move(order.into()), None);
+    script.fleet.finished(&Order::Move(order.into()), None);
     assert_eq!(states(&script), [VmState::Failed]);
 }
 
@@ -90,4 +93,91 @@ fn a_move_that_libvirts_caller_ordered_is_not_cancelled_before_its_source_report
         script.fleet.handle_report(Report { vms: vec![Vm { epoch: 2, ..copy }], ..report });
         assert_eq!(script.step().len(), cancels);
     }
+}
+
+/// What the controller makes of both hosts' words on libvirt's own migration. Each is the state of
+/// the host's copy, its phase, and its failure. A destination with none is silent.
+fn fallback_with(
+    source: Word,
+    destination: Option<Word>,
+) -> (Option<VmOutcome>, Phase, Vec<Repair>) {
+    let engine = Some(MigrationEngine::Libvirt);
+    let mut script = with_a_domain(engine);
+    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    let attempt = outgoing.attempt.clone();
+    for (host, word) in [("a", Some(source)), ("b", destination)] {
+        let Some((state, phase, failure)) = word else {
+            script.fleet.handle_unreachable(host, "it is silent");
+            continue;
+        };
+        let failure =
+            failure.map(|(kind, vm_outcome)| Failure { kind, vm_outcome, message: "why".into() });
+        let view = Migration { phase, failure, ..attempt.unstarted(Default::default()) };
+        let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
+        let report = script.report(host, None, Some(view));
+        script.fleet.handle_report(Report { vms: state.map(copy).into_iter().collect(), ..report });
+    }
+    script.fleet.finished(&Order::Move(outgoing.into()), None);
+    let repair = |order| if let Order::Repair { repair, .. } = order { Some(repair) } else { None };
+    let repairs = script.step().into_iter().filter_map(repair).collect();
+    let Migration { failure, phase, .. } = script.fleet.migration(attempt.id).unwrap();
+    (failure.map(|it| it.vm_outcome), phase, repairs)
+}
+
+type Word = (Option<VmState>, Phase, Option<(FailureKind, VmOutcome)>);
+
+const LEFT: Word = (None, Phase::Completed, None);
+const ARRIVED: Word = (Some(VmState::Running), Phase::Completed, None);
+
+fn failed(state: Option<VmState>, kind: FailureKind, vm_outcome: VmOutcome) -> Word {
+    (state, Phase::Failed, Some((kind, vm_outcome)))
+}
+
+#[test]
+fn libvirts_migration_has_completed_only_if_both_hosts_bear_that_out() {
+    use FailureKind::{GuestExited, Host, PeerLost};
+    use VmOutcome::{InDoubt, Lost, Stayed};
+    assert_eq!(fallback_with(LEFT, Some(ARRIVED)).1, Phase::Completed);
+    for (source, destination, vm_outcome) in [
+        (failed(Some(VmState::Running), Host, Stayed), Some(ARRIVED), InDoubt),
+        (LEFT, None, InDoubt),
+        (LEFT, Some(failed(None, PeerLost, Stayed)), InDoubt),
+        (LEFT, Some(failed(None, GuestExited, Stayed)), Lost),
+        (failed(None, GuestExited, InDoubt), Some(failed(None, GuestExited, Stayed)), Lost),
+    ] {
+        assert_eq!(fallback_with(source, destination).0, Some(vm_outcome), "{source:?}");
+    }
+}
+
+#[test]
+fn a_copy_that_libvirts_migration_left_held_is_resolved_by_the_other_hosts_word() {
+    use FailureKind::{GuestExited, Host};
+    use VmOutcome::{InDoubt, Lost, Stayed};
+    let held = failed(Some(VmState::Held), Host, InDoubt);
+    let waits = (Some(VmState::Held), Phase::Handover, None);
+    let (resume, discard, undefine) =
+        (Some((true, false)), Some((false, false)), Some((false, true)));
+    for (source, destination, verdict) in [
+        (held, ARRIVED, undefine),
+        (held, failed(None, GuestExited, Stayed), resume),
+        (held, failed(None, GuestExited, Lost), discard),
+        (LEFT, waits, resume),
+        (failed(Some(VmState::Leaving), Host, Stayed), waits, undefine),
+        ((Some(VmState::Leaving), Phase::Active, None), waits, None),
+        (failed(None, GuestExited, InDoubt), waits, None),
+    ] {
+        let resolved =
+            fallback_with(source, Some(destination)).2.into_iter().find_map(|it| match it {
+                Repair::Resolve(_, resolve) => Some((resolve.resume, resolve.is_elsewhere)),
+                Repair::Cancel(_) => None,
+            });
+        assert_eq!(resolved, verdict, "{source:?}, {destination:?}");
+    }
+}
+
+#[test]
+fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
+    let copying = (Some(VmState::Leaving), Phase::Active, None);
+    let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);
+    assert!(matches!(fallback_with(copying, Some(given_up)).2[..], [Repair::Cancel(_)]));
 }

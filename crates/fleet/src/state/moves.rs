@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use decant_api::{
-    Failure, FailureKind, Migration, MigrationId, Milestone, Phase, Stats, VmOutcome,
+    Failure, FailureKind, Migration, MigrationEngine, MigrationId, Milestone, Phase, Stats,
+    VmOutcome,
 };
 
 use super::downtime;
@@ -111,6 +112,9 @@ impl MoveRecord {
                 phases[0],
                 Some(Phase::Setup | Phase::Queued | Phase::Active | Phase::Handover)
             );
+        if let Some(failure) = self.fallback_failure(&is_reachable) {
+            return ended(Some(failure));
+        }
         if phases.contains(&Some(Phase::Completed)) {
             let unreported = self.ordering && phases.contains(&None);
             // The other host's next report is on its way, and brings the downtime.
@@ -125,6 +129,48 @@ impl MoveRecord {
             }
             _ => (going, None),
         }
+    }
+
+    /// In libvirt's own migration neither host hears from the other, so one host's `completed` or
+    /// `stayed` may be only half of the story.
+    fn fallback_failure(&self, is_reachable: impl Fn(&str) -> bool) -> Option<Failure> {
+        use VmOutcome::{InDoubt, Lost, Stayed};
+        if self.attempt.engine != MigrationEngine::Libvirt {
+            return None;
+        }
+        let Migration { source, destination, .. } = &self.attempt;
+        let fail = |kind, vm_outcome, message| Some(Failure { kind, vm_outcome, message });
+        let end = |view: &Option<Migration>| {
+            let view = view.as_ref().filter(|view| view.phase.is_over())?;
+            Some(view.failure.as_ref().map(|failure| (failure.kind, failure.vm_outcome)))
+        };
+        let (exited, ended) =
+            (FailureKind::GuestExited, "the domain's QEMU has ended on both hosts");
+        match (end(&self.source)?, end(&self.destination)) {
+            (None, Some(Some((_, Lost) | (FailureKind::GuestExited, Stayed))))
+            | (Some((FailureKind::GuestExited, _)), Some(Some((_, Stayed)))) => {
+                fail(exited, Lost, ended.into())
+            }
+            (None, Some(Some((kind, Stayed)))) => {
+                let why = format!("it has left `{source}`, and `{destination}` has not resumed it");
+                fail(kind, InDoubt, why)
+            }
+            (None, None) if !is_reachable(destination) => {
+                let why = format!("it has left `{source}`, and `{destination}` is silent");
+                fail(FailureKind::PeerLost, InDoubt, why)
+            }
+            (Some((kind, Stayed)), Some(None)) => {
+                let why = format!("`{source}` and `{destination}` both run a domain of its UUID");
+                fail(kind, InDoubt, why)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether libvirt may yet bring the domain to a destination that would leave it paused.
+    pub fn is_unattended(&self) -> bool {
+        let has_given_up = self.destination.as_ref().is_some_and(|view| view.failure.is_some());
+        self.attempt.engine == MigrationEngine::Libvirt && has_given_up && self.is_in_precopy()
     }
 
     /// The downtime: the source's measurement if there is one.

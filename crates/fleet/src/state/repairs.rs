@@ -1,7 +1,7 @@
 //! Cleans up after failed moves: destinations whose source never came, and copies left behind.
 
 use decant_api::agent::Resolve;
-use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
+use decant_api::{MigrationEngine, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::{Fleet, Order};
@@ -23,7 +23,7 @@ impl Fleet {
             .filter(|it| !self.is_proxied(it))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
         let redirected = (self.moves.open())
-            .filter(|it| it.redirected && it.is_in_precopy())
+            .filter(|it| it.redirected && it.is_in_precopy() || it.is_unattended())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
@@ -32,7 +32,8 @@ impl Fleet {
                 VmState::Failed if self.is_complete_elsewhere(copy) => false,
                 _ => return None,
             };
-            let resolve = Resolve { epoch: copy.epoch, resume };
+            let is_elsewhere = !resume && self.is_domain_elsewhere(copy);
+            let resolve = Resolve { epoch: copy.epoch, resume, is_elsewhere };
             Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), resolve)))
         });
         let orders: Vec<_> = (orphans.chain(redirected).chain(held))
@@ -49,6 +50,26 @@ impl Fleet {
     fn is_proxied(&self, MoveRecord { attempt, .. }: &MoveRecord) -> bool {
         let mut copies = self.copies_of(&attempt.vm);
         copies.any(|copy| copy.host == attempt.destination && copy.spec.engine().is_none())
+    }
+
+    /// Whether another host has a domain whole, with a definition of its own.
+    fn is_domain_elsewhere(&self, copy: &Vm) -> bool {
+        let has_stayed =
+            self.arrival_of(copy).is_some_and(|it| it.vm_outcome() == Some(VmOutcome::Stayed));
+        let arrived = self.handover_of(copy).and_then(|it| it.destination.as_ref());
+        let has_arrived = arrived.is_some_and(|view| view.phase == Phase::Completed);
+        copy.spec.domain().is_some()
+            && (has_stayed || has_arrived || self.is_complete_elsewhere(copy))
+    }
+
+    /// The migration by libvirt whose destination holds this copy, until it hears how its source fared.
+    fn arrival_of(&self, held: &Vm) -> Option<&MoveRecord> {
+        self.moves.open().find(|MoveRecord { attempt, destination, .. }| {
+            (&attempt.vm, attempt.epoch, &attempt.destination)
+                == (&held.spec.name, held.epoch, &held.host)
+                && attempt.engine == MigrationEngine::Libvirt
+                && destination.as_ref().is_some_and(|view| view.phase == Phase::Handover)
+        })
     }
 
     fn is_complete_elsewhere(&self, copy: &Vm) -> bool {
@@ -70,6 +91,12 @@ impl Fleet {
     /// Whether to resume a held copy or discard it. `None` while there is any doubt, since it may
     /// be the VM's only copy.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
+        if let Some(arrival) = self.arrival_of(held) {
+            if self.is_complete_elsewhere(held) || arrival.vm_outcome() == Some(VmOutcome::Stayed) {
+                return Some(false);
+            }
+            return (arrival.source.as_ref()?.phase == Phase::Completed).then_some(true);
+        }
         let handover = self.handover_of(held);
         // A destination keeps a dead copy only if it had taken the commit. Any other dead copy,
         // however high its epoch, may be of an earlier VM of this name.

@@ -244,7 +244,9 @@ impl Fleet {
             }
         }
         self.destroy_vm(name)?;
-        let discard = |copy: &Vm| (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false });
+        let discard = |copy: &Vm| {
+            (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false, is_elsewhere: false })
+        };
         Ok(self.copies_of(name).map(discard).collect())
     }
 
@@ -283,7 +285,10 @@ impl Fleet {
         if request.resume {
             self.check_only_copy(held)?;
         }
-        Ok((held.host.clone(), Resolve { epoch: held.epoch, resume: request.resume }))
+        Ok((
+            held.host.clone(),
+            Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false },
+        ))
     }
 
     fn check_only_copy(&self, copy: &Vm) -> Result<(), Error> {

@@ -93,7 +93,7 @@ fn a_stop_that_is_only_for_a_failed_vm_touches_no_other() {
     script.says("c", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
     assert!(matches!(script.fleet.destroy_failed_vm("vm"), Err(Error::NotFailed { .. })));
     script.says("c", Some((Failed, 2)), Some(going(&attempt, Phase::Completed)));
-    let discard = ("c".into(), Resolve { epoch: 2, resume: false });
+    let discard = ("c".into(), Resolve { epoch: 2, resume: false, is_elsewhere: false });
     assert_eq!(script.fleet.destroy_failed_vm("vm"), Ok(vec![discard]));
 }
 

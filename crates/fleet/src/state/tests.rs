@@ -10,7 +10,7 @@ use super::*;
 use VmState::{Failed, Held, Incoming, Leaving, Postcopy, Running};
 
 fn release(resume: bool) -> [Order; 1] {
-    let repair = Repair::Resolve("vm".into(), Resolve { epoch: 2, resume });
+    let repair = Repair::Resolve("vm".into(), Resolve { epoch: 2, resume, is_elsewhere: false });
     [Order::Repair { host: "a".into(), repair }]
 }
 

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FencingToken, IncomingDomain, Offer, Outgoing, Report, Resolve,
-    Watermark,
+    Accepted, Attempt, Delta, FallbackOffer, FallbackOrder, FencingToken, IncomingDomain, Offer,
+    Outgoing, Report, Resolve, Watermark,
 };
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
@@ -63,6 +63,15 @@ routes! {
         fn incoming_granted(; takes IncomingDomain) gives Accepted;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
+    /// Describe a domain that libvirt itself will move
+    OFFER_FALLBACK = POST "/v2/fallback/offer",
+        fn offer_fallback(; takes Attempt) gives FallbackOffer;
+    /// Expect it
+    INCOMING_FALLBACK = POST "/v2/fallback/incoming",
+        fn incoming_fallback(; takes FallbackOrder) gives Migration;
+    /// Send it
+    OUTGOING_FALLBACK = POST "/v2/fallback/outgoing",
+        fn outgoing_fallback(; takes FallbackOrder) gives Migration;
     /// Cancel before the commit
     CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
     /// End precopy now

@@ -32,6 +32,7 @@ use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_libvirt::vetting::Policy;
 use decant_libvirt::{Connection, Domain};
@@ -188,6 +189,35 @@ impl Libvirt {
     fn policy(&self) -> Policy<'_> {
         let Self { directories, emulators, .. } = self;
         Policy { directories, emulators, library: ALIGN_LIBRARY }
+    }
+}
+
+/// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
+pub fn prepare_timeout(memory_mib: u64) -> Duration {
+    Duration::from_secs(90 + (memory_mib >> 10))
+}
+
+/// One QEMU of a domain. A handle on the domain may come to mean a later one.
+pub struct DomainQemu {
+    process: Process,
+    /// Tells it from any other process.
+    pub identity: String,
+    /// Whether it was started to load a guest, and not to boot one.
+    pub is_incoming: bool,
+}
+
+impl DomainQemu {
+    /// The one that the domain has now, if any.
+    pub fn find(domain: &Domain) -> io::Result<Option<Self>> {
+        let Some(process) = find_qemu(domain)? else { return Ok(None) };
+        let arguments = fs::read(format!("/proc/{}/cmdline", process.pid()))?;
+        let is_incoming = String::from_utf8_lossy(&arguments).contains("\0-incoming\0");
+        Ok(Some(Self { identity: process.identity()?, is_incoming, process }))
+    }
+
+    /// Ends it before it can write anything more.
+    pub fn kill(&self) {
+        self.process.kill();
     }
 }
 

@@ -1,9 +1,14 @@
 //! libvirt's own migration, for the domains that decant's engine will not move.
 //!
-//! The source's libvirtd does all of it, peer to peer, and goes on if an agent dies. So both agents
-//! only watch their own libvirtd, and a later agent can take up watching at any point. Neither says
-//! more than libvirt shows: only the source can know that the VM stayed.
+//! The source's libvirtd copies the domain, peer to peer, and goes on if an agent dies. Each agent
+//! watches its own libvirtd, and [`handover`] decides which copy may run.
 
+mod domain_log;
+mod handover;
+mod perform;
+mod progress;
+mod receiver;
+mod sender;
 mod status;
 mod watcher;
 
@@ -12,23 +17,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use decant_api::agent::{Attempt, Outgoing};
-use decant_api::{MigrationId, Postcopy, Problem, ProblemKind};
-use decant_engine::LocalState;
-use decant_libvirt::{Connection, Domain, DomainXml, Error, Parameter, XmlView, flags};
-use decant_vmm::libvirt::{DiskOwner, Libvirt};
+use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
+use decant_api::{MigrationId, Problem, ProblemKind};
+use decant_vmm::libvirt::Libvirt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::status::{CopyIs, Fallback};
+use self::handover::{Handover, Verdict, destination, source};
+use self::status::{Fallback, Notes, Stage};
 use super::handle_of;
 use crate::moving::{Moving, internal};
 
-/// Perform's parameters, by name.
-type Named = Vec<(&'static str, Parameter)>;
-
-/// QEMU's default. Without postcopy, decant's own is out of reach for most guests.
-const DEFAULT_DOWNTIME_MS: u64 = 300;
 /// Ended migrations that are kept for people to look at.
 const HISTORY: usize = 64;
 
@@ -41,7 +40,7 @@ pub struct Fallbacks {
 }
 
 impl Fallbacks {
-    /// Takes up watching the migrations that an earlier agent recorded.
+    /// Goes on with the migrations that an earlier agent recorded.
     pub fn recover(
         libvirt: Libvirt,
         directory: &Path,
@@ -53,7 +52,10 @@ impl Fallbacks {
             let path = file?.path();
             if path.extension().is_some_and(|it| it == "json") {
                 let fallback = this.add(Fallback::load(path, this.changes.clone())?);
-                watcher::spawn(&this.libvirt, fallback, None);
+                match fallback.stage() {
+                    Stage::Source(_) => sender::spawn(&this.libvirt, fallback, None),
+                    Stage::Destination(_) => receiver::spawn(&this.libvirt, fallback, None),
+                }
             }
         }
         Ok(this)
@@ -63,79 +65,73 @@ impl Fallbacks {
         self.all.lock().values().cloned().collect()
     }
 
+    /// What the destination must be told of a domain.
+    pub fn offer(&self, attempt: &Attempt) -> Result<FallbackOffer, Problem> {
+        let mut connection = self.libvirt.connect().map_err(internal)?;
+        perform::offer(&mut connection, &handle_of(&attempt.vm)?).map_err(internal)
+    }
+
     /// Waits for a domain that another host's libvirtd is about to send.
-    pub fn receive(&self, attempt: &Attempt) -> Result<Arc<Fallback>, Problem> {
-        self.libvirt.connect().map_err(internal)?;
-        let fallback = self.create(attempt, CopyIs::Incoming, Vec::new())?;
-        watcher::spawn(&self.libvirt, fallback.clone(), None);
+    pub fn receive(
+        &self,
+        attempt: &Attempt,
+        offer: Option<&FallbackOffer>,
+    ) -> Result<Arc<Fallback>, Problem> {
+        let mut connection = self.libvirt.connect().map_err(internal)?;
+        let before = receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?);
+        let before = before.map_err(internal)?;
+        let FallbackOffer { autostart, checkpoints, .. } = offer.cloned().unwrap_or_default();
+        let notes =
+            Notes { handover: Handover::of(offer), autostart, checkpoints, ..Notes::default() };
+        let stage = Stage::Destination(destination::Stage::Expecting);
+        let fallback = self.create(attempt, stage, notes)?;
+        receiver::spawn(&self.libvirt, fallback.clone(), Some(before));
         Ok(fallback)
     }
 
-    /// Has libvirt send a domain away.
-    pub fn send(&self, Outgoing { attempt, address }: &Outgoing) -> Result<Arc<Fallback>, Problem> {
+    /// Has libvirt send a domain away. It waits for no libvirtd: until the migration is in this host's
+    /// report, a controller may take the destination for an orphan.
+    pub fn send(
+        &self,
+        Outgoing { attempt, address }: &Outgoing,
+        offer: Option<&FallbackOffer>,
+    ) -> Result<Arc<Fallback>, Problem> {
         let forbidden = || Problem::new(ProblemKind::Invalid, "`fallback_uri` is not set");
         let uris = self.libvirt.fallback_uris(&attempt.destination, address.ip());
-        let ([uri, migrate_uri], domain) = (uris.ok_or_else(forbidden)?, handle_of(&attempt.vm)?);
-        let mut connection = self.libvirt.connect().map_err(internal)?;
-        let (mut parameters, flags) =
-            self.set_up(&mut connection, &domain, attempt).map_err(internal)?;
-        parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
-        let xml = connection.xml(&domain, XmlView::Live).map_err(internal)?;
-        let owners =
-            DiskOwner::of_all(&DomainXml::parse(&xml).map_err(internal)?).map_err(internal)?;
-        let fallback = self.create(attempt, CopyIs::Leaving, owners)?;
-        let call =
-            std::thread::spawn(move || connection.perform(&domain, &uri, &parameters, flags));
-        watcher::spawn(&self.libvirt, fallback.clone(), Some(call));
+        let uris = uris.ok_or_else(forbidden)?;
+        let notes = Notes { handover: Handover::of(offer), ..Notes::default() };
+        let fallback = self.create(attempt, Stage::Source(source::Stage::Sending), notes)?;
+        let (libvirt, sent) = (self.libvirt.clone(), fallback.clone());
+        let (attempt, offer) = (attempt.clone(), offer.cloned());
+        let call = std::thread::spawn(move || {
+            perform::perform(&libvirt, &sent, (&attempt, offer.as_ref()), uris)
+        });
+        sender::spawn(&self.libvirt, fallback.clone(), Some(call));
         Ok(fallback)
     }
 
-    /// Applies the attempt's parameters, and gives those that go with Perform, and its flags.
-    fn set_up(
-        &self,
-        connection: &mut Connection,
-        domain: &Domain,
-        Attempt { parameters, .. }: &Attempt,
-    ) -> Result<(Named, u32), Error> {
-        if connection.job(domain, false)?.is_some() {
-            return Err(Error::Monitor(
-                "it is busy with another job; see `virsh domjobinfo`".into(),
-            ));
-        }
-        let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
-        connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
-        let xml = connection.xml(domain, XmlView::Live)?;
-        let is_local =
-            |file: &Path| self.libvirt.local_directories.iter().any(|it| file.starts_with(it));
-        let mut named: Vec<_> = (DomainXml::parse(&xml)?.writable_files())
-            .filter(|(_, file)| is_local(file))
-            .map(|(target, _)| ("migrate_disks", target.into()))
-            .collect();
-        let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
-        let flags = flags::LIVE
-            | flags::PEER2PEER
-            | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
-            | flag_if(parameters.max_throttle_percent > 0, flags::AUTO_CONVERGE)
-            | flag_if(
-                connection.is_persistent(domain)?,
-                flags::PERSIST_DEST | flags::UNDEFINE_SOURCE,
-            );
-        let mib_per_second = parameters.bandwidth.map(|bytes| (bytes >> 20).max(1));
-        named.extend(mib_per_second.map(|rate| ("bandwidth", Parameter::Number(rate))));
-        connection.set_timeout(None)?;
-        Ok((named, flags))
+    /// Resumes or ends the copy that a migration left held. `None` if it was none of these.
+    pub fn resolve(&self, id: MigrationId, resolve: Resolve) -> Option<Result<(), Problem>> {
+        let fallback = self.all.lock().get(&id).cloned()?;
+        let discard = Verdict::Discard { is_elsewhere: resolve.is_elsewhere };
+        Some(fallback.resolve(if resolve.resume { Verdict::Resume } else { discard }))
     }
 
     fn create(
         &self,
         attempt: &Attempt,
-        copy: CopyIs,
-        owners: Vec<DiskOwner>,
+        stage: Stage,
+        notes: Notes,
     ) -> Result<Arc<Fallback>, Problem> {
         let (domain, path) =
             (handle_of(&attempt.vm)?, self.directory.join(format!("{}.json", attempt.id)));
+        if self.all().iter().any(|it| it.domain.uuid == domain.uuid && !it.is_done()) {
+            let why = "this host is still clearing up after the domain's last move; try again";
+            return Err(Problem::new(ProblemKind::Unavailable, why));
+        }
         self.forget_old();
-        let fallback = Fallback::create(attempt, domain, copy, owners, path, self.changes.clone());
+        let fallback =
+            Fallback::create(attempt, domain, (stage, notes), path, self.changes.clone());
         Ok(self.add(fallback.map_err(internal)?))
     }
 
@@ -145,7 +141,7 @@ impl Fallbacks {
 
     fn forget_old(&self) {
         let mut ended = self.all();
-        ended.retain(|it| matches!(it.local_state(), LocalState::Running | LocalState::Gone));
+        ended.retain(|it| it.is_done());
         ended.sort_by_cached_key(|it| it.migration().timeline.first().map(|mark| mark.at_us));
         for old in ended.iter().rev().skip(HISTORY) {
             self.all.lock().remove(&old.id());

@@ -4,21 +4,23 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
-use decant_api::agent::Attempt;
+use decant_api::agent::{Attempt, FallbackOffer};
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, Stats};
 use decant_api::{Problem, ProblemKind};
 use decant_engine::LocalState;
 use decant_libvirt::Domain;
 use decant_vmm::libvirt::DiskOwner;
+use decant_vmm::libvirt::definition::Stamp;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::handover::{CopyIs, Handover, Outcome, Verdict, destination, source};
 use crate::files;
-use crate::moving::Moving;
+use crate::moving::{Moving, internal};
 
-/// How long a cancel waits to learn whether it came in time.
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a cancel or a verdict waits to learn its effect.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One end of a migration by libvirt.
 pub struct Fallback {
@@ -27,40 +29,118 @@ pub struct Fallback {
     changes: watch::Sender<()>,
     record: Mutex<Record>,
     /// Why this agent wants it to stop.
-    abort: Mutex<Option<(FailureKind, String)>>,
+    abort: Mutex<Option<Cause>>,
 }
+
+/// Why a migration failed.
+pub type Cause = (FailureKind, String);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Record {
     #[serde(with = "decant_api::stored")]
     migration: Migration,
     uuid: String,
+    /// It follows from `stage`, which an earlier release neither reads nor writes.
     copy: CopyIs,
-    /// At the source, who owned the disks at the start.
     #[serde(default)]
-    disk_owners: Vec<DiskOwner>,
-    /// Whether the source may have paused the guest, to take its leases again.
-    #[serde(default)]
-    is_renewing_leases: bool,
+    stage: Option<Stage>,
+    #[serde(flatten)]
+    notes: Notes,
 }
 
-/// What has become of this host's copy.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum CopyIs {
-    Leaving,
-    Incoming,
-    Running,
-    Held,
-    Gone,
+pub enum Stage {
+    Source(source::Stage),
+    Destination(destination::Stage),
+}
+
+/// What a later agent needs in order to go on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    pub handover: Handover,
+    pub verdict: Option<Verdict>,
+    /// The identity of this end's QEMU, once it is known.
+    pub qemu: Option<String>,
+    /// Who owned the disks then.
+    pub disk_owners: Vec<DiskOwner>,
+    /// The source has turned autostart off, or the destination must turn it on.
+    pub autostart: bool,
+    /// At the destination, the checkpoints to restore.
+    pub checkpoints: Vec<String>,
+    /// At the source, the definition that is being moved.
+    pub stamp: Option<Stamp>,
+    pub definition_hash: Option<u64>,
+    /// At the source, how long libvirt's log of the domain was at the start.
+    pub log_bytes: Option<u64>,
+    /// Whether the source may have paused the guest, to take its leases again.
+    pub is_renewing_leases: bool,
+}
+
+impl Handover {
+    /// With no offer, some party is of an earlier release.
+    pub fn of(offer: Option<&FallbackOffer>) -> Self {
+        match offer {
+            Some(offer) if offer.is_barred => Self::Barred,
+            Some(_) => Self::Awaited,
+            None => Self::ByLibvirt,
+        }
+    }
+}
+
+impl Record {
+    fn stage(&self) -> Stage {
+        self.stage.unwrap_or(match self.copy {
+            CopyIs::Leaving => Stage::Source(source::Stage::Sending),
+            CopyIs::Held => Stage::Source(source::Stage::Held),
+            CopyIs::Incoming => Stage::Destination(destination::Stage::Expecting),
+            // Either way there is nothing left to do.
+            CopyIs::Running => Stage::Source(source::Stage::Kept),
+            CopyIs::Gone => Stage::Source(source::Stage::Left),
+        })
+    }
+
+    fn enter(&mut self, stage: Stage, (kind, message): Cause) {
+        let (copy, outcome) = match stage {
+            Stage::Source(stage) => stage.report(),
+            Stage::Destination(stage) => stage.report(self.notes.handover),
+        };
+        (self.stage, self.copy) = (Some(stage), copy);
+        let migration = &mut self.migration;
+        migration.resume_error = None;
+        let Some(outcome) = outcome else {
+            use destination::Stage::{Held, Receiving, Resuming};
+            match stage {
+                Stage::Destination(Receiving) => migration.phase = Phase::Active,
+                Stage::Destination(Held | Resuming) => migration.phase = Phase::Handover,
+                _ => {}
+            }
+            return;
+        };
+        if migration.phase.is_over() {
+            return;
+        }
+        (migration.phase, migration.failure) = match outcome {
+            Outcome::Completed => {
+                migration.stats.remaining_bytes = 0;
+                (Phase::Completed, None)
+            }
+            Outcome::Failed(vm_outcome) => (
+                if kind == FailureKind::Cancelled { Phase::Cancelled } else { Phase::Failed },
+                Some(Failure { kind, vm_outcome, message }),
+            ),
+        };
+        migration.stalled_s = None;
+        mark(migration, Milestone::Ended);
+    }
 }
 
 impl Fallback {
     pub fn create(
         attempt: &Attempt,
         domain: Domain,
-        copy: CopyIs,
-        disk_owners: Vec<DiskOwner>,
+        (stage, notes): (Stage, Notes),
         path: PathBuf,
         changes: watch::Sender<()>,
     ) -> io::Result<Self> {
@@ -68,13 +148,9 @@ impl Fallback {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
         let mut migration = attempt.unstarted(stats);
         mark(&mut migration, Milestone::Started);
-        let record = Record {
-            migration,
-            uuid: domain.uuid.to_string(),
-            copy,
-            disk_owners,
-            is_renewing_leases: false,
-        };
+        let copy = if let Stage::Source(_) = stage { CopyIs::Leaving } else { CopyIs::Incoming };
+        let record =
+            Record { migration, uuid: domain.uuid.to_string(), copy, stage: Some(stage), notes };
         files::write(&path, &record)?;
         Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
     }
@@ -86,22 +162,43 @@ impl Fallback {
         Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
     }
 
-    pub fn disk_owners(&self) -> Vec<DiskOwner> {
-        self.record.lock().disk_owners.clone()
+    pub fn stage(&self) -> Stage {
+        self.record.lock().stage()
     }
 
-    pub fn is_renewing_leases(&self) -> bool {
-        self.record.lock().is_renewing_leases
+    pub fn notes(&self) -> Notes {
+        self.record.lock().notes.clone()
     }
 
-    /// Says whether the next agent would know.
-    pub fn begin_renewing_leases(&self) -> bool {
+    /// Whether this end has nothing left to do.
+    pub fn is_done(&self) -> bool {
+        matches!(self.record.lock().copy, CopyIs::Running | CopyIs::Gone)
+    }
+
+    pub fn note(&self, change: impl FnOnce(&mut Notes)) -> io::Result<()> {
+        self.save(|record| change(&mut record.notes))
+    }
+
+    /// `cause` is used if this stage is the first to say that the migration has failed.
+    pub fn enter(&self, stage: Stage, cause: Cause) -> io::Result<()> {
+        self.save(|record| record.enter(stage, cause))?;
+        let Migration { id, vm, failure, .. } = self.migration();
+        tracing::info!(%id, vm, ?stage, ?failure, "libvirt's migration went on");
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Nothing changes unless the next agent would know.
+    fn save(&self, change: impl FnOnce(&mut Record)) -> io::Result<()> {
         let mut record = self.record.lock();
-        record.is_renewing_leases = true;
-        files::write(&self.path, &*record).is_ok()
+        let mut changed = record.clone();
+        change(&mut changed);
+        files::write(&self.path, &changed)?;
+        *record = changed;
+        Ok(())
     }
 
-    pub fn abort_cause(&self) -> Option<(FailureKind, String)> {
+    pub fn abort_cause(&self) -> Option<Cause> {
         self.abort.lock().clone()
     }
 
@@ -118,25 +215,32 @@ impl Fallback {
         }
     }
 
-    pub fn end(&self, copy: CopyIs, failure: Option<Failure>) {
-        let mut record = self.record.lock();
-        let migration = &mut record.migration;
-        migration.phase = match &failure {
-            None => Phase::Completed,
-            Some(failure) if failure.kind == FailureKind::Cancelled => Phase::Cancelled,
-            Some(_) => Phase::Failed,
-        };
-        if failure.is_none() {
-            migration.stats.remaining_bytes = 0;
+    /// Resumes or ends a held copy. The first verdict binds, and is carried out even if this fails.
+    pub fn resolve(&self, verdict: Verdict) -> Result<(), Problem> {
+        let mut binding = verdict;
+        self.note(|notes| binding = *notes.verdict.get_or_insert(verdict)).map_err(internal)?;
+        let problem = |kind, message: &str| Err(Problem::new(kind, message));
+        if (binding == Verdict::Resume) != (verdict == Verdict::Resume) {
+            return problem(ProblemKind::Conflict, "it has been resolved the other way already");
         }
-        tracing::info!(id = %migration.id, vm = migration.vm, ?failure, "libvirt's migration ended");
-        (migration.failure, migration.stalled_s) = (failure, None);
-        mark(migration, Milestone::Ended);
-        record.copy = copy;
-        if let Err(error) = files::write(&self.path, &*record) {
-            tracing::warn!(%error, "cannot save a migration's outcome");
+        self.wait_until(Self::is_done);
+        match (self.local_state(), verdict == Verdict::Resume) {
+            (LocalState::Running, true) | (LocalState::Gone, false) => Ok(()),
+            (LocalState::Running, false) => problem(ProblemKind::Conflict, "it runs already"),
+            (LocalState::Gone, true) => problem(ProblemKind::Conflict, "its QEMU has ended"),
+            _ => {
+                let cause = self.migration().resume_error;
+                let cause = cause.as_deref().unwrap_or("libvirtd is slow");
+                problem(ProblemKind::Unavailable, &format!("that is still being tried: {cause}"))
+            }
         }
-        self.changes.send_replace(());
+    }
+
+    fn wait_until(&self, is_met: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + COMMAND_TIMEOUT;
+        while !is_met(self) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }
 
@@ -162,13 +266,13 @@ impl Moving for Fallback {
     /// libvirt does not say whether an abort came in time, so this waits for the outcome.
     fn cancel(&self) -> Result<(), Problem> {
         self.ask_to_abort(FailureKind::Cancelled, "cancelled by an operator or the controller");
-        let deadline = Instant::now() + CANCEL_TIMEOUT;
-        while !self.migration().phase.is_over() && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        self.wait_until(|it| it.is_done() || it.local_state() == LocalState::Held);
         let problem = |kind, message| Err(Problem::new(kind, message));
-        match (self.migration().phase, self.local_state()) {
-            (Phase::Completed, _) | (_, LocalState::Held) => {
+        match (self.migration().phase, self.stage()) {
+            (_, Stage::Source(source::Stage::Vanished)) => {
+                problem(ProblemKind::Conflict, "the VM's QEMU has ended on this host")
+            }
+            (Phase::Completed | Phase::Handover, _) | (_, Stage::Source(source::Stage::Held)) => {
                 problem(ProblemKind::Conflict, "libvirt has handed the VM over already")
             }
             (phase, _) if phase.is_over() => Ok(()),

@@ -1,0 +1,51 @@
+//! libvirt's log of a domain: the only account of why its QEMU ended that outlives libvirtd and the
+//! domain's definition.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+
+use decant_libvirt::Domain;
+
+/// QEMU writes there too, as much as it likes.
+const MAX_BYTES: u64 = 2 << 20;
+
+fn path(domain: &Domain) -> PathBuf {
+    format!("/var/log/libvirt/qemu/{}.log", domain.name).into()
+}
+
+pub fn length(domain: &Domain) -> Option<u64> {
+    path(domain).metadata().ok().map(|file| file.len())
+}
+
+/// Whether the one migration since the log had that length ended QEMU. In doubt, the answer is no.
+pub fn says_migrated(domain: &Domain, from: u64) -> bool {
+    let read = || {
+        let (mut file, mut bytes) = (File::open(path(domain))?, Vec::new());
+        file.seek(SeekFrom::Start(from))?;
+        file.take(MAX_BYTES).read_to_end(&mut bytes)?;
+        io::Result::Ok(bytes)
+    };
+    read().is_ok_and(|bytes| ends_by_its_migration(&String::from_utf8_lossy(&bytes)))
+}
+
+fn ends_by_its_migration(log: &str) -> bool {
+    log.split_once(": shutting down, reason=").is_some_and(|(before, reason)| {
+        reason.starts_with("migrated\n") && before.matches(": initiating migration\n").count() == 1
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ends_by_its_migration;
+
+    #[test]
+    fn only_the_first_end_counts_and_only_after_one_migration() {
+        let start = "1: initiating migration\n";
+        let end = |reason| format!("2: shutting down, reason={reason}\n");
+        assert!(ends_by_its_migration(&[start, &end("migrated"), &end("crashed")].concat()));
+        assert!(!ends_by_its_migration(&[start, &end("destroyed"), &end("migrated")].concat()));
+        assert!(!ends_by_its_migration(&[start, start, &end("migrated")].concat()));
+        assert!(!ends_by_its_migration(start));
+    }
+}

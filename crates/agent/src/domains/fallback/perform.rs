@@ -1,0 +1,138 @@
+//! Prepares a domain for libvirt's migration, and calls Perform.
+
+use decant_api::Postcopy;
+use decant_api::agent::{Attempt, FallbackOffer};
+use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
+use decant_vmm::libvirt::definition::{self, Stamp};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar};
+
+use super::domain_log;
+use super::status::Fallback;
+use super::watcher::Trouble;
+
+/// Perform's parameters, by name.
+type Named = Vec<(&'static str, Parameter)>;
+
+/// QEMU's default. Without postcopy, decant's own is out of reach for most guests.
+const DEFAULT_DOWNTIME_MS: u64 = 300;
+
+const UPGRADE: &str = "upgrade decant on the destination and the controllers";
+
+/// What the destination must know beside what libvirt tells it. Nothing here changes.
+pub fn offer(connection: &mut Connection, domain: &Domain) -> Result<FallbackOffer, Trouble> {
+    if connection.job(domain, false)?.is_some() {
+        return Err("it is busy with another job; see `virsh domjobinfo`".into());
+    }
+    Ok(FallbackOffer {
+        is_barred: bar::why_not(connection, domain)?.is_none(),
+        autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
+        checkpoints: connection.checkpoints(domain)?,
+    })
+}
+
+/// Returns when libvirt's migration has ended. The watcher undoes whatever a failure leaves.
+pub fn perform(
+    libvirt: &Libvirt,
+    fallback: &Fallback,
+    (attempt, offered): (&Attempt, Option<&FallbackOffer>),
+    [uri, migrate_uri]: [String; 2],
+) -> Result<(), Trouble> {
+    let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
+    let offer = offer(&mut connection, domain)?;
+    check(&offer, offered)?;
+    let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
+    parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
+    let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
+    let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?;
+    let (stamp, hash) = (Stamp::of(domain)?, hash_definition(&mut connection, domain)?);
+    fallback.note(|notes| {
+        (notes.qemu, notes.disk_owners) = (Some(qemu.identity), owners);
+        (notes.autostart, notes.stamp) = (offer.autostart, Some(stamp));
+        (notes.definition_hash, notes.log_bytes) = (hash, domain_log::length(domain));
+    })?;
+    if offer.autostart {
+        // Or a reboot of this host could start a second copy.
+        definition::set_autostart(&mut connection, domain, false)?;
+    }
+    if offer.is_barred {
+        bar::raise(&mut connection, domain)?;
+    }
+    if let Some((_, cause)) = fallback.abort_cause() {
+        return Err(cause.into());
+    }
+    let paused = if offered.is_some() { flags::PAUSED } else { 0 };
+    connection.set_timeout(None)?;
+    Ok(connection.perform(domain, &uri, &parameters, flags | paused)?)
+}
+
+/// Stands for the definition's text, which may hold passwords.
+pub fn hash_definition(
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<Option<u64>, Trouble> {
+    let is_defined = connection.is_persistent(domain)?;
+    let xml = is_defined.then(|| connection.xml(domain, XmlView::Definition)).transpose()?;
+    Ok(xml.map(|xml| xxhash_rust::xxh3::xxh3_64(xml.as_bytes())))
+}
+
+/// Refuses a domain that is not as its destination expects, or that needs one that got an offer.
+fn check(offer: &FallbackOffer, offered: Option<&FallbackOffer>) -> Result<(), String> {
+    match offered {
+        Some(offered) if offered == offer => Ok(()),
+        Some(_) => Err("it was changed while its destination was being prepared".into()),
+        None if !offer.is_barred => {
+            Err(format!("under a QEMU before 10.0, it could end up running twice; {UPGRADE}"))
+        }
+        None if offer.autostart || !offer.checkpoints.is_empty() => {
+            Err(format!("it would lose its autostart or its checkpoints; {UPGRADE}"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Applies the attempt's parameters, and gives those that go with Perform, and its flags.
+fn set_up(
+    libvirt: &Libvirt,
+    connection: &mut Connection,
+    domain: &Domain,
+    Attempt { parameters, .. }: &Attempt,
+) -> Result<(Named, u32), decant_libvirt::Error> {
+    let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
+    connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
+    let xml = connection.xml(domain, XmlView::Live)?;
+    let is_local =
+        |file: &std::path::Path| libvirt.local_directories.iter().any(|it| file.starts_with(it));
+    let mut named: Vec<_> = (DomainXml::parse(&xml)?.writable_files())
+        .filter(|(_, file)| is_local(file))
+        .map(|(target, _)| ("migrate_disks", target.into()))
+        .collect();
+    let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
+    let flags = flags::LIVE
+        | flags::PEER2PEER
+        | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
+        | flag_if(parameters.max_throttle_percent > 0, flags::AUTO_CONVERGE)
+        | flag_if(connection.is_persistent(domain)?, flags::PERSIST_DEST | flags::UNDEFINE_SOURCE);
+    let mib_per_second = parameters.bandwidth.map(|bytes| (bytes >> 20).max(1));
+    named.extend(mib_per_second.map(|rate| ("bandwidth", Parameter::Number(rate))));
+    Ok((named, flags))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_release_is_sent_only_what_it_can_take_safely_and_whole() {
+        let plain = FallbackOffer { is_barred: true, autostart: false, checkpoints: Vec::new() };
+        check(&plain, None).unwrap();
+        for other in [
+            FallbackOffer { is_barred: false, ..plain.clone() },
+            FallbackOffer { autostart: true, ..plain.clone() },
+            FallbackOffer { checkpoints: vec![String::new()], ..plain.clone() },
+        ] {
+            assert!(check(&other, None).unwrap_err().ends_with(UPGRADE));
+            check(&other, Some(&other)).unwrap();
+            check(&other, Some(&plain)).unwrap_err();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Carries out [the destination's steps](super::handover::destination).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_api::FailureKind;
+use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
+use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
+use decant_vmm::libvirt::definition::{self, Stamp};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, prepare_timeout};
+use serde_json::json;
+
+use super::handover::Handover;
+use super::handover::destination::{Action, GiveUp, Seen, Stage, next};
+use super::status::{self, Cause, Fallback};
+use super::watcher::{self, Local, Trouble};
+use crate::moving::Moving;
+
+/// How much longer than its source a destination waits for Prepare, and for a cancel after its QEMU.
+const MARGIN: Duration = Duration::from_secs(15);
+
+/// This host's own definition of the domain, before the migration. It may hold passwords, so it is in
+/// no record.
+pub struct Before {
+    stamp: Stamp,
+    xml: Option<String>,
+}
+
+impl Before {
+    /// Also refuses a domain that this host must not take.
+    pub fn check(connection: &mut Connection, domain: &Domain) -> Result<Self, Trouble> {
+        let active = connection.active_domains()?;
+        if let Some(Domain { name, uuid }) = active.iter().find(|it| it.uuid == domain.uuid) {
+            return Err(format!("`{name}` runs here with the same UUID, {uuid}").into());
+        }
+        definition::check_no_managed_save(domain)?;
+        let is_defined = connection.is_persistent(domain)?;
+        let xml = is_defined.then(|| connection.xml(domain, XmlView::Definition)).transpose()?;
+        Ok(Self { stamp: Stamp::of(domain)?, xml })
+    }
+}
+
+/// A later agent has no `before`, and so leaves every definition alone.
+pub fn spawn(libvirt: &Libvirt, fallback: Arc<Fallback>, before: Option<Before>) {
+    let (is_recovered, memory_mib) =
+        (before.is_none(), fallback.migration().stats.total_bytes >> 20);
+    let deadline = Instant::now() + prepare_timeout(memory_mib) + MARGIN;
+    let mut receiver = Receiver { fallback: fallback.clone(), before, deadline, qemu: None };
+    watcher::spawn(libvirt, fallback, is_recovered, move |local| receiver.step(local));
+}
+
+struct Receiver {
+    fallback: Arc<Fallback>,
+    before: Option<Before>,
+    /// When to stop waiting while there is no QEMU.
+    deadline: Instant,
+    qemu: Option<DomainQemu>,
+}
+
+impl Receiver {
+    fn step(&mut self, local: &mut Local) -> Result<bool, Trouble> {
+        let status::Stage::Destination(stage) = self.fallback.stage() else { unreachable!() };
+        let give_up = match self.fallback.abort_cause() {
+            Some(_) => Some(GiveUp::Cancelled),
+            None => (Instant::now() > self.deadline).then_some(GiveUp::TimedOut),
+        };
+        let (notes, seen) = (self.fallback.notes(), self.look(local)?);
+        if !matches!(seen, Seen::Absent { .. }) {
+            self.deadline = Instant::now() + MARGIN;
+        }
+        let (action, then) = next(stage, notes.handover, seen, (give_up, notes.verdict));
+        action.map(|action| self.act(local, action)).transpose()?;
+        if then == Stage::Abandoned {
+            DiskOwner::restore_all(&notes.disk_owners);
+        }
+        if then != stage {
+            self.fallback.enter(status::Stage::Destination(then), self.cause(stage))?;
+        }
+        Ok(then != stage)
+    }
+
+    fn look(&mut self, local: &mut Local) -> Result<Seen, Trouble> {
+        let is_paused = |state| matches!(state, Some(State::Paused(reason)) if reason != IoError);
+        let is_incoming = |state| matches!(state, Some(State::Paused(StartingUp | Migration)));
+        let mut state = local.state()?;
+        if is_paused(state) && !is_incoming(state) {
+            // Finish shows its outcome before its job ends, and a restart of libvirtd would undo it.
+            state = local.run_state().and_then(|_| local.state())?;
+        }
+        let known = self.fallback.notes().qemu;
+        self.qemu = DomainQemu::find(&local.domain)?;
+        let is_ours = match (&self.qemu, &known) {
+            (Some(qemu), Some(known)) => qemu.identity == *known,
+            (Some(qemu), None) => qemu.is_incoming,
+            (None, _) => false,
+        };
+        // libvirt has yet to clean up after it.
+        let is_ending = known.is_some() && self.qemu.is_none();
+        Ok(match state {
+            None | Some(State::ShutOff { .. }) => {
+                let is_new =
+                    |it: &Before| Stamp::of(&local.domain).is_ok_and(|now| now != it.stamp);
+                Seen::Absent { is_defined: self.before.as_ref().is_some_and(is_new) }
+            }
+            _ if is_ending => Seen::Incoming,
+            _ if !is_ours => Seen::Absent { is_defined: false },
+            // A QEMU that libvirt is ending shows as halted, and so does a guest that has powered off.
+            Some(State::Halted) if !self.may_have_run() => Seen::Incoming,
+            _ if is_incoming(state) => Seen::Incoming,
+            _ if is_paused(state) => Seen::Whole,
+            _ => Seen::HasRun,
+        })
+    }
+
+    fn may_have_run(&self) -> bool {
+        self.fallback.stage() == status::Stage::Destination(Stage::Resuming)
+    }
+
+    fn act(&mut self, local: &mut Local, action: Action) -> Result<(), Trouble> {
+        let domain = &self.fallback.domain;
+        match action {
+            Action::Note => {
+                let xml = local.connection.xml(domain, XmlView::Live)?;
+                // libvirt will say why a disk is missing.
+                let owners = DiskOwner::of_all(&DomainXml::parse(&xml)?).unwrap_or_default();
+                let qemu = self.qemu.as_ref().map(|it| it.identity.clone());
+                self.fallback.note(|notes| (notes.qemu, notes.disk_owners) = (qemu, owners))?;
+            }
+            Action::Kill => self.qemu.iter().for_each(DomainQemu::kill),
+            Action::Discard => local.end_copy(false)?,
+            Action::PutBack => match self.before.as_ref().and_then(|it| it.xml.as_ref()) {
+                Some(xml) => local.connection.define(xml).map(|()| definition::sync())??,
+                None => drop(definition::undefine_inactive(&mut local.connection, domain, None)?),
+            },
+            Action::Resume => local.resume(&self.fallback)?,
+            Action::Settle => {
+                let (notes, connection) = (self.fallback.notes(), &mut local.connection);
+                if notes.handover != Handover::ByLibvirt {
+                    // QEMU announced the guest's addresses while it was paused. Times are in ms.
+                    let rounds = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });
+                    _ = connection.qmp(domain, "announce-self", rounds);
+                    definition::restore_checkpoints(connection, domain, &notes.checkpoints)?;
+                    definition::set_autostart(connection, domain, notes.autostart)?;
+                }
+                definition::sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Why the migration would have failed, if it ends after this stage.
+    fn cause(&self, stage: Stage) -> Cause {
+        match (stage, self.fallback.abort_cause()) {
+            (Stage::Resuming, _) => (FailureKind::GuestExited, "the arrived domain ended".into()),
+            (_, Some(cause)) => cause,
+            (Stage::Expecting, None) => (FailureKind::PeerLost, "no domain came".into()),
+            _ => (FailureKind::GuestExited, "the arriving domain ended before it ran".into()),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# K36. The fallback's limits, and resolving its held copy, had never run
+
+**Showed.** The docs admitted it. Under test, a stall was counted from before Prepare, and a discard left autostart on ([L2](bug-l2-fallback-leaves-autostart.md)).
+
+**Cause.** The limits were mixed with calls to libvirtd and the real clock.
+
+**Fix.** They are in `agent/src/domains/fallback/progress.rs`, which takes the time as an argument.
+
+**Cost.** None.
+
+**Test.** `progress::tests` for the limits. `checks/findings/libvirt/fallback-faults.sh` has the controller resume a held copy (`lost-finish`) and discard one (`lost-reply`), and an operator resume one (`operator`).

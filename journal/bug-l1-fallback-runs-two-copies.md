@@ -1,0 +1,19 @@
+# L1. libvirt's own migration ran two copies after one broken connection
+
+**Showed.** The reply to Finish was lost. The destination's libvirt had resumed the guest, and the source's resumed it too. With a block device or a local disk no lock stopped either, and decant said `completed`.
+
+**Cause.** libvirt resumed either end by itself, and the agents only watched.
+
+**Fix.** The domain arrives paused. The destination's agent records that the guest may run, and then resumes it; without that record it can vouch that the guest never ran, so a failed move needs no operator.
+The source raises [the bar](bug-l9-source-runs-after-commit.md) before Perform. A QEMU before 10.0 cannot take the bar, so there the destination holds its copy until the controller has heard that the source's QEMU has ended.
+The decisions are two tables without I/O, in `agent/src/domains/fallback/handover`.
+
+Making the agent the migration's client, as the engine is, would have given one mechanism for every QEMU. But a destination would then pass XML that it cannot vet to its libvirtd, on the word of a host's certificate.
+
+**Cost.** The pause grows by a few calls to the destination's libvirtd, and lasts for as long as the destination's agent is down. A failure after the last page keeps the guest paused until the controller has the destination's word.
+Under an old QEMU every pause includes that QEMU's exit and a round trip to the controller, and a lost source needs `vm resolve`. The API has three new routes, and `is_elsewhere` in a resolve.
+With a destination or a controller that lacks them, libvirt still resumes the guest, behind the bar, and a domain under an old QEMU is refused.
+
+**Test.** `handover::tests` explores every order of steps and faults, and finds the second copy if the bar is left out. `checks/findings/libvirt/fallback-faults.sh` runs the faults on real hosts.
+
+**Still open.** A source of an earlier release behaves as it did.

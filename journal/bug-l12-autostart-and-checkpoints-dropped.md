@@ -1,0 +1,11 @@
+# L12. Autostart and checkpoints were dropped
+
+**Showed.** A domain that went by libvirt's own migration no longer started with its host. Either way of moving it lost its checkpoints, which ended a chain of incremental backups.
+
+**Cause.** libvirt's migration carries neither, and the engine's offer had only autostart.
+
+**Fix.** The source's offer has both, for the engine and for libvirt's own migration. The destination restores them, durably, once the guest runs there.
+
+**Cost.** libvirt's own migration refuses a domain that has either, if the destination or the controller is of an earlier release.
+
+**Test.** `checks/findings/libvirt/checkpoints-arrive.sh`, and `fallback-faults.sh none`.

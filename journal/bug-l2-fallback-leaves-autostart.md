@@ -1,0 +1,13 @@
+# L2. libvirt's own migration left autostart on a drained host
+
+**Showed.** The source's libvirtd died while it waited for Finish, or just after it had ended its QEMU. The host was `drained` with the definition and its autostart link, and its reboot started a second copy.
+
+**Cause.** Only libvirt removed them, as its last step. The agent discarded a held copy, or saw QEMU gone, and did nothing more.
+
+**Fix.** The source turns autostart off, durably, before Perform, and on again if the VM stays. The entry stays `leaving` until the definition is gone and its directory synced.
+libvirt's log of the domain tells a later agent that the migration ended QEMU. When the controller discards a held copy it says whether the VM is whole elsewhere, and then the definition goes within the job.
+A definition stays if the domain has come back, or if it was changed; a change during the move cancels the move. A destination that discards its copy puts its own definition back.
+
+**Cost.** A source that loses power during the move does not start the domain at its boot. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
+
+**Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`.
