@@ -58,6 +58,25 @@ impl Connection {
         Ok(Decoder::new(&reply).array(Domain::decode)?)
     }
 
+    /// Each domain of another name, whether it has a QEMU, and its XML with all that libvirt has
+    /// found out or chosen, such as backing files and taps.
+    pub fn other_domains(&mut self, this: &Domain) -> Result<Vec<(Domain, bool, String)>, Error> {
+        let active = self.active_domains()?;
+        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(0))?;
+        let mut others = Vec::new();
+        for other in Decoder::new(&reply).array(Domain::decode)? {
+            match self.call(GET_XML_DESC, other.encode().u32(0)) {
+                _ if other.name == this.name => {}
+                Err(error) if error.is_no_domain() => {}
+                reply => {
+                    let is_active = active.contains(&other);
+                    others.push((other, is_active, Decoder::new(&reply?).string()?));
+                }
+            }
+        }
+        Ok(others)
+    }
+
     /// Asks for an event whenever a domain starts, stops, pauses or resumes, or its devices change.
     pub fn subscribe(&mut self) -> Result<(), Error> {
         const LIFECYCLE: u32 = 0;
@@ -147,7 +166,7 @@ impl Connection {
     /// `xml` may come from another host.
     pub fn redefine_checkpoint(&mut self, domain: &Domain, xml: &str) -> Result<(), Error> {
         const REDEFINE: u32 = 1;
-        crate::checkpoint::vet(xml).map_err(Error::Xml)?;
+        let xml = crate::checkpoint::vet(xml).map_err(Error::Xml)?;
         self.call(CREATE_CHECKPOINT, domain.encode().bytes(xml).u32(REDEFINE)).map(drop)
     }
 

@@ -1,12 +1,17 @@
 //! A checkpoint's XML, as it comes from another host.
 
-use roxmltree::{Document, Node};
+use roxmltree::Node;
 
+use crate::writer::Edits;
+use crate::xml::parse_document;
+
+/// Gives the XML written afresh.
+///
 /// libvirt makes a file's path of the name, and would parse a whole `<domain>`.
-pub(crate) fn vet(xml: &str) -> Result<(), String> {
+pub(crate) fn vet(xml: &str) -> Result<String, String> {
     const KNOWN: [&str; 7] =
         ["domaincheckpoint", "name", "description", "parent", "creationTime", "disks", "disk"];
-    let document = Document::parse(xml).map_err(|error| error.to_string())?;
+    let document = parse_document(xml, "domaincheckpoint").map_err(|error| error.to_string())?;
     let has_slash = |node: Node<'_, '_>| node.text().is_some_and(|text| text.contains('/'));
     for element in document.descendants().filter(Node::is_element) {
         match element.tag_name().name() {
@@ -17,7 +22,7 @@ pub(crate) fn vet(xml: &str) -> Result<(), String> {
             _ => {}
         }
     }
-    Ok(())
+    Ok(Edits::default().write(document.root_element()))
 }
 
 #[cfg(test)]

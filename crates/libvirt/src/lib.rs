@@ -7,9 +7,12 @@
 mod calls;
 mod checkpoint;
 mod connection;
+mod cookie;
+pub mod files;
 pub mod message;
 mod types;
 pub mod vetting;
+mod writer;
 pub mod xdr;
 mod xml;
 
@@ -18,6 +21,7 @@ use std::path::PathBuf;
 
 pub use crate::calls::{Begun, XmlView};
 pub use crate::connection::Connection;
+pub use crate::cookie::rewrite_cookie;
 pub use crate::types::{Domain, JobStats, Parameter, PauseReason, State, Uuid, flags};
 pub use crate::xml::DomainXml;
 

@@ -1,13 +1,13 @@
 //! A domain's XML: what it says, and the few changes that a destination makes to it.
 
-use std::ops::Range;
 use std::path::Path;
 
 use roxmltree::{Document, Node, ParsingOptions};
 
+use crate::writer::{Edits, escaped};
 use crate::{Domain, Error};
 
-const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
+pub(crate) const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 
 /// What is in the namespace of each cloud's `<metadata>`, and the cloud's name.
 const CLOUDS: [(&str, &str); 4] = [
@@ -20,6 +20,12 @@ const CLOUDS: [(&str, &str); 4] = [
 /// A domain with 255 disks has about 5,000.
 const MAX_NODES: u32 = 100_000;
 
+/// As in libvirt's parser.
+const MAX_DEPTH: usize = 256;
+
+/// Those that hold at any one element. Nova's domains have two.
+const MAX_NAMESPACES: usize = 32;
+
 /// A parsed `<domain>`.
 #[derive(Debug)]
 pub struct DomainXml<'a>(Document<'a>);
@@ -27,18 +33,13 @@ pub struct DomainXml<'a>(Document<'a>);
 impl<'a> DomainXml<'a> {
     /// Refuses a DTD, and with it entities.
     pub fn parse(text: &'a str) -> Result<Self, Error> {
-        let options = ParsingOptions { nodes_limit: MAX_NODES, ..ParsingOptions::default() };
-        match Document::parse_with_options(text, options) {
-            Ok(document) if document.root_element().has_tag_name("domain") => Ok(Self(document)),
-            Ok(_) => Err(Error::Xml("it is no <domain>".into())),
-            Err(error) => Err(Error::Xml(error.to_string())),
-        }
+        parse_document(text, "domain").map(Self)
     }
 
     /// The domain that it describes.
     pub fn domain(&self) -> Result<Domain, Error> {
         let uuid = self.text("uuid")?.parse().map_err(|_| Error::Xml("bad <uuid>".into()))?;
-        Ok(Domain { name: self.text("name")?.into(), uuid })
+        Ok(Domain { name: self.text("name")?, uuid })
     }
 
     /// All its RAM, hot-added included, whatever its balloon holds.
@@ -82,12 +83,30 @@ impl<'a> DomainXml<'a> {
         })
     }
 
+    /// Whether its guest runs under KVM, and is not emulated.
+    pub fn uses_kvm(&self) -> bool {
+        self.root().attribute("type") == Some("kvm")
+    }
+
+    /// The bridges that its network cards are plugged into.
+    pub fn bridges(&self) -> impl Iterator<Item = &str> {
+        self.all("devices/interface/source").filter_map(|it| it.attribute("bridge"))
+    }
+
+    /// The taps that it names. libvirt makes one of its own for any other card.
+    pub fn taps(&self) -> impl Iterator<Item = &str> {
+        self.all("devices/interface/target").filter_map(|it| it.attribute("dev"))
+    }
+
     /// Whether both describe the same machine. The balloon may have moved.
     pub fn is_same_machine(&self, other: &Self) -> bool {
-        let [this, other] = [self, other].map(|xml| {
-            xml.splice(xml.all("currentMemory").map(|it| (it.range(), String::new())).collect())
-        });
+        let [this, other] = [self, other].map(|xml| xml.without(xml.all("currentMemory")));
         this == other
+    }
+
+    /// The XML written afresh, with nothing in it that two parsers could read differently.
+    pub fn rewritten(&self) -> String {
+        Edits::default().write(self.root())
     }
 
     /// The XML for a destination: RAM in shared files, and `library` preloaded into QEMU.
@@ -96,36 +115,29 @@ impl<'a> DomainXml<'a> {
     /// check in a later migration to the domain's original XML.
     pub fn with_shared_memory(&self, library: &str) -> String {
         const SHARED: &str = "<access mode='shared'/>";
-        let replaced = ["memoryBacking/source", "memoryBacking/access", "commandline"];
-        let mut edits: Vec<_> = (replaced.into_iter().flat_map(|path| self.all(path)))
-            .map(|node| node.range())
-            .chain(self.all("cpu/numa/cell").filter_map(|cell| {
-                cell.attributes().find(|it| it.name() == "memAccess").map(|it| it.range())
-            }))
-            .map(|range| (range, String::new()))
-            .collect();
-        let mut additions = format!(
-            "<qemu:commandline xmlns:qemu='{QEMU_NAMESPACE}'>\
-             <qemu:env name='LD_PRELOAD' value='{library}'/></qemu:commandline>"
-        );
-        match self.all("memoryBacking").next().and_then(|backing| backing.last_child()) {
-            Some(last) => edits.push((last.range().end..last.range().end, SHARED.into())),
-            None => {
-                edits.extend(self.all("memoryBacking").map(|it| (it.range(), String::new())));
-                additions += &format!("<memoryBacking>{SHARED}</memoryBacking>");
-            }
+        let mut edits = Edits::default();
+        let replaced = ["memoryBacking/source", "memoryBacking/access", "qemu:commandline"];
+        edits.remove(replaced.into_iter().flat_map(|path| self.all(path)));
+        self.all("cpu/numa/cell").for_each(|cell| edits.remove_attribute(cell, "memAccess"));
+        self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
+        match self.all("memoryBacking").next() {
+            Some(backing) => edits.append(backing, SHARED),
+            None => edits.append(self.root(), &format!("<memoryBacking>{SHARED}</memoryBacking>")),
         }
-        let end = self.root().last_child().map_or(0, |last| last.range().end);
-        edits.push((end..end, additions));
-        self.splice(edits)
+        let preload = format!(
+            "<qemu:commandline xmlns:qemu='{QEMU_NAMESPACE}'>\
+             <qemu:env name='LD_PRELOAD' value='{}'/></qemu:commandline>",
+            escaped(library)
+        );
+        edits.append(self.root(), &preload);
+        edits.write(self.root())
     }
 
     /// The XML without the preloading of `library`, which a caller copies from the running domain.
     pub fn without_preload(&self, library: &str) -> String {
         let is_ours = |it: Node<'_, '_>| it.attribute("value") == Some(library);
-        let ours = (self.all("commandline"))
-            .filter(|line| line.children().filter(Node::is_element).all(is_ours));
-        self.splice(ours.map(|it| (it.range(), String::new())).collect())
+        let lines = self.all("qemu:commandline");
+        self.without(lines.filter(|line| line.children().filter(Node::is_element).all(is_ours)))
     }
 
     pub(crate) fn root(&self) -> Node<'_, 'a> {
@@ -136,27 +148,52 @@ impl<'a> DomainXml<'a> {
     pub(crate) fn all(&self, path: &str) -> impl Iterator<Item = Node<'_, 'a>> {
         let below = |parents: Vec<_>, name: &str| {
             let children = parents.iter().flat_map(Node::children);
-            children.filter(|it| it.is_element() && it.tag_name().name() == name).collect()
+            children.filter(|it| is_named(*it, name)).collect()
         };
         path.split('/').fold(vec![self.root()], below).into_iter()
     }
 
-    fn text(&self, path: &str) -> Result<&str, Error> {
-        let text = self.all(path).next().and_then(|node| node.text());
+    fn text(&self, path: &str) -> Result<String, Error> {
+        let text = self.all(path).next().map(text_of).filter(|text| !text.is_empty());
         text.ok_or_else(|| Error::Xml(format!("it has no <{path}>")))
     }
 
-    /// The text with each range replaced, and every other byte as it was.
-    fn splice(&self, mut edits: Vec<(Range<usize>, String)>) -> String {
-        edits.sort_by_key(|(range, _)| (range.start, range.end));
-        let mut text = self.0.input_text().to_owned();
-        for (range, replacement) in edits.into_iter().rev() {
-            text.replace_range(range, &replacement);
-        }
-        text
+    fn without<'b>(&'b self, elements: impl Iterator<Item = Node<'b, 'a>>) -> String {
+        let mut edits = Edits::default();
+        edits.remove(elements);
+        edits.write(self.root())
     }
 }
 
+/// Parses a document whose root must be `<root>`, and which is fit to be walked recursively.
+pub(crate) fn parse_document<'a>(text: &'a str, root: &str) -> Result<Document<'a>, Error> {
+    let options = ParsingOptions { nodes_limit: MAX_NODES, ..ParsingOptions::default() };
+    let document = Document::parse_with_options(text, options);
+    let document = document.map_err(|error| Error::Xml(error.to_string()))?;
+    let is_excessive = |it: Node<'_, '_>| {
+        it.ancestors().nth(MAX_DEPTH).is_some() || it.namespaces().len() > MAX_NAMESPACES
+    };
+    if document.descendants().any(is_excessive) {
+        return Err(Error::Xml("it is nested too deeply, or has too many namespaces".into()));
+    }
+    match is_named(document.root_element(), root) {
+        true => Ok(document),
+        false => Err(Error::Xml(format!("it is no <{root}>"))),
+    }
+}
+
+/// Whether `node` is the element `name`, in no namespace unless that begins with `qemu:`.
+pub(crate) fn is_named(node: Node<'_, '_>, name: &str) -> bool {
+    let (namespace, name) =
+        name.strip_prefix("qemu:").map_or((None, name), |name| (Some(QEMU_NAMESPACE), name));
+    node.is_element() && (node.tag_name().namespace(), node.tag_name().name()) == (namespace, name)
+}
+
 pub(crate) fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
-    node.children().find(|it| it.has_tag_name(name))
+    node.children().find(|it| is_named(*it, name))
+}
+
+/// libvirt joins the text round a comment or a child, so all of it counts.
+pub(crate) fn text_of(element: Node<'_, '_>) -> String {
+    element.descendants().filter(Node::is_text).filter_map(|it| it.text()).collect()
 }

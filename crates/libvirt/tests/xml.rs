@@ -1,14 +1,17 @@
 //! Reading, changing and vetting the XML that libvirt 11.3 gave for a running domain.
 
-use decant_libvirt::DomainXml;
 use decant_libvirt::vetting::Policy;
+use decant_libvirt::{DomainXml, rewrite_cookie};
 
 const WEB: &str = include_str!("web.xml");
+const QEMU: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 const LIBRARY: &str = "/lib/align.so";
 
 fn vet(xml: &str) -> Result<(), String> {
     let (directories, emulators) = (["/srv/vms".into()], ["/usr/bin/qemu-system-x86_64".into()]);
-    let policy = Policy { directories: &directories, emulators: &emulators, library: LIBRARY };
+    let interfaces = &["br0".into(), "tap*".into()];
+    let policy =
+        Policy { directories: &directories, emulators: &emulators, interfaces, library: LIBRARY };
     policy.vet(&DomainXml::parse(xml).map_err(|error| error.to_string())?)
 }
 
@@ -75,7 +78,7 @@ fn shared_memory_replaces_any_backing_and_does_not_pile_up() {
 fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
     let device = |xml| edited("</devices>", &format!("{xml}</devices>"));
     let setting = |xml| edited("</domain>", &format!("{xml}</domain>"));
-    let command = |xml| setting(format!("<q:commandline xmlns:q='urn:q'>{xml}</q:commandline>"));
+    let command = |xml| setting(format!("<q:commandline xmlns:q='{QEMU}'>{xml}</q:commandline>"));
     let backing = "<backingStore type='file'><backingStore type='block'><source dev='/dev/sda'/>\
                    </backingStore></backingStore><target dev='vda'";
     assert_eq!(vet(WEB), Ok(()));
@@ -95,7 +98,7 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         (edited("/srv/vms/web.qcow2", "/srv/vms-local/web.qcow2"), "`directories`"),
         (edited("linux.kernel", "<!-- -->../../boot/vmlinuz"), "`directories`"),
         (edited("/srv/vms/console.log", "/etc/cron.d/x"), "`directories`"),
-        (edited("<target dev='vda'", backing), "other than files"),
+        (edited("<target dev='vda'", backing), "type='block'"),
         (edited(" type='qcow2'", ""), "format"),
         (edited("x86_64</emulator>", "x86_64<!-- -->.sh</emulator>"), "`emulators`"),
         (format!("<!DOCTYPE d [<!ENTITY e 'x'>]>{WEB}"), "malformed"),
@@ -103,4 +106,93 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         let reason = vet(&xml).expect_err(named);
         assert!(reason.contains(named), "{reason}");
     }
+}
+
+#[test]
+fn l3_no_edit_turns_a_comment_into_markup() {
+    let script =
+        "<devices><interface type='ethernet'><script path='/srv/vms/x'/></interface></devices>";
+    for hidden in [format!("     {script}"), "ééé".into()] {
+        let backing = "<memoryBacking/><memoryBacking><source/></memoryBacking>";
+        let offered = edited("</domain>", &format!("{backing}<!--{hidden}--></domain>"));
+        let given = DomainXml::parse(&offered).unwrap().with_shared_memory(LIBRARY);
+        assert!(!given.contains(hidden.trim()), "{given}");
+        assert_eq!(vet(&offered).unwrap_err(), "it has a second <memoryBacking>");
+    }
+}
+
+#[test]
+fn xml_is_written_afresh_in_its_plainest_form() {
+    let offered = "<?xml version='1.0' encoding='UTF-7'?><?pi?><domain><name>w<!-- -->e<![CDATA[<b>]]>\
+                   </name><metadata><x:a xmlns:x='urn:x' xmlns='urn:y' x:b=\"'&#10;\" xml:lang='é'>\
+                   <c xmlns=''>&#13;&amp;</c></x:a></metadata></domain><!-- -->";
+    let plain = "<domain><name>we&lt;b&gt;</name><metadata>\
+                 <x:a xmlns:x='urn:x' xmlns='urn:y' x:b='&apos;&#10;' xml:lang='é'>\
+                 <c xmlns=''>&#13;&amp;</c></x:a></metadata></domain>";
+    assert_eq!(DomainXml::parse(offered).unwrap().rewritten(), plain);
+    let deep = format!("<domain>{}{}</domain>", "<a>".repeat(300), "</a>".repeat(300));
+    DomainXml::parse(&deep).unwrap_err();
+}
+
+#[test]
+fn a_cookie_keeps_only_the_notes_that_prepare_needs() {
+    let offered = "<qemu-migration><name>web</name><!-- --><domain/><lockstate driver='sanlock'>\
+                   <leases>a:b:/etc/shadow:0</leases></lockstate></qemu-migration>\n\0";
+    let plain = "<qemu-migration><name>web</name><lockstate driver='sanlock'/></qemu-migration>\0";
+    assert_eq!(rewrite_cookie(offered).unwrap(), plain);
+}
+
+#[test]
+fn l4_what_libvirt_would_read_otherwise_is_refused() {
+    let device = |xml| edited("</devices>", &format!("{xml}</devices>"));
+    let backed = |xml| edited("<target dev='vda'", &format!("{xml}<target dev='vda'"));
+    let base = "<backingStore type='file'><format type='raw'/><source file='/srv/vms/base'/>";
+    for (xml, named) in [
+        (edited("<name>", "<x:name xmlns:x='urn:x'>db</x:name><name>"), "namespace"),
+        (edited("<name>", "<name>db</name><name>"), "second <name>"),
+        (device("<interface><model type='virtio'/></interface>"), "no `type`"),
+        (device("<interface type='bridge'><source bridge='br1'/></interface>"), "`interfaces`"),
+        (device("<interface type='ethernet'><target dev='vnet1'/></interface>"), "`interfaces`"),
+        (device("<channel type='unix'><target type='virtio' name='../../x'/></channel>"), "`/`"),
+        (device("<channel type='unix'><target type='guestfwd'/></channel>"), "guestfwd"),
+        (backed(format!("{base}<backingStore type='volume'/></backingStore>")), "volume"),
+        (backed(base.replace("<format type='raw'/>", "") + "</backingStore>"), "format"),
+        (backed(base.replace(" type='file'", "") + "</backingStore>"), "lacks its type"),
+        (edited("web.qcow2'", "web.qcow2' fdgroup='x'"), "fdgroup"),
+    ] {
+        let reason = vet(&xml).expect_err(named);
+        assert!(reason.contains(named), "{reason}");
+    }
+    assert_eq!(vet(&device("<interface type='ethernet'><target dev='tap1'/></interface>")), Ok(()));
+    let split = edited("<name>web", "<name>web<!-- -->2");
+    assert_eq!(DomainXml::parse(&split).unwrap().domain().unwrap().name, "web2");
+}
+
+/// libvirt passes it on as `discard-data=on`, and QEMU then empties the RAM's file as it exits.
+#[test]
+fn w2_memory_that_qemu_discards_as_it_exits_is_refused() {
+    let dimm = "<memory model='dimm' discard='yes'>\
+                <target><size unit='KiB'>8192</size><node>0</node></target></memory></devices>";
+    let domains =
+        [edited("<cell id='1'", "<cell discard='yes' id='1'"), edited("</devices>", dimm)];
+    assert_eq!(domains.map(|xml| vet(&xml).is_err()), [true; 2]);
+}
+
+/// As Nova 31 and `virt-install` write them, on a host with KVM.
+#[test]
+fn the_usual_settings_of_real_domains_pass() {
+    let cpu = "<cpu mode='host-passthrough' check='none' migratable='on'>\
+               <topology sockets='2' dies='1' clusters='1' cores='1' threads='1'/>\
+               <feature policy='require' name='vmx'/><cache mode='passthrough'/>";
+    let features = "<hyperv mode='custom'><relaxed state='on'/><spinlocks state='on' retries='8191'/>\
+                    </hyperv><vmport state='off'/><vmcoreinfo state='on'/><smm state='on'/></features>";
+    let clock = "<clock offset='utc'><timer name='pit' tickpolicy='delay'/>\
+                 <timer name='hpet' present='no'/></clock><cputune><shares>2048</shares></cputune>\
+                 <sysinfo type='smbios'><system><entry name='product'>Nova</entry></system></sysinfo>";
+    let xml = edited("<cpu mode='custom' match='exact' check='none'>", cpu)
+        .replace("</features>", features)
+        .replace("<clock offset='utc'/>", clock)
+        .replace("io='native'", "discard='unmap' error_policy='stop'")
+        .replace("autoport='yes'", "autoport='yes' passwd='a/b' keymap='en-us'");
+    assert_eq!(vet(&xml), Ok(()));
 }

@@ -1,5 +1,7 @@
 //! The checks of this machine's libvirt, and how each of its domains would be moved.
 
+use std::path::Path;
+
 use decant_api::MigrationEngine;
 use decant_vmm::libvirt::{Activity, Found, Libvirt, Survey};
 
@@ -8,6 +10,7 @@ use crate::show;
 
 pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
+    findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
     match Survey::open(libvirt).and_then(|mut survey| survey.scan(|_| false)) {
         Ok(found) => {
             findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
@@ -29,6 +32,18 @@ fn engine(libvirt: &Libvirt) -> Outcome {
         Err(cause) if libvirt.inject || libvirt.fallback_uri.is_none() => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }
+}
+
+/// libvirt follows a link as root, and any host can put one on the shared storage.
+fn links(directory: &Path) -> Option<Outcome> {
+    const NOSYMFOLLOW: u64 = 0x2000;
+    let flags = rustix::fs::statvfs(directory).ok()?.f_flag;
+    (flags.bits() & NOSYMFOLLOW == 0).then(|| {
+        warning(format!(
+            "whoever can write to {} can reach any file of this host; mount it with `nosymfollow,nodev`",
+            directory.display()
+        ))
+    })
 }
 
 fn domain(Found { settings, activity, .. }: &Found) -> Outcome {

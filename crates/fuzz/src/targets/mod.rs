@@ -9,6 +9,7 @@ macro_rules! targets {
 mod attach;
 mod compression;
 mod deltas;
+mod domain;
 mod frame;
 mod handover;
 mod handshake;
@@ -23,6 +24,7 @@ pub const TARGETS: &[Target] = targets![
     attach,
     compression,
     deltas,
+    domain,
     frame,
     handover,
     handshake,

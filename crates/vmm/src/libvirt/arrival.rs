@@ -22,6 +22,7 @@ use super::belongings::Belongings;
 use super::copy::DomainCopy;
 use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
+use super::offer::Accepted;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
 use crate::socket::Socket;
@@ -55,19 +56,23 @@ impl Arrival {
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let failed = |error: &dyn ToString| Error::failed("be prepared", error.to_string());
-        let xml = accept(libvirt, domain, memory_mib, offer).map_err(|reason| failed(&reason))?;
+        let accepted =
+            Accepted::new(libvirt, (domain, memory_mib), offer).map_err(|it| failed(&it))?;
+        let offer = &accepted.offer;
+        let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
         let head = stream::head(xml.machine().map_err(|it| failed(&it))?, &offer.small_blocks);
         let head = head.ok_or_else(|| failed(&"its ROMs are too big"))?;
         super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
         let start = || {
             let mut job = libvirt.connect()?;
             let uri = format!("unix://{}", socket_path(domain).display());
-            let (xml, cookie) = (xml.with_shared_memory(ALIGN_LIBRARY), offer.cookie.clone());
+            let (xml, cookie) = (offer.xml.clone(), offer.cookie.clone());
             job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE)?;
             Ok::<_, decant_libvirt::Error>(job)
         };
-        let job = start().map_err(|error| failed(&error))?;
+        let mut job = start().map_err(|error| failed(&error))?;
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
+        accepted.check_started(libvirt, &mut job, (domain, &process)).map_err(|it| failed(&it))?;
         let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
         let maps = maps.map_err(|_| Error::Exited)?;
         let find = |name: &String| {
@@ -311,28 +316,6 @@ impl Mover for Arrival {
         self.copy.await_cleanup()?;
         if self.progress().1 { Ok(()) } else { self.undo_define() }
     }
-}
-
-/// Vets an offer, and gives the running domain's XML.
-fn accept<'a>(
-    libvirt: &Libvirt,
-    domain: &Domain,
-    memory_mib: u64,
-    offer: &'a Offer,
-) -> Result<DomainXml<'a>, String> {
-    libvirt.check_destination()?;
-    let vet = |text| {
-        let xml = DomainXml::parse(text).map_err(|error| error.to_string())?;
-        libvirt.policy().vet(&xml)?;
-        let is_announced = xml.domain().is_ok_and(|it| it == *domain);
-        if is_announced { Ok(xml) } else { Err("the XML describes another domain".to_owned()) }
-    };
-    offer.definition.as_deref().map(vet).transpose()?;
-    let xml = vet(&offer.xml)?;
-    if xml.memory_mib().ok() != Some(memory_mib) {
-        return Err("its memory has changed in size".into());
-    }
-    Ok(xml)
 }
 
 fn open_stream(domain: &Domain, qemu: &Process, head: &[u8]) -> io::Result<Socket> {

@@ -19,7 +19,10 @@ mod departure;
 mod disk_owners;
 mod job;
 mod layout;
+mod nesting;
+mod offer;
 mod record;
+mod resolved;
 mod saver;
 mod steps;
 mod stream;
@@ -44,7 +47,7 @@ pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
-use crate::{Error, Process, Vmm};
+use crate::{Error, Process, Vmm, is_tested_qemu};
 
 /// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
 const STATUS_DIR: &str = "/run/libvirt/qemu";
@@ -67,6 +70,8 @@ pub struct Libvirt {
     pub memory_backing_dir: PathBuf,
     /// The QEMU binaries that an arriving domain may name.
     pub emulators: Vec<PathBuf>,
+    /// The bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
+    pub interfaces: Vec<String>,
     /// Allows libvirt's own migration for what the engine cannot move: the destination's libvirtd.
     pub fallback_uri: Option<String>,
     /// Where that migration sends the guest's memory.
@@ -88,6 +93,7 @@ impl Default for Libvirt {
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
             emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
+            interfaces: vec!["*".into()],
             fallback_uri: None,
             fallback_migrate_uri: "tcp://{address}".into(),
             local_directories: Vec::new(),
@@ -187,8 +193,8 @@ impl Libvirt {
     }
 
     fn policy(&self) -> Policy<'_> {
-        let Self { directories, emulators, .. } = self;
-        Policy { directories, emulators, library: ALIGN_LIBRARY }
+        let Self { directories, emulators, interfaces, .. } = self;
+        Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }
     }
 }
 
@@ -238,6 +244,24 @@ fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     match find() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         found => found,
+    }
+}
+
+/// libvirt uses it wherever the host has it, and the XML does not say. In doubt, this refuses.
+fn check_no_vhost_net(qemu: &Process) -> Result<(), String> {
+    let is_vhost_net = |it: io::Result<fs::DirEntry>| {
+        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
+    };
+    match fs::read_dir(format!("/proc/{}/fd", qemu.pid())).map(|mut all| all.any(is_vhost_net)) {
+        Ok(false) => Ok(()),
+        _ => Err("vhost-net is untested with decant's engine".into()),
+    }
+}
+
+fn check_qemu_version((major, minor): (u64, u64)) -> Result<(), String> {
+    match is_tested_qemu((major, minor)) {
+        true => Ok(()),
+        false => Err(format!("QEMU {major}.{minor} is untested with decant's engine")),
     }
 }
 

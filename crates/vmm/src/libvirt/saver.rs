@@ -6,14 +6,14 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_api::agent::Offer;
-use decant_libvirt::Connection;
+use decant_libvirt::{Connection, DomainXml};
 use decant_memory::BlockTracker;
 use serde_json::json;
 
-use super::QEMU_DIR;
 use super::copy::DomainCopy;
 use super::layout::Layout;
 use super::stream::{self, Sizes, SmallPages};
+use super::{QEMU_DIR, nesting};
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::{Attachment, Process, Region};
 
@@ -24,6 +24,7 @@ pub struct Saver {
     sizes: Sizes,
     tracker: BlockTracker,
     pages: SmallPages,
+    uses_kvm: bool,
 }
 
 impl Saver {
@@ -40,7 +41,8 @@ impl Saver {
         pages.update(tracker.take_dirty().map_err(io::Error::other)?);
         // Only now, so that any later change of size comes with a write that is tracked.
         let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
-        Ok(Self { blocks, offered: offer.small_blocks.clone(), sizes, tracker, pages })
+        let uses_kvm = DomainXml::parse(&offer.xml).map_err(io::Error::other)?.uses_kvm();
+        Ok(Self { blocks, offered: offer.small_blocks.clone(), sizes, tracker, pages, uses_kvm })
     }
 
     /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
@@ -51,6 +53,12 @@ impl Saver {
         copy: &DomainCopy,
         qemu: &Process,
     ) -> io::Result<Vec<u8>> {
+        // It may have begun since the move did.
+        if self.uses_kvm
+            && let Some(reason) = nesting::refusal(job, &copy.domain).map_err(io::Error::other)?
+        {
+            return Err(io::Error::other(reason));
+        }
         let path = private_directory(qemu)?.join("decant-devices");
         let arguments = json!({ "filename": path, "live": true });
         job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;

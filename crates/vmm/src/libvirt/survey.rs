@@ -1,9 +1,7 @@
 //! Finds the host's domains, and works out how each would be moved.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine};
@@ -11,14 +9,18 @@ use decant_libvirt::{Connection, Domain, DomainXml, Error, PauseReason, State, U
 use serde_json::json;
 
 use super::layout::Layout;
-use super::{Libvirt, STATUS_DIR, find_qemu, read_status};
-use crate::{Process, is_tested_qemu};
+use super::offer::check_files;
+use super::{
+    Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, nesting, read_status,
+};
+use crate::Process;
 
 /// One QEMU that does not answer must not hide the other domains for long.
 const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A refusal may have a cause that passes, so it is looked into again after this long.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
+/// A refusal may have a cause that passes, and a guest may begin to run guests of its own. So
+/// those are looked into again after this long.
+const VERDICT_LIFETIME: Duration = Duration::from_secs(10);
 
 const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
 
@@ -55,7 +57,7 @@ pub struct Survey {
     verdicts: BTreeMap<Uuid, Verdict>,
 }
 
-/// Whether the engine can move a domain. QEMU is asked only when something has changed.
+/// Whether the engine can move a domain.
 struct Verdict {
     /// The QEMU that it is of.
     process: String,
@@ -147,8 +149,11 @@ impl Survey {
         let qemu = find_qemu(domain)?.ok_or(format!("{STATUS_DIR} does not lead to its QEMU"))?;
         let (process, texts) = (qemu.identity()?, (xml, self.connection.definition(domain)?));
         let last = self.verdicts.get(&domain.uuid).filter(|last| last.process == process);
+        let uses_kvm = DomainXml::parse(&texts.0)?.uses_kvm();
+        let is_unchanged = last.is_some_and(|last| last.texts == texts);
+        let has_passed = is_unchanged && last.is_some_and(|last| last.refusal.is_none());
         let is_current = |last: &&Verdict| {
-            last.texts == texts && (last.refusal.is_none() || last.at.elapsed() < REFUSAL_LIFETIME)
+            is_unchanged && last.at.elapsed() < VERDICT_LIFETIME || has_passed && !uses_kvm
         };
         if let Some(last) = last.filter(is_current) {
             return Ok(last.refusal.clone());
@@ -160,7 +165,10 @@ impl Survey {
             }
             let mut connection = self.libvirt.connect()?;
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;
-            Ok(self.libvirt.refusal(&mut connection, domain, &qemu)?)
+            Ok(match has_passed {
+                true => nesting::refusal(&mut connection, domain)?,
+                false => self.libvirt.refusal(&mut connection, domain, &qemu)?,
+            })
         };
         // A move asks again when it begins, so an old verdict does no harm.
         let refusal = match inspect() {
@@ -181,19 +189,31 @@ impl Libvirt {
         domain: &Domain,
         qemu: &Process,
     ) -> Result<Option<String>, Error> {
-        let vet = |xml: &str| Ok::<_, Error>(self.policy().vet(&DomainXml::parse(xml)?).err());
-        let of_definition = connection.definition(domain)?.as_deref().map(vet).transpose()?;
-        let refusal = (self.check_injection().err())
-            .or(vet(&connection.xml(domain, XmlView::Live)?)?)
-            .or(of_definition.flatten().map(|reason| format!("in its definition, {reason}")))
-            .or(uses_vhost_net(qemu).then(|| "vhost-net is untested with decant's engine".into()));
-        if refusal.is_some() {
-            return Ok(refusal);
+        let (live, defined) =
+            (connection.xml(domain, XmlView::Live)?, connection.definition(domain)?);
+        let live = DomainXml::parse(&live)?;
+        let defined = defined.as_deref().map(DomainXml::parse).transpose()?;
+        let files = [live.files(), defined.iter().flat_map(DomainXml::files).collect()];
+        let checked = (self.check_injection())
+            .and_then(|()| self.policy().vet(&live))
+            .and_then(|()| {
+                let vetted = defined.iter().try_for_each(|xml| self.policy().vet(xml));
+                vetted.map_err(|reason| format!("in its definition, {reason}"))
+            })
+            .and_then(|()| check_no_vhost_net(qemu))
+            .and_then(|()| check_files(&self.directories, domain, files));
+        if let Err(refusal) = checked {
+            return Ok(Some(refusal));
         }
         let version = connection.qmp(domain, "query-version", json!({}))?;
-        let [major, minor] = ["major", "minor"].map(|it| version["qemu"][it].as_u64().unwrap_or(0));
-        if !is_tested_qemu((major, minor)) {
-            return Ok(Some(format!("QEMU {major}.{minor} is untested with decant's engine")));
+        let version = ["major", "minor"].map(|it| version["qemu"][it].as_u64().unwrap_or(0));
+        if let Err(refusal) = check_qemu_version(version.into()) {
+            return Ok(Some(refusal));
+        }
+        if live.uses_kvm()
+            && let Some(refusal) = nesting::refusal(connection, domain)?
+        {
+            return Ok(Some(refusal));
         }
         let regions = Layout::query(connection, domain)?.regions;
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
@@ -203,12 +223,4 @@ impl Libvirt {
 /// Neither its state nor its job's statistics say which way a domain is migrating.
 fn is_incoming(domain: &Domain) -> bool {
     read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
-}
-
-/// libvirt uses it wherever the host has it, and the XML does not say. In doubt, the answer is yes.
-fn uses_vhost_net(qemu: &Process) -> bool {
-    let Ok(mut descriptors) = fs::read_dir(format!("/proc/{}/fd", qemu.pid())) else { return true };
-    descriptors.any(|it| {
-        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
-    })
 }

@@ -1,0 +1,31 @@
+//! The notes that a source's libvirt leaves for the destination's, which are XML too.
+
+use crate::Error;
+use crate::writer::Edits;
+use crate::xml::{is_named, parse_document};
+
+/// What Begin writes for a live migration. libvirt names in `<feature>` whatever else it insists on.
+const NOTES: [&str; 9] = [
+    "name",
+    "uuid",
+    "hostname",
+    "hostuuid",
+    "feature",
+    "lockstate",
+    "cpu",
+    "allowReboot",
+    "capabilities",
+];
+
+/// A peer's migration cookie, written afresh with only the notes that Prepare needs.
+///
+/// The leases in `<lockstate>` go too: they name files for sanlock to write to, and without them
+/// it takes those of the domain's XML.
+pub fn rewrite_cookie(cookie: &str) -> Result<String, Error> {
+    let document = parse_document(cookie.trim_end_matches('\0'), "qemu-migration")?;
+    let (root, mut edits) = (document.root_element(), Edits::default());
+    let notes = || root.children().filter(|it| it.is_element());
+    edits.remove(notes().filter(|it| !NOTES.iter().any(|name| is_named(*it, name))));
+    edits.remove(notes().filter(|it| is_named(*it, "lockstate")).flat_map(|it| it.children()));
+    Ok(edits.write(root) + "\0")
+}

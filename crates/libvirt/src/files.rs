@@ -1,0 +1,145 @@
+//! The files that a domain's XML names.
+
+use std::path::{Path, PathBuf};
+
+use roxmltree::Node;
+
+use crate::DomainXml;
+use crate::writer::{Edits, escaped};
+use crate::xml::{child, is_named, text_of};
+
+pub(crate) const PATH_ATTRIBUTES: [&str; 5] = ["file", "path", "socket", "template", "tty"];
+const PATH_ELEMENTS: [&str; 5] = ["kernel", "initrd", "loader", "nvram", "backend"];
+
+/// Where libvirt keeps each domain's log, as `NAME.log`.
+pub const LOG_DIRECTORY: &str = "/var/log/libvirt/qemu";
+
+/// A file that libvirt or QEMU opens for a domain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamedFile {
+    /// As the XML has it.
+    pub path: PathBuf,
+    /// What the domain does with it.
+    pub role: Role,
+    /// Whether the domain may change it.
+    pub is_written: bool,
+    /// Whether it is a qcow2 image, whose header can name further files.
+    pub is_qcow2: bool,
+    /// Where it may be, if it is not in the shared storage.
+    pub on_every_host: &'static [&'static str],
+}
+
+/// What a domain does with a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is a disk's image, or one of its backing files.
+    Image {
+        /// Whether the XML leaves it to the image's header to say what backs it.
+        is_open_ended: bool,
+    },
+    /// It is a source of random numbers, or a socket.
+    Special,
+    /// It is a kernel, firmware or a log.
+    Plain,
+}
+
+impl NamedFile {
+    /// A backing file that a header names.
+    pub fn backing(path: PathBuf, is_qcow2: bool) -> Self {
+        let role = Role::Image { is_open_ended: true };
+        Self { path, role, is_written: false, is_qcow2, on_every_host: &[] }
+    }
+
+    /// `attribute` is `None` for the text of `element`.
+    fn new(element: Node<'_, '_>, attribute: Option<&str>, path: PathBuf) -> Self {
+        let plain = Self { role: Role::Plain, ..Self::backing(path, false) };
+        let parent = element.parent_element().unwrap_or(element);
+        let says_qcow2 = |name| element.attribute(name) == Some("qcow2");
+        let is_qcow2 = says_qcow2("format");
+        match (element.tag_name().name(), attribute) {
+            ("source", Some("file")) => Self {
+                role: Role::Image { is_open_ended: child(parent, "backingStore").is_none() },
+                is_written: is_named(parent, "disk")
+                    && child(parent, "readonly").is_none()
+                    && parent.attribute("device") != Some("cdrom"),
+                is_qcow2: format_of(parent) == Some("qcow2"),
+                ..plain
+            },
+            ("loader", _) if element.attribute("readonly") == Some("yes") => {
+                Self { is_qcow2, on_every_host: &["/usr/share"], ..plain }
+            }
+            ("nvram", Some(_)) => {
+                let is_qcow2 = is_qcow2 || says_qcow2("templateFormat");
+                Self { is_qcow2, on_every_host: &["/usr/share"], ..plain }
+            }
+            ("nvram", None) => {
+                let on_every_host = &["/var/lib/libvirt/qemu/nvram"];
+                Self { is_written: true, is_qcow2, on_every_host, ..plain }
+            }
+            ("log", _) => Self { is_written: true, on_every_host: &[LOG_DIRECTORY], ..plain },
+            ("backend", _) => {
+                let on_every_host = &["/dev/urandom", "/dev/random"];
+                Self { role: Role::Special, on_every_host, ..plain }
+            }
+            (_, Some("socket")) => Self { role: Role::Special, is_written: true, ..plain },
+            ("kernel" | "initrd" | "rom" | "entry", _) => plain,
+            _ => Self { is_written: true, is_qcow2, ..plain },
+        }
+    }
+
+    /// The directories that it may be in, given those of the shared storage.
+    pub fn roots<'a>(&self, shared: &'a [PathBuf]) -> impl Iterator<Item = &'a Path> {
+        let own = self.on_every_host.iter().map(|it| -> &'a Path { Path::new(*it) });
+        shared.iter().map(PathBuf::as_path).chain(own)
+    }
+}
+
+impl DomainXml<'_> {
+    /// Every file that it names. The list is complete only for XML that has passed vetting.
+    pub fn files(&self) -> Vec<NamedFile> {
+        let sections = self.root().children().filter(|it| !is_named(*it, "metadata"));
+        let mut files = Vec::new();
+        for element in sections.flat_map(|it| it.descendants()).filter(Node::is_element) {
+            if PATH_ELEMENTS.contains(&element.tag_name().name()) {
+                let path = Some(text_of(element)).filter(|it| !it.is_empty());
+                files.extend(path.map(|path| NamedFile::new(element, None, path.into())));
+            }
+            let paths = element.attributes().filter(|it| PATH_ATTRIBUTES.contains(&it.name()));
+            files.extend(
+                paths.map(|it| NamedFile::new(element, Some(it.name()), it.value().into())),
+            );
+        }
+        files
+    }
+
+    /// The XML with each disk's backing chain written out to its end, so that libvirt reads no
+    /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended.
+    pub fn with_closed_chains<'a>(&self, backing_of: impl Fn(&Path) -> &'a [NamedFile]) -> String {
+        let mut edits = Edits::default();
+        for disk in self.all("devices/disk") {
+            let chain = std::iter::successors(Some(disk), |it| child(*it, "backingStore"));
+            let last = chain.last().unwrap_or(disk);
+            let Some(file) = child(last, "source").and_then(|it| it.attribute("file")) else {
+                continue;
+            };
+            let is_qcow2 = format_of(last) == Some("qcow2");
+            let backing = if is_qcow2 { backing_of(Path::new(file)) } else { &[] };
+            for image in backing {
+                let format = if image.is_qcow2 { "qcow2" } else { "raw" };
+                let file = escaped(&image.path.to_string_lossy());
+                let start = format!(
+                    "<backingStore type='file'><format type='{format}'/><source file='{file}'/>"
+                );
+                edits.append(last, &start);
+            }
+            edits.append(last, "<backingStore/>");
+            edits.append(last, &"</backingStore>".repeat(backing.len()));
+        }
+        edits.write(self.root())
+    }
+}
+
+/// The format of a `<disk>` or a `<backingStore>`.
+pub(crate) fn format_of<'a>(image: Node<'a, '_>) -> Option<&'a str> {
+    child(image, if is_named(image, "disk") { "driver" } else { "format" })?.attribute("type")
+}

@@ -1,0 +1,14 @@
+# K38. A source could name another VM's disk, or any bridge or tap
+
+**Showed.** From the code, and admitted in docs/libvirt.md.
+
+**Cause.** Vetting knew nothing of the destination's other domains, or of its networks.
+
+**Fix.** A destination refuses a tap or a file that another running domain has, unless both only read the file, and the NVRAM and logs of any other domain. `interfaces` lists the bridges and taps that a domain may name.
+The docs now say whom a host trusts.
+
+**Cost.** Prepare asks libvirt for the XML of each other domain.
+
+**Test.** `an_arriving_domain_takes_no_tap_and_no_written_file_of_another` in `vmm/src/libvirt/offer.rs`; the cases of `interfaces` in `crates/libvirt/tests/xml.rs`.
+
+**Still open.** No destination can keep a host from a disk on storage that the host itself has mounted, or limit a host that may use its libvirtd. `interfaces` allows all until it is set. What a host can tell the controller is not changed here.

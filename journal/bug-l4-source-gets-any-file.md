@@ -1,0 +1,20 @@
+# L4. A source got any file of its destination, and any domain's definition
+
+**Showed.** `hostile-source.sh`: a link or a qcow2 data file gave QEMU the destination's `/etc/shadow`; `<x:name>` replaced another domain's definition; an `<interface>` with no type got user networking.
+
+**Cause.** Vetting compared the text of paths, read no header, ignored namespaces, and passed an attribute that was absent.
+
+**Fix.** Vetting lists each element's attributes, refuses foreign namespaces outside `<metadata>`, requires each attribute that picks a kind, and goes down backing chains. It also refuses a `/` in a name:
+libvirt makes a channel's socket of one, and removes what is there. `vmm/src/libvirt/resolved.rs` follows each link and header, for the definition too, and on the source, so that a dry run tells.
+
+Between the check and libvirt's open:
+- A header has no say, since the running XML gets the whole chain with its closing `<backingStore/>`. The definition does not: a chain that is written there goes stale at the next `qemu-img rebase`, and the guest would read wrong data.
+- After Prepare the paths are checked again, and QEMU must hold the very images that were checked. If not it is ended, before it has had any state.
+- On storage that is mounted `nosymfollow`, the kernel follows no link. The doctor asks for that.
+
+**Cost.** A domain whose link leads out of `directories`, or whose qcow2 image has a data file or does not name its backing file's format, goes by libvirt. Prepare reads each image's header twice.
+
+**Test.** `l4_what_libvirt_would_read_otherwise_is_refused` in `crates/libvirt/tests/xml.rs`, the tests in `resolved.rs`, `hostile-source.sh` and `swapped-link.sh`.
+
+**Still open.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
+Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. The same swap works at any start of any domain, with no move, so only the mount can close it.
