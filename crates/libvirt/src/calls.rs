@@ -10,6 +10,7 @@ const DEFINE_XML: Procedure = Procedure::remote(11);
 const DESTROY: Procedure = Procedure::remote(12);
 const GET_XML_DESC: Procedure = Procedure::remote(14);
 const GET_AUTOSTART: Procedure = Procedure::remote(15);
+const GET_MAX_MEMORY: Procedure = Procedure::remote(17);
 const RESUME: Procedure = Procedure::remote(28);
 const SET_AUTOSTART: Procedure = Procedure::remote(29);
 const SUSPEND: Procedure = Procedure::remote(34);
@@ -99,6 +100,11 @@ impl Connection {
         let reply =
             self.call(GET_XML_DESC, domain.encode().u32(SECURE_AND_MIGRATABLE | inactive))?;
         Ok(Decoder::new(&reply).string()?)
+    }
+
+    /// All of a domain's RAM, for when its XML cannot tell.
+    pub fn memory_mib(&mut self, domain: &Domain) -> Result<u64, Error> {
+        Ok(Decoder::new(&self.call(GET_MAX_MEMORY, domain.encode())?).u64()?.div_ceil(1024))
     }
 
     /// Whether the domain has a definition, which outlives its QEMU.

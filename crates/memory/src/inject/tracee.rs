@@ -150,6 +150,9 @@ impl<'a> Tracee<'a> {
     }
 }
 
+/// glibc has under 2 MiB of code, and the process can give that name to a mapping of any size.
+const MAX_LIBRARY_BYTES: u64 = 8 << 20;
+
 /// Two stubs of the process's C library.
 #[derive(Clone, Copy)]
 struct Gadgets {
@@ -164,7 +167,7 @@ impl Gadgets {
         let maps = procfs::maps(process.as_fd())?;
         let library = procfs::areas(&maps).find(|it| it.is_code && it.path.contains("/libc.so"));
         let Range { start, end } = library.ok_or(io::Error::other("it has no glibc"))?.addresses;
-        let mut code = vec![0; (end - start) as usize];
+        let mut code = vec![0; (end - start).min(MAX_LIBRARY_BYTES) as usize];
         process.read_at(start, &mut code)?;
         let find = |stub: &[u8]| {
             let offset = code.windows(stub.len()).position(|window| window == stub);

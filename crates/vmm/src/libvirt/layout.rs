@@ -8,6 +8,10 @@ use serde_json::json;
 use super::stream::Sizes;
 use crate::Region;
 
+/// The agent keeps a copy of the small blocks, and their sizes are QEMU's word. This is room for
+/// the most video memory that a destination takes, and for the rest.
+const MAX_SMALL_BYTES: u64 = 320 << 20;
+
 /// One of QEMU's RAM blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Block {
@@ -44,6 +48,14 @@ impl Layout {
         let [regions, small_blocks] =
             [regions, small].map(|blocks| blocks.into_iter().map(|it| it.region).collect());
         Ok(Self { regions, small_blocks, sizes })
+    }
+}
+
+/// Refuses small blocks that are not small.
+pub fn check_small(blocks: &[Region]) -> Result<(), String> {
+    match blocks.iter().fold(0, |sum, it| it.bytes.saturating_add(sum)) <= MAX_SMALL_BYTES {
+        true => Ok(()),
+        false => Err(format!("its ROMs and video memory take over {} MiB", MAX_SMALL_BYTES >> 20)),
     }
 }
 
@@ -85,6 +97,16 @@ pub fn find_region(maps: &str, name: &str) -> Option<Region> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn l18_qemu_cannot_choose_how_much_the_agent_copies() {
+        let check = |sizes: [u64; 2]| {
+            check_small(&sizes.map(|bytes| Region { name: "vga".into(), address: 0, bytes }))
+        };
+        check([256 << 20, 4 << 20]).unwrap();
+        check([256 << 20, 256 << 20]).unwrap_err();
+        check([u64::MAX, 1]).unwrap_err();
+    }
 
     #[test]
     fn blocks_are_sorted_and_nameless_ones_left_out() {

@@ -11,7 +11,7 @@ use decant_memory::BlockTracker;
 use serde_json::json;
 
 use super::copy::DomainCopy;
-use super::layout::Layout;
+use super::layout::{Layout, check_small};
 use super::stream::{self, Sizes, SmallPages};
 use super::{QEMU_DIR, nesting};
 use crate::attach::message::MAX_STATE_BYTES;
@@ -34,6 +34,7 @@ impl Saver {
         blocks: Vec<Region>,
         offer: &Offer,
     ) -> io::Result<Self> {
+        check_small(&blocks).map_err(io::Error::other)?;
         let Attachment { process, userfaultfd, .. } = copy.attachment();
         let mut tracker =
             BlockTracker::new(process, userfaultfd, &blocks).map_err(io::Error::other)?;

@@ -8,7 +8,7 @@ use decant_api::{DomainSettings, MigrationEngine};
 use decant_libvirt::{Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView};
 use serde_json::json;
 
-use super::layout::Layout;
+use super::layout::{Layout, check_small};
 use super::offer::check_files;
 use super::{
     Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, nesting, read_status,
@@ -21,6 +21,9 @@ const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
 /// A refusal may have a cause that passes, and a guest may begin to run guests of its own. So
 /// those are looked into again after this long.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// A reason may quote the XML, and a controller rejects a report with settings that are too long.
+const MAX_REASON_CHARS: usize = 1000;
 
 const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
 
@@ -109,8 +112,23 @@ impl Survey {
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
         };
         let xml = self.connection.xml(domain, XmlView::Live)?;
-        let parsed = DomainXml::parse(&xml)?;
-        let (memory_mib, cloud) = (parsed.memory_mib()?, parsed.cloud());
+        let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));
+        // A controller rejects a whole report for one such name.
+        let is_printable = !domain.name.contains(char::is_control);
+        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
+        let (memory_mib, cloud) = match facts {
+            Ok(facts) if is_printable => facts,
+            facts => {
+                let why = match facts {
+                    Ok(_) => format!("its name, {:?}, has a control character", domain.name),
+                    Err(error) => error.to_string(),
+                };
+                let why = Some(format!("{why}; mend that, or move it with `virsh migrate`"));
+                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
+                let memory_mib = self.connection.memory_mib(domain)?;
+                return Ok(Some(Found { name, memory_mib, settings, activity }));
+            }
+        };
         let (engine, why) = match cloud {
             Some(cloud) => (
                 None,
@@ -119,8 +137,9 @@ impl Survey {
             None if self.libvirt.proxy_socket.is_some() => (None, Some(PROXIED.into())),
             None => self.choose_engine(domain, xml, &activity),
         };
+        let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
-        Ok(Some(Found { name: domain.name.clone(), memory_mib, settings, activity }))
+        Ok(Some(Found { name, memory_mib, settings, activity }))
     }
 
     /// Also says why, unless it is decant's.
@@ -215,7 +234,10 @@ impl Libvirt {
         {
             return Ok(Some(refusal));
         }
-        let regions = Layout::query(connection, domain)?.regions;
+        let Layout { regions, small_blocks, .. } = Layout::query(connection, domain)?;
+        if let Err(refusal) = check_small(&small_blocks) {
+            return Ok(Some(refusal));
+        }
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
     }
 }
