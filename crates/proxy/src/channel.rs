@@ -1,10 +1,11 @@
 //! One socket of a session, which carries messages and the descriptors that follow them.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 use decant_libvirt::message::Message;
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use crate::call::descriptors_after;
+use crate::limits::{LARGE_MESSAGE_BYTES, Slot, Slots};
 
 /// One thread receives, and any may send.
 pub struct Channel {
@@ -26,7 +28,23 @@ impl Channel {
     }
 
     pub fn receive(&self) -> io::Result<(Message, Vec<OwnedFd>)> {
-        let message = Message::read(&self.socket)?;
+        self.with_descriptors(Message::read(&self.socket)?)
+    }
+
+    /// A large message is not read until it has one of the `slots`, which comes with it.
+    pub fn receive_within(
+        &self,
+        slots: &Arc<Slots>,
+    ) -> io::Result<(Message, Vec<OwnedFd>, Option<Slot>)> {
+        let mut length = [0; 4];
+        (&self.socket).read_exact(&mut length)?;
+        let slot = (u32::from_be_bytes(length) > LARGE_MESSAGE_BYTES).then(|| slots.take());
+        let (message, descriptors) =
+            self.with_descriptors(Message::read(length.chain(&self.socket))?)?;
+        Ok((message, descriptors, slot))
+    }
+
+    fn with_descriptors(&self, message: Message) -> io::Result<(Message, Vec<OwnedFd>)> {
         let count = descriptors_after(&message).map_err(io::Error::other)?;
         let descriptors = (0..count).map(|_| self.receive_descriptor());
         Ok((message, descriptors.collect::<io::Result<_>>()?))

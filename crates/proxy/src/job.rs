@@ -13,9 +13,6 @@ use crate::agent::Agent;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Nova polls twice a second.
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// At most one job for each domain.
 pub struct Jobs {
     agent: Agent,
@@ -38,8 +35,12 @@ struct State {
     progress: Option<Progress>,
     outcome: Option<Outcome>,
     wants_cancel: bool,
-    /// Whether the job's caller has polled it, and if so, whether it had ended by the last time.
-    polled_end: Option<bool>,
+    /// Whether it is to be cancelled as soon as the engine has begun.
+    is_abandoned: bool,
+    /// Whether the job's caller has polled it.
+    is_polled: bool,
+    /// Whether that caller has been sent the answer to its Perform call.
+    is_answered: bool,
 }
 
 /// A job at one moment.
@@ -88,8 +89,14 @@ impl Job {
             match answers.as_mut().map(|it| it.read()) {
                 Some(Ok(Update::Ended(outcome))) => return self.end(outcome),
                 Some(Ok(Update::Progress(progress))) => {
-                    self.state.lock().progress = Some(progress);
+                    let mut state = self.state.lock();
+                    let is_cancelled =
+                        state.progress.replace(progress).is_none() && state.is_abandoned;
+                    drop(state);
                     self.changed.notify_all();
+                    if is_cancelled {
+                        _ = self.agent.steer(self.id, Steer::Cancel);
+                    }
                     on_progress(&progress);
                 }
                 // The agent may have committed just before it died, and only the next one can say.
@@ -124,17 +131,32 @@ impl Job {
         Some(Status { elapsed: self.started.elapsed(), progress, outcome })
     }
 
-    /// Notes that the job's caller has been sent `status`.
-    pub fn on_polled(&self, status: &Status) {
-        self.state.lock().polled_end = Some(status.outcome.is_some());
+    /// Cancels the job, without waiting for the engine to begin. Says whether the guest is sure to stay.
+    pub fn abandon(&self) -> bool {
+        let mut state = self.state.lock();
+        (state.wants_cancel, state.is_abandoned) = (true, true);
+        let (has_begun, has_ended) = (state.progress.is_some(), state.outcome.is_some());
+        drop(state);
+        !has_begun || !has_ended && self.agent.steer(self.id, Steer::Cancel).is_ok()
+    }
+
+    /// Notes that the job's caller follows it by polling.
+    pub fn on_polled(&self) {
+        self.state.lock().is_polled = true;
+    }
+
+    pub fn is_polled(&self) -> bool {
+        self.state.lock().is_polled
+    }
+
+    /// Notes that the Perform call has been answered.
+    pub fn on_answered(&self) {
+        self.state.lock().is_answered = true;
         self.changed.notify_all();
     }
 
-    /// Gives a caller that polls the time to see how the job ended. Otherwise Nova has to guess: it
-    /// takes a cancelled move for a failed one, and a lost guest for a moved one.
-    pub fn await_last_poll(&self) {
-        let is_awaited = |state: &mut State| state.polled_end == Some(false);
-        self.changed.wait_while_for(&mut self.state.lock(), is_awaited, POLL_TIMEOUT);
+    pub fn await_answer(&self) {
+        self.changed.wait_while(&mut self.state.lock(), |it| !it.is_answered);
     }
 
     fn end(&self, outcome: Outcome) -> Outcome {

@@ -12,8 +12,11 @@ mod agent;
 pub mod call;
 mod channel;
 mod job;
+mod limits;
 mod replies;
 mod session;
+#[cfg(test)]
+mod tests;
 mod upstream;
 
 use std::convert::Infallible;
@@ -25,11 +28,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::Agent;
 pub use crate::agent::resolve;
 use crate::job::Jobs;
+use crate::limits::Callers;
 use crate::session::Session;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -61,15 +66,22 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
         listen(&settings).map_err(|cause| Error { path: settings.listen.clone(), cause })?;
     tracing::info!(socket = %settings.listen.display(), "the proxy is up");
     let jobs = Arc::new(Jobs::new(Agent::new(settings.agent)));
+    let mut callers = Callers::new();
     loop {
         let accepted = listener.accept().and_then(|(caller, _)| {
+            let user = getsockopt(&caller, PeerCredentials)?.uid();
+            let Some(admission) = callers.admit(user) else {
+                tracing::warn!(user, "refusing a caller, since there are too many connections");
+                return Ok(());
+            };
             let (libvirt, jobs) = (settings.libvirt.clone(), jobs.clone());
-            std::thread::Builder::new().name("caller".into()).spawn(move || {
+            let thread = std::thread::Builder::new().name("caller".into()).spawn(move || {
                 match upstream::connect_as(&caller, &libvirt) {
-                    Ok(libvirtd) => Session::run(caller, libvirtd, jobs),
+                    Ok(libvirtd) => Session::run(caller, libvirtd, jobs, admission),
                     Err(error) => tracing::warn!(%error, "cannot connect a caller to libvirtd"),
                 }
-            })
+            });
+            thread.map(drop)
         });
         if let Err(error) = accepted {
             tracing::warn!(%error, "cannot accept a caller");

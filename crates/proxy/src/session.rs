@@ -6,24 +6,39 @@
 //! own words.
 
 use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_api::proxy::{Order, Outcome, Progress, Steer};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::call::{self, Call, Handle};
 use crate::channel::Channel;
 use crate::job::{Job, Jobs, Status};
+use crate::limits::{Admission, Slot, Slots};
 use crate::replies::{self, Event, Refusal};
 
 /// `MigrateGetMaxSpeed`, which needs the right to migrate the domain.
 const PROBE: Procedure = Procedure::remote(242);
 
+/// Each holds a call and a thread. As libvirtd's `max_client_requests`.
+const MAX_PROBES: usize = 5;
+
+const PING: Procedure = Procedure { program: 0x6b65_6570, number: 1 };
+const PONG: Procedure = Procedure { number: 2, ..PING };
+
+/// Nova polls twice a second, unless it waits for its database.
+const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+/// libvirt's client drops the replies that it has not read when its connection closes.
+const LINGER: Duration = Duration::from_secs(1);
+
 const BUSY: &str = "decant is migrating the domain";
+const GONE: &str = "libvirtd has closed the connection; connect again";
 
 /// What to do with libvirtd's reply. It runs on the thread that reads libvirtd.
 type OnReply = Box<dyn FnOnce(&Arc<Session>, Message) + Send>;
@@ -32,24 +47,30 @@ pub struct Session {
     caller: Channel,
     libvirtd: Channel,
     jobs: Arc<Jobs>,
-    /// By procedure and serial.
-    awaited: Mutex<BTreeMap<(u32, u32), OnReply>>,
+    probes: Arc<Slots>,
+    /// By procedure and serial. `None` once libvirtd has gone.
+    awaited: Mutex<Option<BTreeMap<(u32, u32), OnReply>>>,
     /// The event and the domain of each callback that libvirtd has accepted, by its ID.
     callbacks: Mutex<BTreeMap<u32, (u32, Option<Uuid>)>>,
-    /// The jobs that this caller started. `None` once it has gone.
-    own_jobs: Mutex<Option<Vec<Arc<Job>>>>,
+    /// The jobs that this caller started, each until it has polled its end. Otherwise Nova has to
+    /// guess: it takes a cancelled move for a failed one, and a lost guest for a moved one.
+    /// `None` once the caller has gone.
+    own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
+    own_job_removed: Condvar,
 }
 
 impl Session {
-    /// Returns when either end has hung up.
-    pub fn run(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>) {
+    /// Returns when the caller's connection has ended.
+    pub fn run(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>, admission: Admission) {
         let this = Arc::new(Self {
             caller: Channel::new(caller),
             libvirtd: Channel::new(libvirtd),
             jobs,
-            awaited: Mutex::default(),
+            probes: Slots::new(MAX_PROBES),
+            awaited: Some(BTreeMap::new()).into(),
             callbacks: Mutex::default(),
-            own_jobs: Some(Vec::new()).into(),
+            own_jobs: Some(BTreeMap::new()).into(),
+            own_job_removed: Condvar::new(),
         });
         this.spawn(|this| {
             while let Ok((message, descriptors)) = this.libvirtd.receive() {
@@ -57,25 +78,60 @@ impl Session {
                     this.caller.send(&message, &descriptors);
                 }
             }
+            this.outlive_libvirtd();
             this.caller.close();
         });
-        while let Ok((message, descriptors)) = this.caller.receive() {
+        while let Ok((message, descriptors, slot)) =
+            this.caller.receive_within(&admission.large_messages)
+        {
             match Call::parse(&message) {
-                Some(call) => this.on_call(call, message),
-                None => this.libvirtd.send(&message, &descriptors),
+                Some(call) => this.on_call(call, message, slot),
+                None => this.pass_on(&message, &descriptors),
             }
         }
+        let orphans = this.own_jobs.lock().take();
+        this.own_job_removed.notify_all();
         this.libvirtd.close();
         // Nobody is left to record where these guests went. After the commit they go all the same.
-        let orphans = this.own_jobs.lock().take();
-        orphans.into_iter().flatten().for_each(|job| _ = job.steer(Steer::Cancel));
+        orphans.into_iter().flatten().for_each(|(_, job)| _ = job.abandon());
+    }
+
+    /// Cancels the caller's moves. If it is too late for one, the caller keeps its connection until
+    /// it has heard the end of them all, or it would record the guest on the wrong host.
+    fn outlive_libvirtd(self: &Arc<Self>) {
+        let awaited = self.awaited.lock().take();
+        let own = Vec::from_iter(self.own_jobs.lock().iter().flat_map(BTreeMap::values).cloned());
+        if own.iter().filter(|job| !job.abandon()).count() == 0 {
+            return;
+        }
+        for ((number, _), on_reply) in awaited.into_iter().flatten() {
+            on_reply(self, gone(Procedure::remote(number)));
+        }
+        own.iter().for_each(|job| job.await_answer());
+        let is_awaited = |own: &mut Option<BTreeMap<_, Arc<Job>>>| {
+            own.iter().flatten().any(|(_, job)| job.is_polled())
+        };
+        self.own_job_removed.wait_while_for(&mut self.own_jobs.lock(), is_awaited, POLL_TIMEOUT);
+        std::thread::sleep(LINGER);
+    }
+
+    /// Sends libvirtd a message, or answers in its place once it has gone.
+    fn pass_on(&self, message: &Message, descriptors: &[OwnedFd]) {
+        if self.awaited.lock().is_some() {
+            self.libvirtd.send(message, descriptors);
+        } else if message.procedure == PING {
+            self.caller.send(&Message { procedure: PONG, ..message.clone() }, &[]);
+        } else if message.kind == Message::CALL {
+            self.caller.send(&Message { serial: message.serial, ..gone(message.procedure) }, &[]);
+        }
     }
 
     /// Gives what is to be passed on.
     fn on_libvirtd(self: &Arc<Self>, mut message: Message) -> Option<Message> {
         let Procedure { number, .. } = message.procedure;
         if message.kind == Message::REPLY && message.procedure == Procedure::remote(number) {
-            let on_reply = self.awaited.lock().remove(&(number, message.serial));
+            let on_reply =
+                self.awaited.lock().as_mut().and_then(|it| it.remove(&(number, message.serial)));
             if let Some(on_reply) = on_reply {
                 on_reply(self, message);
                 return None;
@@ -91,9 +147,12 @@ impl Session {
         Some(message)
     }
 
-    fn on_call(&self, call: Call, message: Message) {
+    /// `slot` is that of a large message.
+    fn on_call(self: &Arc<Self>, call: Call, message: Message, slot: Option<Slot>) {
         let job = match &call {
-            Call::JobStats(uuid) | Call::JobInfo(uuid) => self.jobs.find(*uuid),
+            Call::JobStats(uuid) | Call::JobInfo(uuid) => {
+                self.own_job(*uuid).or(self.jobs.find(*uuid))
+            }
             Call::Perform(it, _) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
             }
@@ -101,39 +160,45 @@ impl Session {
         };
         match (call, job) {
             (Call::Perform(handle, order), None) => {
-                self.probe(&handle.clone(), message, move |this, call, bandwidth| match order {
-                    Ok(order) => {
-                        let bandwidth = order.bandwidth.or(bandwidth);
-                        this.perform(&handle, Order { bandwidth, ..order }, &call)
+                self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
+                    match order {
+                        Ok(order) => {
+                            let bandwidth = order.bandwidth.or(bandwidth);
+                            this.perform(&handle, Order { bandwidth, ..order }, &call)
+                        }
+                        Err(why) => this.decline(&handle, &why, &call),
                     }
-                    Err(why) => this.decline(&handle, &why, &call),
                 })
             }
             // While the agent is away, libvirt has no job that would keep these from a guest that
             // has been handed over.
             (Call::Perform(handle, _) | Call::Resume(handle), Some(_)) => {
-                self.probe(&handle, message, |this, call, _| {
+                self.probe(&handle, (message, slot), |this, call, _| {
                     this.refuse(&call, Refusal::Invalid, BUSY)
                 })
             }
-            (Call::Steer(handle, Steer::StartPostcopy), Some(job)) => {
-                self.probe(&handle, message, move |this, call, _| match job.allows_postcopy {
+            (Call::Steer(handle, Steer::StartPostcopy), Some(job)) => self.probe(
+                &handle,
+                (message, slot),
+                move |this, call, _| match job.allows_postcopy {
                     true => this.steer(&job, Steer::StartPostcopy, &call),
                     false => {
                         let why = "switching to post-copy requires migration to be started with \
                                    VIR_MIGRATE_POSTCOPY flag";
                         this.refuse(&call, Refusal::Invalid, why)
                     }
-                })
-            }
+                },
+            ),
             (Call::Steer(_, steer), Some(job)) => {
                 self.ask(message, move |this, reply| match reply.status {
                     0 => this.spawn(move |this| this.steer(&job, steer, &reply)),
                     _ => this.caller.send(&reply, &[]),
                 })
             }
-            (Call::JobStats(_), Some(job)) => self.report(job, message, replies::job_stats),
-            (Call::JobInfo(_), Some(job)) => self.report(job, message, replies::job_info),
+            (Call::JobStats(uuid), Some(job)) => {
+                self.report(uuid, job, message, replies::job_stats)
+            }
+            (Call::JobInfo(uuid), Some(job)) => self.report(uuid, job, message, replies::job_info),
             (Call::Subscribe { event, domain }, _) => self.ask(message, move |this, reply| {
                 if let (0, Ok(callback)) = (reply.status, Decoder::new(&reply.body).u32()) {
                     this.callbacks.lock().insert(callback, (event, domain));
@@ -142,9 +207,9 @@ impl Session {
             }),
             (Call::Unsubscribe(callback), _) => {
                 self.callbacks.lock().remove(&callback);
-                self.libvirtd.send(&message, &[]);
+                self.pass_on(&message, &[]);
             }
-            (_, None) => self.libvirtd.send(&message, &[]),
+            (_, None) => self.pass_on(&message, &[]),
         }
     }
 
@@ -153,18 +218,21 @@ impl Session {
         let Some(job) = self.jobs.open(uuid, order.allows_postcopy) else {
             return self.refuse(call, Refusal::Invalid, BUSY);
         };
-        if self.own_jobs.lock().as_mut().map(|own| own.push(job.clone())).is_none() {
+        if self.own_jobs.lock().as_mut().map(|own| own.insert(uuid, job.clone())).is_none() {
             return self.jobs.close(uuid);
+        }
+        // libvirtd may have gone since the probe, and this job was then not among those abandoned.
+        if self.awaited.lock().is_none() {
+            job.abandon();
         }
         let mut told = Progress::default();
         let outcome = job.run(order, |progress| self.announce(handle, &mut told, progress));
-        if outcome != Outcome::Completed {
-            job.await_last_poll();
-        }
         self.jobs.close(uuid);
-        self.own_jobs.lock().iter_mut().for_each(|own| own.retain(|it| it.id != job.id));
+        if job.status().is_none() || outcome == Outcome::Completed && !job.is_polled() {
+            self.forget(uuid, &job);
+        }
         match &outcome {
-            Outcome::Declined(why) => return self.decline(handle, why, call),
+            Outcome::Declined(why) => self.decline(handle, why, call),
             // The reply is a cookie, which a caller that migrates peer to peer ignores.
             Outcome::Completed => self.reply(call, 0, Encoder::default().bytes([])),
             Outcome::Cancelled => {
@@ -172,12 +240,27 @@ impl Session {
             }
             Outcome::Failed(why) => self.refuse(call, Refusal::Failed, why),
         }
-        tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
+        job.on_answered();
+        if !matches!(outcome, Outcome::Declined(_)) {
+            tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
+        }
+    }
+
+    fn own_job(&self, domain: Uuid) -> Option<Arc<Job>> {
+        self.own_jobs.lock().as_ref()?.get(&domain).cloned()
+    }
+
+    fn forget(&self, domain: Uuid, job: &Job) {
+        let mut own = self.own_jobs.lock();
+        own.iter_mut().for_each(|own| own.retain(|uuid, it| (*uuid, it.id) != (domain, job.id)));
+        self.own_job_removed.notify_all();
     }
 
     fn decline(&self, handle: &Handle, why: &str, call: &Message) {
         tracing::warn!(vm = handle.domain.name, why, "leaving a migration to libvirt");
-        self.libvirtd.send(call, &[]);
+        // Polls are of this migration from now on, and not of an earlier one.
+        self.own_job(handle.domain.uuid).iter().for_each(|it| self.forget(handle.domain.uuid, it));
+        self.pass_on(call, &[]);
     }
 
     fn steer(&self, job: &Job, steer: Steer, call: &Message) {
@@ -192,16 +275,25 @@ impl Session {
 
     /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
     /// source's QEMU is gone, from which it would conclude that the move had succeeded.
-    fn report(&self, job: Arc<Job>, call: Message, encode: fn(&Status) -> Encoder) {
+    fn report(
+        self: &Arc<Self>,
+        domain: Uuid,
+        job: Arc<Job>,
+        call: Message,
+        encode: fn(&Status) -> Encoder,
+    ) {
+        let is_own = self.own_job(domain).is_some_and(|it| it.id == job.id);
+        if is_own {
+            job.on_polled();
+        }
         self.ask(call, move |this, reply| {
-            let is_own = this.own_jobs.lock().iter().flatten().any(|it| it.id == job.id);
             let Some(status) = job.status().filter(|_| reply.status == 0 || is_own) else {
                 return this.caller.send(&reply, &[]);
             };
-            this.reply(&reply, 0, encode(&status));
-            if is_own {
-                job.on_polled(&status);
+            if status.outcome.is_some() {
+                this.forget(domain, &job);
             }
+            this.reply(&reply, 0, encode(&status));
         });
     }
 
@@ -222,30 +314,45 @@ impl Session {
     }
 
     /// Has `serve` answer a call if the caller may migrate the domain, on a thread of its own. It is
-    /// also given the domain's bandwidth limit.
+    /// also given the domain's bandwidth limit. A call counts against the caller's limits only until
+    /// libvirtd has allowed it, or polls and aborts would wait behind migrations.
     fn probe(
-        &self,
+        self: &Arc<Self>,
         handle: &Handle,
-        call: Message,
+        (call, slot): (Message, Option<Slot>),
         serve: impl FnOnce(&Self, Message, Option<u64>) + Send + 'static,
     ) {
+        let slots = (self.probes.take(), slot);
         let body = handle.domain.encode().u32(0).finish();
         let probe = Message { procedure: PROBE, kind: Message::CALL, serial: 0, status: 0, body };
         self.ask(probe, |this, reply| {
             this.spawn(move |this| match (reply.status, Decoder::new(&reply.body).u64()) {
-                (0, Ok(mib)) => serve(this, call, call::bandwidth(mib)),
-                _ => this.libvirtd.send(&call, &[]),
+                (0, Ok(mib)) => {
+                    drop(slots);
+                    serve(this, call, call::bandwidth(mib))
+                }
+                _ => this.pass_on(&call, &[]),
             })
         });
     }
 
     /// Sends libvirtd a call under a random serial, which the reply has exchanged for the original.
     /// With a serial that it knew, a caller could pass off the reply to another call as this one's.
-    fn ask(&self, mut call: Message, on_reply: impl FnOnce(&Arc<Self>, Message) + Send + 'static) {
+    fn ask(
+        self: &Arc<Self>,
+        mut call: Message,
+        on_reply: impl FnOnce(&Arc<Self>, Message) + Send + 'static,
+    ) {
         let serial = std::mem::replace(&mut call.serial, rand::random());
         let on_reply: OnReply =
             Box::new(move |this, reply| on_reply(this, Message { serial, ..reply }));
-        self.awaited.lock().insert((call.procedure.number, call.serial), on_reply);
+        let mut awaited = self.awaited.lock();
+        let Some(open) = awaited.as_mut() else {
+            drop(awaited);
+            return on_reply(self, gone(call.procedure));
+        };
+        open.insert((call.procedure.number, call.serial), on_reply);
+        drop(awaited);
         self.libvirtd.send(&call, &[]);
     }
 
@@ -267,4 +374,10 @@ impl Session {
             self.caller.close();
         }
     }
+}
+
+/// The reply to a call that libvirtd will never answer. Nova would take `Invalid` for a move's success.
+fn gone(procedure: Procedure) -> Message {
+    let body = Refusal::Failed.encode(GONE).finish();
+    Message { procedure, kind: Message::REPLY, serial: 0, status: 1, body }
 }

@@ -292,16 +292,13 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_postcopy() {
             it.in_postcopy(|| it.without_agent(it.to, || it.expect_job().map(drop)))
         })?;
 
+        site.complete(&manner, |it| it.in_postcopy(|| it.restart_libvirtd()))?;
+
         // The caller loses its connection, and the move goes on.
-        for fault in [Move::restart_proxy, Move::restart_libvirtd] {
-            let it = site.next_move();
-            let (said, migration) = site.migrate(&manner, |_| it.in_postcopy(|| fault(&it)))?;
-            assert!(
-                said.is_err() && migration.phase == Phase::Completed,
-                "{said:?}, {migration:?}"
-            );
-            site.guest.expect_on(it.to)?;
-        }
+        let it = site.next_move();
+        let (said, migration) = site.migrate(&manner, |_| it.in_postcopy(|| it.restart_proxy()))?;
+        assert!(said.is_err() && migration.phase == Phase::Completed, "{said:?}, {migration:?}");
+        site.guest.expect_on(it.to)?;
         Ok(())
     });
 }

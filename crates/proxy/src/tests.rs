@@ -1,0 +1,177 @@
+//! A session between a caller, a libvirtd and an agent that are all played by the test.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
+use decant_libvirt::message::{Message, Procedure};
+use decant_libvirt::xdr::{Decoder, Encoder};
+use decant_libvirt::{Domain, Uuid, flags};
+
+use crate::agent::Agent;
+use crate::job::Jobs;
+use crate::limits::Callers;
+use crate::session::Session;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const PERFORM: u32 = 305;
+const JOB_STATS: u32 = 298;
+const PROBE: u32 = 242;
+
+struct Rig {
+    caller: UnixStream,
+    libvirtd: UnixStream,
+    agent: UnixListener,
+    _directory: tempfile::TempDir,
+}
+
+fn domain(number: u8) -> Encoder {
+    Domain { name: "web".into(), uuid: Uuid([number; 16]) }.encode()
+}
+
+fn call(number: u32, body: Encoder) -> Message {
+    let procedure = Procedure::remote(number);
+    Message { procedure, kind: Message::CALL, serial: number, status: 0, body: body.finish() }
+}
+
+fn perform(number: u8, cookie: &[u8]) -> Message {
+    let body = domain(number).u32(1).bytes("qemu://b/system").u32(0).bytes(cookie);
+    call(PERFORM, body.u32(flags::LIVE | flags::PEER2PEER))
+}
+
+fn tell(mut socket: &UnixStream, answer: &impl serde::Serialize) {
+    writeln!(socket, "{}", serde_json::to_string(answer).unwrap()).unwrap();
+}
+
+impl Rig {
+    fn new() -> Self {
+        let [(caller, near), (libvirtd, far)] = [(); 2].map(|()| UnixStream::pair().unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("agent");
+        let agent = UnixListener::bind(&path).unwrap();
+        rustix::net::sockopt::set_socket_timeout(
+            &agent,
+            rustix::net::sockopt::Timeout::Recv,
+            Some(PATIENCE),
+        )
+        .unwrap();
+        [&caller, &libvirtd].iter().for_each(|it| it.set_read_timeout(Some(PATIENCE)).unwrap());
+        let (jobs, admission) = (Arc::new(Jobs::new(Agent::new(path))), Callers::new().admit(7));
+        std::thread::spawn(move || Session::run(near, far, jobs, admission.unwrap()));
+        Self { caller, libvirtd, agent, _directory: directory }
+    }
+
+    /// Plays libvirtd for one call.
+    fn answer(&self, number: u32, status: u32, body: Encoder) {
+        let call = Message::read(&self.libvirtd).unwrap();
+        assert_eq!(call.procedure.number, number);
+        let reply = Message { kind: Message::REPLY, status, body: body.finish(), ..call };
+        reply.write(&self.libvirtd).unwrap();
+    }
+
+    fn request(&self) -> (Request, UnixStream) {
+        let (socket, mut line) =
+            (self.agent.accept().expect("the agent is asked").0, String::new());
+        BufReader::new(&socket).read_line(&mut line).unwrap();
+        (serde_json::from_str(&line).unwrap(), socket)
+    }
+
+    /// Gives the agent's end of a move that is being set up.
+    fn order(&self, number: u8) -> UnixStream {
+        perform(number, &[]).write(&self.caller).unwrap();
+        self.answer(PROBE, 0, Encoder::default().u64(0));
+        self.request().1
+    }
+
+    /// The same, of a move that the caller has seen running.
+    fn begin(&self, number: u8) -> UnixStream {
+        let agent = self.order(number);
+        tell(&agent, &Update::Progress(Progress::default()));
+        while self.poll(number, Some(0)) != Ok(2) {}
+        agent
+    }
+
+    /// The job's type, or an error. libvirtd answers with `status`, and knows of no job.
+    fn poll(&self, number: u8, status: Option<u32>) -> Result<u32, u32> {
+        call(JOB_STATS, domain(number).u32(0)).write(&self.caller).unwrap();
+        status.iter().for_each(|it| self.answer(JOB_STATS, *it, Encoder::default().u32(0).u32(0)));
+        self.reply(JOB_STATS)
+    }
+
+    /// The first word of the next reply.
+    fn reply(&self, number: u32) -> Result<u32, u32> {
+        let reply = Message::read(&self.caller).expect("the caller has its connection");
+        assert_eq!(reply.serial, number);
+        let word = Decoder::new(&reply.body).u32().unwrap();
+        if reply.status == 0 { Ok(word) } else { Err(word) }
+    }
+
+    fn expect_cancel(&self, answer: Result<(), &str>) {
+        let (request, socket) = self.request();
+        assert!(matches!(request, Request::Steer(_, Steer::Cancel)), "{request:?}");
+        tell(&socket, &answer);
+    }
+}
+
+#[test]
+fn x13_a_late_poll_still_sees_how_the_move_failed() {
+    let rig = Rig::new();
+    tell(&rig.begin(1), &Update::Ended(Outcome::Failed("the guest is lost".into())));
+    rig.reply(PERFORM).unwrap_err();
+    assert_eq!(rig.poll(1, Some(1)), Ok(4));
+    assert_eq!(rig.poll(1, Some(0)), Ok(0));
+}
+
+#[test]
+fn x7_a_move_that_is_being_set_up_does_not_hold_up_the_cancelling_of_the_next() {
+    let rig = Rig::new();
+    let (first, _second) = (rig.order(1), rig.begin(2));
+    rig.caller.shutdown(std::net::Shutdown::Both).unwrap();
+    rig.expect_cancel(Ok(()));
+    tell(&first, &Update::Progress(Progress::default()));
+    rig.expect_cancel(Ok(()));
+}
+
+#[test]
+fn x6_a_caller_hears_the_end_of_a_committed_move_though_libvirtd_has_gone() {
+    let rig = Rig::new();
+    let agent = rig.begin(1);
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    rig.expect_cancel(Err("it has committed"));
+    assert_eq!(rig.poll(1, None), Ok(2));
+    call(212, domain(1).u32(0)).write(&rig.caller).unwrap();
+    assert_eq!(rig.reply(212), Err(9));
+    let keepalive = |number| Message {
+        procedure: Procedure { program: 0x6b65_6570, number },
+        kind: Message::EVENT,
+        ..call(0, Encoder::default())
+    };
+    keepalive(1).write(&rig.caller).unwrap();
+    assert_eq!(Message::read(&rig.caller).unwrap(), keepalive(2));
+
+    tell(&agent, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
+    assert_eq!(rig.poll(1, None), Ok(3));
+    assert_eq!(Message::read(&rig.caller).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
+#[test]
+fn a_caller_loses_its_connection_with_libvirtd_if_its_move_can_be_cancelled() {
+    let rig = Rig::new();
+    let _agent = rig.begin(1);
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    rig.expect_cancel(Ok(()));
+    assert_eq!(Message::read(&rig.caller).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
+#[test]
+fn x12_a_caller_that_libvirtd_has_not_judged_is_read_no_further() {
+    for (bytes, most) in [(400 << 10, 6), (4 << 20, 2)] {
+        let (rig, cookie) = (Rig::new(), vec![0; bytes]);
+        rig.caller.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        let sent = (0..40).take_while(|_| perform(1, &cookie).write(&rig.caller).is_ok()).count();
+        assert!(sent <= most, "the proxy took {sent} calls of {bytes} bytes");
+    }
+}
