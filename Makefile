@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -78,6 +78,10 @@ sabotage: rust
 soak: build
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --logs target/soak/{}
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --compressible --logs target/soak/{}
+
+# Hostile guests with regions, a balloon and direct reads, moved under faults on three fresh seeds. Each checks every page.
+page-soak: sabotage
+	shuf -i 1-30000 -n 3 | tee /dev/stderr | xargs -P 3 -n 1 $(SUDO) env DECANT_BIN=target/sabotage/debug REGIONS=1 checks/findings/pages/soak.sh 300
 
 # Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and vhost-net. About 45 minutes.
 libvirt-soak: build test-packages

@@ -55,7 +55,7 @@ If `cachestat` is missing or filtered, the agent refuses to start and `doctor` s
 | The VMM maps the RAM file, shared, where it says | **Never checked.** A private mapping was tracked without complaint, though its writes never reach the file. | Checked against `/proc/PID/maps` at both ends (`traps/attaching.rs`). |
 | The VMM has left its userfaultfd alone | **Never checked.** One with other features was accepted. Without asynchronous protection a guest would block at its first write; with `SIGBUS` it would die in postcopy. | Checked against `fdinfo`. `UFFD_USER_MODE_ONLY` does not show there, and is still a rule to keep. |
 | A written page still shows after it is swapped out or split | True, but narrowly. Its entry is then empty, and 6.12 calls that written only in a scan that asks for nothing else. Ours is such a scan. | A comment, and a test on Debian's kernel. |
-| A page table stays while it is tracked | Before a fix of July 2026, a range with no page table scans as clean. Arming makes the tables, and khugepaged leaves tracked mappings alone. From 6.14 the VMM could free one by `MADV_DONTNEED`. | The attach protocol forbids that, and QEMU's balloon is refused. **Not checked.** Never scan what was not armed. |
+| A page table stays while it is tracked | Before a fix of July 2026, a range with no page table scans as clean. Arming makes the tables, and khugepaged leaves tracked mappings alone. From 6.14 the VMM could free one by `MADV_DONTNEED`. | The attach protocol forbids that, and QEMU's balloon is refused. Domains have balloons now: see [K13](bug-k13-freed-page-tables.md). Never scan what was not armed. |
 | A scan is complete | It stops when its buffer is full, and goes on from `walk_end`. It fails on a range that is not tracked. That of a dead process finds nothing, so each is followed by a proof of life. | Already tested (`traps/leaving.rs`). |
 | `UFFDIO_CONTINUE` maps all that it is asked to | It may map less (`EAGAIN`), and we go on from there. Whatever it skips stays hidden, so the guest faults and is answered. It reads a page back from swap. | Swap is now tested too. |
 | Punching the destination's file empties it | A huge page that cannot be split stays, but the punched part is zeroed, and zeros are all that the stage relies on. Only the file's last can be partly punched. | From the source. |

@@ -41,7 +41,7 @@ fn filled_guest() -> Ram {
     let (ram, mut contents) = (guest(), [0; PAGE_BYTES]);
     for page in GUEST.split(1) {
         rand::rng().fill_bytes(&mut contents);
-        ram.write(page, &contents);
+        ram.write(page, &contents).unwrap();
     }
     ram
 }
@@ -65,7 +65,7 @@ fn read(
     body.clear();
     for (index, &page) in pages.iter().enumerate() {
         let copy = |into: &mut [u8]| {
-            ram.read(Span::page(page), into);
+            ram.read(Span::page(page), into).unwrap();
             pages.get(index + 1).filter(|_| prefetch).inspect(|&&next| ram.prefetch(next));
         };
         body.page_or_delta(Span::page(page), true, copy, |copy| {
@@ -131,19 +131,19 @@ impl stage::Memory for Hidden {
     fn is_hole(&self, span: Span) -> Result<bool, Error> {
         self.ram.is_hole(span)
     }
-    fn read(&self, span: Span, into: &mut [u8]) {
-        self.ram.read(span, into);
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
+        self.ram.read(span, into)
     }
     fn prefetch(&self, page: Page) {
         if self.prefetch {
             self.ram.prefetch(page);
         }
     }
-    fn write(&self, span: Span, contents: &[u8]) {
-        self.ram.write(span, contents);
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), Error> {
+        self.ram.write(span, contents)
     }
-    fn zero(&self, span: Span) {
-        self.ram.zero(span);
+    fn zero(&self, span: Span) -> Result<(), Error> {
+        self.ram.zero(span)
     }
     fn finals(&self, _: Span) -> Vec<Span> {
         Vec::new()
@@ -184,11 +184,11 @@ impl Precopy {
         self.round.0 += 1;
         let (mut contents, mut random) = ([0; PAGE_BYTES], rand::rng());
         for page in dirty.iter().copied().map(Span::page) {
-            self.source.read(page, &mut contents);
+            self.source.read(page, &mut contents).unwrap();
             for block in contents.chunks_mut(BLOCK_BYTES).filter(|_| random.random_ratio(1, 5)) {
                 block[0] = block[0].wrapping_add(1);
             }
-            self.source.write(page, &contents);
+            self.source.write(page, &contents).unwrap();
         }
         self.send(dirty)
     }

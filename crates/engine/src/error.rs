@@ -37,6 +37,9 @@ pub enum Error {
     /// The guest's memory failed.
     #[error(transparent)]
     Memory(#[from] decant_memory::Error),
+    /// A read of the guest's memory failed, for this reason.
+    #[error("{0}")]
+    Unreadable(String),
     /// The VMM failed.
     #[error(transparent)]
     Vmm(#[from] decant_vmm::Error),

@@ -23,7 +23,19 @@ pub struct Guest {
 
 impl Guest {
     pub(crate) fn memory(&self) -> Result<(Ram, GuestView), Error> {
-        let (ram, vmm) = (self.open_ram()?, self.vmm.attachment());
+        self.with_view(self.open_ram()?)
+    }
+
+    /// The memory of an arriving guest that has run, and so may have given up a DIMM.
+    pub(crate) fn arrived_memory(&self) -> Result<(Ram, GuestView), Error> {
+        let vmm = self.vmm.attachment();
+        let RamLayout::Regions(regions) = vmm.ram else { return self.memory() };
+        let files = marker::Note::Files.read(&self.ram);
+        self.with_view(Ram::of_running_process(vmm.process, regions, files.as_deref())?)
+    }
+
+    fn with_view(&self, ram: Ram) -> Result<(Ram, GuestView), Error> {
+        let vmm = self.vmm.attachment();
         let view = match vmm.ram {
             RamLayout::File { address } => {
                 GuestView::new(vmm.process, vmm.userfaultfd, address, &ram)?
@@ -73,17 +85,21 @@ impl Guest {
     /// Unregisters the guest's RAM from the userfaultfd, and restores its huge page mappings, as if
     /// it had never moved.
     pub(crate) fn restore(&self) {
-        self.tidy_up(|ram, view| view.release().and_then(|()| view.collapse(ram)));
+        self.tidy_up(self.memory(), |ram, view| view.release().and_then(|()| view.collapse(ram)));
     }
 
     /// Restores the huge page mappings (`MADV_COLLAPSE`) of a guest whose pages have all been
     /// published.
     pub(crate) fn collapse(&self) {
-        self.tidy_up(|ram, view| view.collapse(ram));
+        self.tidy_up(self.arrived_memory(), |ram, view| view.collapse(ram));
     }
 
-    fn tidy_up(&self, work: impl FnOnce(&Ram, &GuestView) -> Result<(), decant_memory::Error>) {
-        let restored = self.memory().and_then(|(ram, view)| Ok(work(&ram, &view)?));
+    fn tidy_up(
+        &self,
+        memory: Result<(Ram, GuestView), Error>,
+        work: impl FnOnce(&Ram, &GuestView) -> Result<(), decant_memory::Error>,
+    ) {
+        let restored = memory.and_then(|(ram, view)| Ok(work(&ram, &view)?));
         if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
             tracing::warn!(%error, "the guest may run slower than before");
         }

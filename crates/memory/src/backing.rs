@@ -3,7 +3,8 @@
 use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use rustix::fs::fstatfs;
+use decant_protocol::handshake::RegionSize;
+use rustix::fs::{MemfdFlags, fstatfs, memfd_create};
 
 use crate::process::Process;
 use crate::procfs::{self, FileId, Origin};
@@ -22,17 +23,34 @@ pub(crate) enum Backing {
 
 /// Checks that a guest with these regions in `process` (a pidfd) could leave. It changes nothing.
 pub fn check_regions(process: BorrowedFd, regions: &[Region]) -> Result<(), Error> {
+    let size = |it: &Region| RegionSize { name: it.name.clone(), bytes: it.bytes };
+    if !RegionSize::fit_a_greeting(&Vec::from_iter(regions.iter().map(size))) {
+        return Err(Error::TooManyRegions);
+    }
     Ram::of_process(process, regions).map(drop)
 }
 
 impl Backing {
     /// What backs each of `regions`.
-    pub fn find(process: &Process, regions: &[Region]) -> Result<Vec<Self>, Error> {
+    pub fn find(process: &Process, regions: &[Region]) -> Result<Vec<Result<Self, Error>>, Error> {
         let maps =
             procfs::maps(process.as_fd()).map_err(Error::trying("list the VMM's mappings"))?;
         let found = regions.iter().map(|region| Self::of(region, process, &maps)).collect();
-        process.check().map_err(|_| Error::Exited)?;
-        found
+        if process.is_doomed() {
+            return Err(Error::Exited);
+        }
+        Ok(found)
+    }
+
+    /// A file of the region's size that no guest maps.
+    pub fn stand_in(region: &Region) -> Result<Self, Error> {
+        let create = || {
+            let file = File::from(memfd_create("unplugged", MemfdFlags::CLOEXEC)?);
+            file.set_len(region.bytes)?;
+            let id = FileId::of(&file.metadata()?);
+            std::io::Result::Ok(Self::Shared { file, id, is_hugetlb: false })
+        };
+        create().map_err(Error::trying("make room for an unplugged region's pages"))
     }
 
     fn of(region: &Region, process: &Process, maps: &str) -> Result<Self, Error> {

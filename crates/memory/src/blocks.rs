@@ -57,7 +57,7 @@ impl BlockTracker {
         for (block, bounds) in self.ram.regions().map(|region| region.span()).enumerate() {
             for span in dirty.iter().map(|span| span.within(bounds)).filter(|it| !it.is_empty()) {
                 let mut contents = vec![0; span.bytes().len()];
-                self.ram.read_sparse(&[span], &mut contents);
+                self.ram.read_sparse(&[span], &mut contents)?;
                 let offset = Span::new(bounds.start, span.start).bytes().len() as u64;
                 runs.push(DirtyRun { block, offset, contents });
             }

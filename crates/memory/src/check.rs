@@ -9,7 +9,7 @@ use decant_protocol::Span;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::userfault::Userfault;
-use crate::{Error, cachestat, create_userfaultfd};
+use crate::{Error, cachestat, create_userfaultfd, procfs};
 
 /// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
 pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
@@ -25,13 +25,15 @@ pub fn check_kernel() -> Result<(), Error> {
     cachestat::allocated_pages(file.as_fd(), Span::page(0)).map(drop).map_err(Error::NoCachestat)
 }
 
-/// Requires Linux 6.9. Linux 6.7 has every feature, but until commit 2c7ad9a590d1 `PAGEMAP_SCAN`
+/// Requires Linux 6.10. Linux 6.7 has every feature, but until commit 2c7ad9a590d1 `PAGEMAP_SCAN`
 /// could report a dirty page as clean while the kernel migrated that page. No probe can force that,
-/// so go by the release's number.
+/// so go by the release's number. And only from 6.10 on can a userfaultfd be read with `RWF_NOWAIT`,
+/// without which a VMM could block the read for ever.
 fn check_release(release: &str) -> Result<(), Error> {
     let numbers =
         release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
-    if numbers.ge([6, 9]) { Ok(()) } else { Err(Error::Kernel("reliable dirty page tracking")) }
+    let lacking = Error::Kernel("reliable dirty page tracking, or a userfaultfd that never blocks");
+    if numbers.ge([6, 10]) { Ok(()) } else { Err(lacking) }
 }
 
 fn check_userfaultfd() -> Result<(), Error> {
@@ -43,6 +45,13 @@ fn check_userfaultfd() -> Result<(), Error> {
     // `UFFD_FEATURE_WP_ASYNC` and `PAGEMAP_SCAN` came in one release, so testing the first covers
     // both.
     userfault.enable().map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))
+}
+
+/// How much of this host's memory the kernel has given up after errors (`HardwareCorrupted`).
+pub fn corrupted_kib() -> u64 {
+    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let size = procfs::field(&info, "HardwareCorrupted").and_then(|it| it.strip_suffix(" kB"));
+    size.and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 /// Checks that a directory is on a huge-page tmpfs.
@@ -74,8 +83,13 @@ mod tests {
         for release in ["5.15.0", "6.1.0-61-amd64", "6.7.12+bpo-amd64", "6.8.0-31-generic", ""] {
             assert!(check_release(release).is_err(), "{release}");
         }
-        for release in ["6.9", "6.9.7+bpo-amd64", "6.12.95+deb12-amd64", "7.0.1"] {
+        for release in ["6.10", "6.10.6+bpo-amd64", "6.12.95+deb12-amd64", "7.0.1"] {
             check_release(release).unwrap();
         }
+    }
+
+    #[test]
+    fn a_kernel_on_which_a_vmm_can_block_its_userfaultfd_is_refused() {
+        assert!(check_release("6.9").is_err() && check_release("6.9.7+bpo-amd64").is_err());
     }
 }

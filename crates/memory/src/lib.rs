@@ -22,6 +22,7 @@ mod backing;
 mod blocks;
 mod cachestat;
 mod check;
+mod discards;
 mod final_bits;
 mod hashers;
 #[cfg(target_arch = "x86_64")]
@@ -49,7 +50,8 @@ use std::path::PathBuf;
 
 pub use backing::check_regions;
 pub use blocks::{BlockTracker, DirtyRun};
-pub use check::{check_host, check_kernel, check_memory_dir};
+pub use check::{check_host, check_kernel, check_memory_dir, corrupted_kib};
+pub use discards::DiscardLog;
 pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
 #[cfg(target_arch = "x86_64")]
@@ -77,7 +79,7 @@ pub enum Error {
     #[error("creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE")]
     Privilege,
     /// The kernel is too old, or built without something.
-    #[error("this kernel lacks {0}: decant needs Linux 6.9 or later, with CONFIG_USERFAULTFD")]
+    #[error("this kernel lacks {0}: decant needs Linux 6.10 or later, with CONFIG_USERFAULTFD")]
     Kernel(&'static str),
     /// Holes cannot be told from data.
     #[error(
@@ -99,6 +101,11 @@ pub enum Error {
         /// What is wrong with it.
         why: &'static str,
     },
+    /// The handshake has no room for the guest's regions.
+    #[error(
+        "the guest has too many memory regions, or too long names for them, for decant's engine"
+    )]
+    TooManyRegions,
     /// A userfaultfd could not be injected. The VMM runs on as before.
     #[error(
         "cannot inject a userfaultfd into the VMM, which is unharmed: could not {step}: {cause}; \
@@ -113,6 +120,23 @@ pub enum Error {
     /// The process whose memory was to be read is gone.
     #[error("the guest's memory is gone with its VMM, which has exited")]
     Exited,
+    /// Pages could not be read, though their VMM lives. Another try may succeed.
+    #[error(
+        "the guest's memory could not be read, at or after byte {offset:#x} of a region: {cause}; \
+         look in the kernel's log for a memory error, failed swap or a lack of memory"
+    )]
+    Unreadable {
+        /// Where the read began in its region.
+        offset: usize,
+        /// The system call's error.
+        cause: io::Error,
+    },
+    /// Pages have left the RAM file of a paused guest.
+    #[error(
+        "the paused guest's RAM was discarded on the source before all of it had been sent, as \
+         QEMU does when it exits with `discard-data=on`"
+    )]
+    Emptied,
     /// The VMM has set up its userfaultfd itself.
     #[error("the VMM's userfaultfd has other features than decant needs: do not call UFFDIO_API")]
     WrongFeatures,
@@ -122,7 +146,7 @@ pub enum Error {
     /// Part of the RAM file could not be accessed.
     #[error(
         "part of the guest's RAM file is gone: its VMM has truncated it or punched a hole in it, \
-         or swap has failed; stop the VM"
+         swap has failed, or the host has had a memory error; see the kernel's log"
     )]
     Damaged,
     /// The guest's mapping is gone, or no longer tracked.

@@ -12,6 +12,8 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
+use crate::process;
+
 const CACHE_LINE_BYTES: usize = 64;
 const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
@@ -33,7 +35,12 @@ impl Mapping {
         Self::of_file(file, MapFlags::SHARED)
     }
 
-    /// The same, but writes do not reach the file.
+    /// The same, but it reserves no huge pages for the holes of a file on hugetlbfs.
+    pub(crate) fn unreserved(file: &File) -> io::Result<Self> {
+        Self::of_file(file, MapFlags::SHARED | MapFlags::NORESERVE)
+    }
+
+    /// Like [`Self::new`], but writes do not reach the file.
     pub fn private(file: &File) -> io::Result<Self> {
         Self::of_file(file, MapFlags::PRIVATE)
     }
@@ -92,6 +99,12 @@ impl Mapping {
         let into = self.pointer(offset, from.len());
         // SAFETY: as in `read`.
         unsafe { ptr::copy_nonoverlapping(from.as_ptr(), into, from.len()) }
+    }
+
+    /// Copies bytes in with a system call, which fails where a store would raise `SIGBUS`.
+    pub(crate) fn try_write(&self, offset: usize, from: &[u8]) -> io::Result<()> {
+        let address = self.pointer(offset, from.len()) as u64;
+        process::write(rustix::process::getpid().as_raw_pid(), address, from)
     }
 
     /// Stores zeros.

@@ -50,6 +50,13 @@ impl Query {
     /// Tracked pages with no entry at all.
     pub const UNMAPPED: Self = Self { none_of: HAS_ENTRY, ..Self::OF_TRACKED };
 
+    /// Pages with no entry at all, tracked or not.
+    pub const ABSENT: Self = Self { flags: 0, ..Self::UNMAPPED };
+
+    /// Pages that are not in memory, and are write-protected. A poisoned page never is.
+    pub const PROTECTED_AND_OUT: Self =
+        Self { all_of: sys::PAGE_IS_SWAPPED, none_of: sys::PAGE_IS_WRITTEN, any_of: 0, flags: 0 };
+
     /// Pages of anonymous memory that may hold something other than zeros.
     pub const DATA: Self =
         Self { all_of: 0, none_of: sys::PAGE_IS_PFNZERO, any_of: HAS_ENTRY, flags: 0 };
@@ -60,7 +67,7 @@ impl Query {
 pub(crate) struct Pagemap(File);
 
 impl Pagemap {
-    pub fn open(pid: i32) -> Result<Self, Error> {
+    pub fn open(pid: impl std::fmt::Display) -> Result<Self, Error> {
         let file = File::open(format!("/proc/{pid}/pagemap"));
         file.map(Self).map_err(Error::trying("open the guest's page map"))
     }

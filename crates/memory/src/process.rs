@@ -68,14 +68,25 @@ impl Process {
     /// Unlike `/proc/PID/mem`, it respects guard pages. The caller must be tracing the process, so
     /// that its pid cannot go to another.
     pub fn write(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
-        let local = libc::iovec { iov_base: bytes.as_ptr() as *mut _, iov_len: bytes.len() };
-        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
-        // SAFETY: the kernel only reads `bytes`. The other address is not ours.
-        transferred(
-            unsafe { libc::process_vm_writev(self.pid, &local, 1, &remote, 1, 0) },
-            bytes.len(),
-        )
+        write(self.pid, address, bytes)
     }
+
+    /// Whether the process has exited, or has been sent `SIGKILL`.
+    pub fn is_doomed(&self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid));
+        let pending =
+            status.ok().and_then(|it| u64::from_str_radix(procfs::field(&it, "ShdPnd")?, 16).ok());
+        pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
+            || self.check().is_err_and(|it| it.raw_os_error() == Some(libc::ESRCH))
+    }
+}
+
+/// If `pid` is this process, `address` must be in a [`Mapping`](crate::Mapping).
+pub(crate) fn write(pid: i32, address: u64, bytes: &[u8]) -> io::Result<()> {
+    let local = libc::iovec { iov_base: bytes.as_ptr() as *mut _, iov_len: bytes.len() };
+    let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+    // SAFETY: the kernel only reads `bytes`. No reference of ours points to the other address.
+    transferred(unsafe { libc::process_vm_writev(pid, &local, 1, &remote, 1, 0) }, bytes.len())
 }
 
 fn transferred(result: isize, wanted: usize) -> io::Result<()> {

@@ -16,6 +16,10 @@ impl FileId {
     pub fn of(metadata: &fs::Metadata) -> Self {
         Self { device: metadata.dev(), inode: metadata.ino() }
     }
+
+    pub fn numbers(self) -> [u64; 2] {
+        [self.device, self.inode]
+    }
 }
 
 /// The value of `key` in a descriptor's `fdinfo`.

@@ -28,6 +28,8 @@ pub struct Ram(Layout<Part>);
 pub(crate) struct Part {
     pub origin: Origin,
     pub is_hugetlb: bool,
+    /// The VMM no longer has this region, and a file that nobody sees stands in.
+    pub is_unplugged: bool,
     access: Access,
 }
 
@@ -44,8 +46,9 @@ impl Ram {
             let file = File::options().read(true).write(true).open(path)?;
             let (metadata, mut layout) = (file.metadata()?, Layout::new());
             let origin = Origin::File { id: FileId::of(&metadata), is_shared: true };
-            let access = Access::Shared(SharedFile::new(file, false)?);
-            match layout.push(metadata.len(), Part { origin, is_hugetlb: false, access }) {
+            let access = Access::Shared(SharedFile::new(file, false, false)?);
+            let part = Part { origin, is_hugetlb: false, is_unplugged: false, access };
+            match layout.push(metadata.len(), part) {
                 Some(_) => Ok(Self(layout)),
                 None => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
             }
@@ -55,19 +58,49 @@ impl Ram {
 
     /// The `regions` of `process` (a pidfd), end to end in that order.
     pub fn of_process(process: BorrowedFd, regions: &[Region]) -> Result<Self, Error> {
+        Self::of_backings(process, regions, |_, backing| backing.map(Some))
+    }
+
+    /// The same, for an arriving guest that has run, and may have given up a DIMM since. Such a
+    /// region takes its pages, and nobody sees them. The VMM may have put another file at its address,
+    /// which only the earlier [`file_ids`](Self::file_ids) can show.
+    pub fn of_running_process(
+        process: BorrowedFd,
+        regions: &[Region],
+        file_ids: Option<&[u64]>,
+    ) -> Result<Self, Error> {
+        Self::of_backings(process, regions, |index, backing| match backing {
+            Ok(backing @ Backing::Shared { id, .. }) => {
+                let earlier = file_ids.and_then(|ids| ids.chunks(2).nth(index));
+                Ok(earlier.is_none_or(|it| it == id.numbers()).then_some(backing))
+            }
+            Ok(_) | Err(Error::Unsupported { .. } | Error::WrongMapping) => Ok(None),
+            Err(error) => Err(error),
+        })
+    }
+
+    /// `judge` gives `None` for a region that is unplugged.
+    fn of_backings(
+        process: BorrowedFd,
+        regions: &[Region],
+        judge: impl Fn(usize, Result<Backing, Error>) -> Result<Option<Backing>, Error>,
+    ) -> Result<Self, Error> {
         let process = Process::new(process).map_err(Error::trying("find the VMM's process"))?;
         let backings = Backing::find(&process, regions)?;
         let (private, mut layout) = (Arc::new(PrivateMemory::new(process)?), Layout::new());
-        for (region, backing) in regions.iter().zip(backings) {
+        for (index, (region, backing)) in regions.iter().zip(backings).enumerate() {
+            let backing = judge(index, backing)?;
+            let is_unplugged = backing.is_none();
+            let backing = backing.map_or_else(|| Backing::stand_in(region), Ok)?;
             let (origin, is_hugetlb) = (backing.origin(), backing.is_hugetlb());
             let access = match backing {
                 Backing::Shared { file, .. } => Access::Shared(
-                    SharedFile::new(file, is_hugetlb)
+                    SharedFile::new(file, is_hugetlb, true)
                         .map_err(Error::trying("map the guest's memory"))?,
                 ),
                 _ => Access::Private(private.region(region.address, is_hugetlb)),
             };
-            let span = layout.push(region.bytes, Part { origin, is_hugetlb, access });
+            let span = layout.push(region.bytes, Part { origin, is_hugetlb, is_unplugged, access });
             let span = span.ok_or(Error::unsupported(region, "is not whole pages below 16 TiB"))?;
             // A chunk is tracked and published at once, so it must be one huge page exactly.
             if is_hugetlb && (span.start | span.end) % CHUNK_PAGES != 0 {
@@ -81,21 +114,31 @@ impl Ram {
         }
     }
 
+    /// The device and the inode of each region's file.
+    pub fn file_ids(&self) -> Vec<u64> {
+        let numbers = |piece: Piece<Part>| match piece.region.origin {
+            Origin::File { id, .. } => id.numbers(),
+            Origin::Anonymous => [0; 2],
+        };
+        self.regions().flat_map(numbers).collect()
+    }
+
     /// Every page.
     pub fn all(&self) -> Span {
         self.0.all()
     }
 
     /// Copies pages out. Reading a file's hole fills it, so look for holes first.
-    pub fn read(&self, span: Span, into: &mut [u8]) {
+    pub fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
         assert_eq!(into.len(), span.bytes().len());
         for piece in self.0.split(span) {
             let into = &mut into[piece.bytes_in(span)];
             match &piece.region.access {
-                Access::Shared(file) => file.read(piece.local, into),
-                Access::Private(region) => region.read(&[piece.local], into),
+                Access::Shared(file) => file.read(piece.local, into)?,
+                Access::Private(region) => region.read(&[piece.local], into)?,
             }
         }
+        Ok(())
     }
 
     /// Starts loading a page into the cache, for a [`read`](Self::read) that follows soon. It does
@@ -109,21 +152,23 @@ impl Ram {
     }
 
     /// Copies `spans` out, end to end, with system calls. That is slower, but fills no hole.
-    pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) {
+    pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Error> {
         let pieces: Vec<_> = spans.iter().flat_map(|&span| self.0.split(span)).collect();
         for pieces in pieces.chunk_by(|a, b| std::ptr::eq(a.region, b.region)) {
             let spans: Vec<_> = pieces.iter().map(|piece| piece.local).collect();
             let len = spans.iter().map(|span| span.bytes().len()).sum();
             let buffer = into.split_off_mut(..len).expect("the buffer has room for the spans");
             match &pieces[0].region.access {
-                Access::Shared(file) => file.read_sparse(&spans, buffer),
-                Access::Private(region) => region.read(&spans, buffer),
+                Access::Shared(file) => file.read_sparse(&spans, buffer)?,
+                Access::Private(region) => region.read(&spans, buffer)?,
             }
         }
         assert!(into.is_empty());
+        Ok(())
     }
 
-    /// Fails if any copy so far, by any thread, may have missed the guest's memory.
+    /// Fails if any copy so far, by any thread, may have missed the guest's memory unawares, or
+    /// if the memory is gone. It never succeeds again.
     pub fn check(&self) -> Result<(), Error> {
         self.0.regions().try_for_each(|piece| match &piece.region.access {
             Access::Shared(file) => file.check(),
@@ -131,20 +176,44 @@ impl Ram {
         })
     }
 
-    /// Copies pages in. They must have been [allocated](Self::allocate).
-    pub fn write(&self, span: Span, from: &[u8]) {
-        assert_eq!(from.len(), span.bytes().len());
-        for piece in self.0.split(span) {
-            piece.file().write(piece.local, &from[piece.bytes_in(span)]);
+    /// How much memory each shared file has: its `st_blocks`.
+    pub fn footprint(&self) -> Result<Vec<u64>, Error> {
+        self.files().map(SharedFile::blocks).collect()
+    }
+
+    /// The guest is paused, and its VMM has made its last write. From now on [`check`](Self::check)
+    /// fails if a file falls below this `footprint`: its holes would pass for zeros.
+    pub fn freeze(&self, footprint: &[u64]) -> Result<(), Error> {
+        self.files().try_for_each(SharedFile::clear_mtime)?;
+        if self.footprint()?.iter().zip(footprint).any(|(now, before)| now < before) {
+            return Err(Error::Emptied);
         }
+        self.keep_frozen(footprint);
+        Ok(())
     }
 
-    /// Stores zeros in pages that have been [allocated](Self::allocate).
-    pub fn zero(&self, span: Span) {
-        self.0.split(span).for_each(|piece| piece.file().zero(piece.local));
+    /// Takes over from an earlier agent's [`freeze`](Self::freeze).
+    pub fn keep_frozen(&self, footprint: &[u64]) {
+        self.files().zip(footprint).for_each(|(file, &blocks)| file.expect_blocks(blocks));
     }
 
-    /// Gives pages their memory, so that writing them cannot fail. They must be in shared files.
+    fn files(&self) -> impl Iterator<Item = &SharedFile> {
+        self.0.regions().filter_map(|piece| piece.region.shared_file())
+    }
+
+    /// Copies pages in. They must have been [allocated](Self::allocate). If a balloon has punched one
+    /// since, there may be no room for it, and the others may be half written.
+    pub fn write(&self, span: Span, from: &[u8]) -> Result<(), Error> {
+        assert_eq!(from.len(), span.bytes().len());
+        self.0.split(span).try_for_each(|it| it.file().write(it.local, &from[it.bytes_in(span)]))
+    }
+
+    /// The same, with zeros.
+    pub fn zero(&self, span: Span) -> Result<(), Error> {
+        self.0.split(span).try_for_each(|piece| piece.file().zero(piece.local))
+    }
+
+    /// Gives pages their memory, ready to be written. They must be in shared files.
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
         self.0.split(span).try_for_each(|piece| piece.file().allocate(piece.local))
     }
@@ -186,6 +255,10 @@ impl Ram {
         self.0.regions()
     }
 
+    pub(crate) fn split(&self, span: Span) -> impl Iterator<Item = Piece<'_, Part>> {
+        self.0.split(span)
+    }
+
     pub(crate) fn discard_all(&self) -> Result<(), Error> {
         self.0.regions().try_for_each(|piece| piece.file().discard(piece.local))
     }
@@ -195,15 +268,25 @@ impl Part {
     /// Whether `MADV_COLLAPSE` would do good. It would give the guest a copy of each page that KSM
     /// has merged, and the host may have no room for those.
     pub fn is_collapsible(&self) -> bool {
-        !(self.is_hugetlb || matches!(&self.access, Access::Private(it) if it.has_merged_pages()))
+        let is_merged = matches!(&self.access, Access::Private(it) if it.has_merged_pages());
+        !(self.is_hugetlb || self.is_unplugged || is_merged)
+    }
+
+    /// The region's shared file, if a balloon may punch it.
+    pub fn ballooned_file(&self) -> Option<&SharedFile> {
+        self.shared_file().filter(|file| file.has_balloon)
+    }
+
+    fn shared_file(&self) -> Option<&SharedFile> {
+        match &self.access {
+            Access::Shared(file) => Some(file),
+            Access::Private(_) => None,
+        }
     }
 }
 
 impl Piece<'_, Part> {
     fn file(&self) -> &SharedFile {
-        match &self.region.access {
-            Access::Shared(file) => file,
-            Access::Private(_) => unreachable!("`hide_all` has refused private memory"),
-        }
+        self.region.shared_file().expect("`hide_all` has refused private memory")
     }
 }

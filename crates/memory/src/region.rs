@@ -76,6 +76,11 @@ impl<T> Piece<'_, T> {
         Span::new(self.base + local.start, self.base + local.end)
     }
 
+    /// The inverse of [`global`](Self::global).
+    pub fn to_local(&self, span: Span) -> Span {
+        Span::new(span.start - self.base, span.end - self.base)
+    }
+
     /// The piece's place in a buffer that holds `whole`.
     pub fn bytes_in(&self, whole: Span) -> Range<usize> {
         Span::new(self.span().start - whole.start, self.span().end - whole.start).bytes()

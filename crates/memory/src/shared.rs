@@ -1,16 +1,21 @@
 //! A region that is a shared file, which the agent maps too. It outlives the VMM.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use decant_protocol::Span;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, SeekFrom};
 use rustix::io::Errno;
 
 use crate::sigbus::Guarded;
 use crate::{Error, HUGE_PAGE_BYTES, Mapping, PAGE_BYTES, cachestat};
+
+static ZEROS: [u8; 16 * PAGE_BYTES] = [0; _];
 
 /// Pages are counted from the file's start. [`Ram`](crate::Ram) says what each method does.
 #[derive(Debug)]
@@ -19,53 +24,125 @@ pub(crate) struct SharedFile {
     mapping: Guarded,
     /// `cachestat` refuses such a file, so it is taken to have no holes.
     is_hugetlb: bool,
+    /// A balloon may punch any page at any time, and there may be no room to fill the hole. So copies
+    /// are made by system calls, which can fail and be repeated.
+    pub has_balloon: bool,
+    /// The file's `st_blocks` when its guest was paused.
+    paused_blocks: OnceLock<u64>,
+    is_emptied: AtomicBool,
 }
 
 impl SharedFile {
-    pub fn new(file: File, is_hugetlb: bool) -> io::Result<Self> {
-        let mapping = Mapping::new(&file)?;
-        mapping.unlock()?;
+    pub fn new(file: File, is_hugetlb: bool, has_balloon: bool) -> io::Result<Self> {
         let page_bytes = if is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
-        Ok(Self { file, mapping: Guarded::new(mapping, page_bytes), is_hugetlb })
+        let mapping = Guarded::new(map(&file)?, page_bytes);
+        let (paused_blocks, is_emptied) = Default::default();
+        Ok(Self { file, mapping, is_hugetlb, has_balloon, paused_blocks, is_emptied })
     }
 
-    pub fn read(&self, span: Span, into: &mut [u8]) {
+    pub fn map_again(&self) -> io::Result<Mapping> {
+        map(&self.file)
+    }
+
+    pub fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
+        if self.has_balloon {
+            return self.read_sparse(&[span], into);
+        }
         self.mapping.access(|mapping| mapping.read(span.bytes().start, into));
+        Ok(())
     }
 
     pub fn prefetch(&self, span: Span) {
         self.mapping.access(|mapping| mapping.prefetch(span.bytes()));
     }
 
-    pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) {
+    pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Error> {
         for bytes in spans.iter().map(|span| span.bytes()) {
             let buffer = into.split_off_mut(..bytes.len()).expect("it has room for the spans");
-            if self.file.read_exact_at(buffer, bytes.start as u64).is_err() {
-                self.mapping.set_faulted();
+            match self.file.read_exact_at(buffer, bytes.start as u64) {
+                Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => {
+                    self.mapping.set_faulted();
+                    return Err(Error::Damaged);
+                }
+                Err(cause) => return Err(Error::Unreadable { offset: bytes.start, cause }),
+                Ok(()) => {}
             }
         }
+        Ok(())
     }
 
     pub fn check(&self) -> Result<(), Error> {
-        if self.mapping.has_faulted() { Err(Error::Damaged) } else { Ok(()) }
+        if self.mapping.has_faulted() {
+            return Err(Error::Damaged);
+        }
+        if let Some(&blocks) = self.paused_blocks.get() {
+            // The count also falls when the kernel reclaims pages that were never written, but that
+            // leaves the mtime. hugetlbfs reclaims nothing, and its punches set no mtime.
+            let now = self.settled_metadata()?;
+            if now.blocks() < blocks && (self.is_hugetlb || now.mtime() != 0) {
+                self.is_emptied.store(true, Ordering::SeqCst);
+            }
+        }
+        if self.is_emptied.load(Ordering::SeqCst) { Err(Error::Emptied) } else { Ok(()) }
     }
 
-    pub fn write(&self, span: Span, from: &[u8]) {
-        self.mapping.access(|mapping| mapping.write(span.bytes().start, from));
+    pub fn blocks(&self) -> Result<u64, Error> {
+        Ok(self.settled_metadata()?.blocks())
     }
 
-    pub fn zero(&self, span: Span) {
-        self.mapping.access(|mapping| mapping.zero(span.bytes()));
+    pub fn clear_mtime(&self) -> Result<(), Error> {
+        self.file.set_modified(UNIX_EPOCH).map_err(Error::trying("mark the guest's RAM file"))
+    }
+
+    pub fn expect_blocks(&self, blocks: u64) {
+        _ = self.paused_blocks.set(blocks);
+    }
+
+    /// A punch changes the count of blocks and the mtime only when it ends.
+    fn settled_metadata(&self) -> Result<Metadata, Error> {
+        self.await_punches();
+        self.file.metadata().map_err(Error::trying("inspect the guest's RAM file"))
+    }
+
+    /// A punch holds the inode's lock from start to end. So does this seek, which finds nothing.
+    pub fn await_punches(&self) {
+        _ = rustix::fs::seek(&self.file, SeekFrom::Hole(i64::MAX.unsigned_abs()));
+    }
+
+    pub fn write(&self, span: Span, from: &[u8]) -> Result<(), Error> {
+        let offset = span.bytes().start;
+        if !self.has_balloon {
+            self.mapping.access(|mapping| mapping.write(offset, from));
+            return Ok(());
+        }
+        let write = || self.mapping.access(|mapping| mapping.try_write(offset, from));
+        // The write's own error does not say why it failed, and an allocation's does.
+        write().or_else(|_| {
+            self.allocate(span)?;
+            write().map_err(|cause| self.blame(span, cause))
+        })
+    }
+
+    pub fn zero(&self, span: Span) -> Result<(), Error> {
+        if !self.has_balloon {
+            self.mapping.access(|mapping| mapping.zero(span.bytes()));
+            return Ok(());
+        }
+        span.split(16).try_for_each(|part| self.write(part, &ZEROS[..part.bytes().len()]))
     }
 
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
         let populated = self.mapping.access(|mapping| mapping.populate(span.bytes()));
+        populated.map_err(|cause| self.blame(span, cause))
+    }
+
+    fn blame(&self, span: Span, cause: io::Error) -> Error {
         let is_cut_off = || self.file.metadata().is_ok_and(|it| it.len() < span.bytes().end as u64);
-        populated.map_err(|cause| match Errno::from_io_error(&cause) {
+        match Errno::from_io_error(&cause) {
             Some(Errno::FAULT) if is_cut_off() => Error::Damaged,
             Some(Errno::FAULT) => Error::Full,
             _ => Error::trying("allocate guest memory")(cause),
-        })
+        }
     }
 
     pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
@@ -92,4 +169,11 @@ impl SharedFile {
         }
         Ok(())
     }
+}
+
+/// A balloon's holes must not need huge pages just to be mapped.
+fn map(file: &File) -> io::Result<Mapping> {
+    let mapping = Mapping::unreserved(file)?;
+    mapping.unlock()?;
+    Ok(mapping)
 }

@@ -1,8 +1,9 @@
 //! Turns `SIGBUS` in a copy to or from guest RAM into a flag.
 //!
-//! A VMM can truncate its RAM file, or punch a hole that a full tmpfs cannot fill, at any moment.
-//! No check beforehand can rule that out, and the signal would end every migration on the host. So
-//! the handler maps a blank page over the one that faulted, and the copy goes on.
+//! A VMM can truncate its RAM file, or punch a hole that a full tmpfs cannot fill, at any moment,
+//! and a memory error can poison a page. No check beforehand can rule that out, and the signal would
+//! end every migration on the host. So the handler maps a blank page over the one that faulted,
+//! and the copy goes on.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -94,8 +95,13 @@ fn install_handler() {
 extern "C" fn on_sigbus(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `info`, and `IN_USE` is set only while its target is borrowed.
     let (info, in_use) = unsafe { (&*info, IN_USE.get().as_ref()) };
-    // SAFETY: a signal with this code has an address.
-    let address = (info.si_code == libc::BUS_ADRERR).then(|| unsafe { info.si_addr() } as usize);
+    // This only warns of a poisoned page. Whoever touches it later gets `BUS_MCEERR_AR`.
+    if info.si_code == libc::BUS_MCEERR_AO {
+        return;
+    }
+    let is_access = matches!(info.si_code, libc::BUS_ADRERR | libc::BUS_MCEERR_AR);
+    // SAFETY: a signal with these codes has an address.
+    let address = is_access.then(|| unsafe { info.si_addr() } as usize);
     if !in_use.zip(address).is_some_and(|(guarded, address)| guarded.blank(address)) {
         // SAFETY: both calls are safe in a handler. The signal ends the process once this returns.
         unsafe {

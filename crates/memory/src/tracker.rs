@@ -43,8 +43,10 @@ impl Tracker {
 
     /// The dirty pages of `span`, in order: those written since they were last write-protected.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
-        let written = self.scan(span, Query::WRITTEN)?;
+        // In this order, since a read gives a discarded page an entry again, with no protection. A
+        // read between the two scans would otherwise hide the page from both.
         let discarded = self.discarded(span)?;
+        let written = self.scan(span, Query::WRITTEN)?;
         self.prove_life(span)?;
         Ok(union(written, discarded))
     }

@@ -158,11 +158,7 @@ impl Userfault {
     /// it.
     fn read_without_waiting(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
         const NO_OFFSET: u64 = u64::MAX;
-        match preadv2(&self.0, &mut [IoSliceMut::new(buffer)], NO_OFFSET, ReadWriteFlags::NOWAIT) {
-            // Before Linux 6.10 a userfaultfd does not support `RWF_NOWAIT`.
-            Err(Errno::OPNOTSUPP) => rustix::io::read(&self.0, buffer),
-            read => read,
-        }
+        preadv2(&self.0, &mut [IoSliceMut::new(buffer)], NO_OFFSET, ReadWriteFlags::NOWAIT)
     }
 
     /// Waits up to `timeout` for a fault.

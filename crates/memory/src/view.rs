@@ -276,8 +276,22 @@ impl GuestView {
     }
 
     fn unregister(&self, span: Span) -> Result<(), Error> {
-        let done = self.split(span).try_for_each(|it| self.userfault.unregister(it.addresses()));
+        let done = self.split(span).try_for_each(|piece| {
+            match self.userfault.unregister(piece.addresses()) {
+                Err(Errno::INVAL) if self.is_unplugged(&piece) => Ok(()),
+                done => done,
+            }
+        });
         done.map_err(Error::trying("release the guest's memory"))
+    }
+
+    /// Whether the VMM has unmapped the piece's region, as it does with a DIMM that is unplugged.
+    fn is_unplugged(&self, piece: &Piece<'_, Mapped>) -> bool {
+        let region = region::addresses(piece.region.address, Span::new(0, piece.local.end));
+        procfs::maps(self.process.as_fd()).is_ok_and(|maps| {
+            let area = procfs::mapping_of(&maps, region);
+            !maps.is_empty() && area.is_none_or(|area| area.origin != piece.region.origin)
+        })
     }
 
     pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {

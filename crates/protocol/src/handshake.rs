@@ -146,6 +146,11 @@ pub struct RegionSize {
 }
 
 impl RegionSize {
+    /// Whether a [`Hello`] can list these, and have room for its other fields.
+    pub fn fit_a_greeting(regions: &[Self]) -> bool {
+        encode(&regions).len() + (2 << 10) <= crate::frame::Kind::Handshake.max_bytes()
+    }
+
     fn describe(regions: &[Self]) -> String {
         let each: Vec<_> =
             regions.iter().map(|it| format!("{} ({} KiB)", it.name, it.bytes >> 10)).collect();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{Kind, Malformed};
 use crate::handover::{destination, source};
-use crate::{BatchId, Page, Span, StreamId};
+use crate::{BatchId, Page, PageSet, Span, StreamId};
 
 /// The longest device state that fits in a message.
 pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
@@ -131,6 +131,17 @@ pub struct Reason {
 /// The body of a frame that holds `message`.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("messages are plain data")
+}
+
+/// Whether `body` claims to be a [`ToDestination::State`], which decodes to no more than its length.
+pub fn is_state(body: &[u8]) -> bool {
+    body.first() == encode(&ToDestination::State(Vec::new())).first()
+}
+
+/// The longest body of a [`ToSource::Finals`] for a guest of so many pages.
+pub fn max_finals_bytes(pages: u32) -> usize {
+    // A varint of 64 bits takes up to ten bytes.
+    16 + 10 * pages.div_ceil(PageSet::WORD_PAGES) as usize
 }
 
 /// The message that `body` holds.

@@ -12,6 +12,9 @@ use std::time::Duration;
 /// The environment variable that an armed build reads.
 pub const VARIABLE: &str = "DECANT_SABOTAGE";
 
+/// Whether this is such a build.
+pub const IS_ARMED: bool = cfg!(feature = "armed");
+
 /// One safeguard taken away.
 #[derive(Clone, Copy, Debug)]
 pub enum Sabotage {
@@ -56,6 +59,8 @@ pub enum Sabotage {
     RetransmitsOnUrgent,
     /// Two copies: a new agent believes a record that was rolled back under a live guest.
     OldRecordTrusted,
+    /// The guest of `make page-soak` has its pages read while its disk may still be writing them.
+    DiskReadsIgnored,
 }
 
 impl Sabotage {
@@ -64,7 +69,7 @@ impl Sabotage {
     pub fn is_on(self) -> bool {
         static IS_ON: [OnceLock<bool>; 32] = [const { OnceLock::new() }; _];
         let is_chosen = || std::env::var(VARIABLE).is_ok_and(|it| it == format!("{self:?}"));
-        cfg!(feature = "armed") && *IS_ON[self as usize].get_or_init(is_chosen)
+        IS_ARMED && *IS_ON[self as usize].get_or_init(is_chosen)
     }
 
     /// Whether a delta on another base is taken unchecked. Either of the destination's checks would

@@ -30,11 +30,25 @@ pub fn list(pid: i32) -> io::Result<BTreeSet<Thread>> {
             .filter_map(|it| Some(Thread { pid, id: it.to_str()?.parse().ok()? }))
             .collect())
     };
-    // When a thread exits during a listing, the kernel may skip another.
-    let mut earlier = list_once()?;
-    for _ in 0..100 {
-        let later = list_once()?;
-        if earlier.is_subset(&later) {
+    let count = || {
+        let status = fs::read(format!("/proc/{pid}/status"))?;
+        let status = String::from_utf8_lossy(&status);
+        let count = status.lines().find_map(|it| it.strip_prefix("Threads:")?.trim().parse().ok());
+        count.ok_or_else(|| io::Error::other("its threads cannot be counted"))
+    };
+    list_all(list_once, count)
+}
+
+/// When a thread exits during a listing the kernel may skip another, and do so every time. The threads
+/// that two listings share were there when they were counted in between, so the count shows if they are all.
+fn list_all<T: Ord>(
+    mut list: impl FnMut() -> io::Result<BTreeSet<T>>,
+    mut count: impl FnMut() -> io::Result<usize>,
+) -> io::Result<BTreeSet<T>> {
+    let mut earlier = list()?;
+    for _ in 0..1000 {
+        let (count, later) = (count()?, list()?);
+        if earlier.intersection(&later).count() == count {
             return Ok(later);
         }
         earlier = later;
@@ -72,5 +86,17 @@ impl Thread {
 
     fn path(self, file: &str) -> String {
         format!("/proc/{}/task/{}/{file}", self.pid, self.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn k14_a_thread_that_two_listings_in_a_row_miss_is_found() {
+        let mut listings = [&[1, 3][..], &[1, 3], &[1, 2, 3], &[1, 2, 3]].into_iter();
+        let list = || Ok(BTreeSet::from_iter(listings.next().unwrap()));
+        assert!(list_all(list, || Ok(3)).unwrap().contains(&2));
     }
 }

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use decant_api::MigrationId;
-use decant_core::destination::Input;
-use decant_core::timeout::TICK;
+use decant_core::destination::{ConnectionId, Input};
+use decant_core::timeout::{self, TICK};
 use decant_protocol::compression::Decompressor;
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
@@ -62,6 +62,9 @@ pub struct Arrival {
     prealloc: Mutex<Prealloc>,
     /// When the device state arrived, which is just after the source paused the guest.
     paused_at: OnceLock<Instant>,
+    /// When the wait for room began, and when a thread last found none. Threads come and go with
+    /// their connections, so no one of them can time it.
+    full: Mutex<Option<(Instant, Instant)>>,
     closed: AtomicBool,
 }
 
@@ -86,6 +89,7 @@ impl Arrival {
             later,
             prealloc: Mutex::default(),
             paused_at: OnceLock::new(),
+            full: None.into(),
             closed: false.into(),
         });
         let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
@@ -134,11 +138,17 @@ impl Arrival {
         self.closed.load(Ordering::Relaxed)
     }
 
-    /// Stores a frame of pages. Returns the pages whose deltas were refused.
-    pub fn place(&self, pages: &Pages, hasher: Option<&Hasher>) -> Result<Vec<Page>, stage::Error> {
+    /// Stores a frame of pages that came on connection `id`. Returns the pages whose deltas were refused.
+    pub fn place(
+        &self,
+        id: ConnectionId,
+        pages: &Pages,
+        hasher: Option<&Hasher>,
+    ) -> Result<Vec<Page>, stage::Error> {
         let is_full = |error: &_| matches!(error, stage::Error::Memory(error) if is_full(error));
         let publish = if self.publishes_ahead() { Publish::Now } else { Publish::Later };
-        let placed = self.with_room(is_full, || self.stage.place(pages, hasher, publish))?;
+        let placed =
+            self.with_room(Some(id), is_full, || self.stage.place(pages, hasher, publish))?;
         self.stage.memory().ram.check()?;
         if pages.round() == Round::FINAL && placed.kept.is_empty() {
             self.end_waits();
@@ -198,19 +208,23 @@ impl Arrival {
     }
 
     /// A fetch of `page` has been answered. Returns what else its thread needs fetched.
-    pub fn on_fetched(&self, page: Page) -> Result<Vec<Page>, decant_memory::Error> {
+    pub fn on_fetched(
+        &self,
+        id: ConnectionId,
+        page: Page,
+    ) -> Result<Vec<Page>, decant_memory::Error> {
         let (granule, missing) = self.stage.memory().awaited(page);
         let next = self.fetches.lock().on_answer(page, granule, &missing);
         if missing.is_empty() {
-            self.answer(page)?;
+            self.answer(Some(id), page)?;
         }
         Ok(next)
     }
 
     /// Resolves a page fault locally, if the page is final. The rest of its chunk is then published
     /// in the background.
-    fn answer(&self, page: Page) -> Result<(), decant_memory::Error> {
-        if self.with_room(is_full, || self.stage.answer(page))? {
+    fn answer(&self, id: Option<ConnectionId>, page: Page) -> Result<(), decant_memory::Error> {
+        if self.with_room(id, is_full, || self.stage.answer(page))? {
             self.waits.lock().end(page, Instant::now());
             if self.stage.has_hidden(page) {
                 self.enqueue(&self.soon, Job::Publish(page));
@@ -226,24 +240,27 @@ impl Arrival {
         self.waits.lock().end_where(is_final, Instant::now());
     }
 
-    /// Repeats `work` while the tmpfs is full. The state machine decides for how long.
+    /// Repeats `work` while the tmpfs is full. The state machine decides for how long. A connection's
+    /// thread also gives up once that is closed: what it had in hand comes again on another.
     fn with_room<T, E>(
         &self,
+        id: Option<ConnectionId>,
         is_full: impl Fn(&E) -> bool,
         work: impl Fn() -> Result<T, E>,
     ) -> Result<T, E> {
-        let mut since = None;
-        loop {
-            match work() {
-                Err(error) if is_full(&error) && !self.is_closed() => {
-                    let waited = since.get_or_insert_with(Instant::now).elapsed();
-                    let cause = crate::Error::from(decant_memory::Error::Full).into();
-                    self.machine.with(|it| it.on_out_of_memory(waited, cause, Instant::now()));
-                    std::thread::sleep(TICK);
-                }
-                result => return result,
-            }
+        let is_wanted = || !self.is_closed() && id.is_none_or(|id| self.machine.is_open(id));
+        let mut result = work();
+        while result.as_ref().is_err_and(&is_full) && is_wanted() {
+            let (now, mut full) = (Instant::now(), self.full.lock());
+            let ongoing = full.filter(|&(_, last)| now - last < 4 * timeout::CONNECTION);
+            let (since, _) = *full.insert((ongoing.map_or(now, |(since, _)| since), now));
+            drop(full);
+            let cause = crate::Error::from(decant_memory::Error::Full).into();
+            self.machine.with(|it| it.on_out_of_memory(now - since, cause, now));
+            std::thread::sleep(TICK);
+            result = work().inspect(|_| *self.full.lock() = None);
         }
+        result
     }
 
     /// Whether the fault and job threads still have work. They have none once every page is final.
@@ -259,7 +276,9 @@ impl Arrival {
                 default(TICK) => continue,
             };
             match job.expect("the arrival holds both ends") {
-                Job::Allocate(page) => self.with_room(is_full, || self.stage.allocate(page))?,
+                Job::Allocate(page) => {
+                    self.with_room(None, is_full, || self.stage.allocate(page))?
+                }
                 Job::Publish(page) => {
                     while !self.publishes_ahead() {
                         std::thread::sleep(PUBLISH_AHEAD_AFTER / 20);
@@ -298,7 +317,7 @@ impl Arrival {
             for page in faults {
                 let (granule, missing) = self.stage.memory().awaited(page);
                 let Some(last) = missing.last().map(|span| span.end - 1) else {
-                    self.answer(page)?;
+                    self.answer(None, page)?;
                     continue;
                 };
                 self.waits.lock().begin(last, Instant::now());

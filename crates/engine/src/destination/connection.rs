@@ -19,7 +19,7 @@ use super::arrival::Arrival;
 use super::machine::Machine;
 use super::stage;
 use crate::link::Link;
-use crate::net::{Connection, Error, Receiver, Sender};
+use crate::net::{Connection, Error, Receiver, SMALL_FRAME_BYTES, Sender};
 use crate::{Move, priority};
 
 /// A connection that has joined a session.
@@ -73,7 +73,7 @@ impl Incoming {
     }
 
     fn greet(&self, sender: &Sender, receiver: &mut Receiver) -> ToSource {
-        receiver.allow_large_messages();
+        receiver.allow_messages_of(usize::MAX);
         let (greeting, needs_finals) = self.machine.with(|destination| destination.greeting());
         sender.tell(&greeting);
         let arrival = self.arrival.upgrade().filter(|_| needs_finals);
@@ -89,18 +89,28 @@ impl Incoming {
 
     fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
         loop {
+            let is_large = receiver.next_body_bytes(Kind::IN_SESSION)? > SMALL_FRAME_BYTES;
+            if is_large && !self.machine.begin_large_message(self.id) {
+                return Err(Malformed::Invalid("another large message is on its way").into());
+            }
             let (header, body) = receiver.frame(Kind::IN_SESSION)?;
             self.link.on_received(body.len());
             match Codec::of(header.kind) {
                 Some(codec) => self.decompress_and_place(header, codec, body)?,
                 None if header.kind == Kind::Pages => self.place(header, body)?,
+                // An older source lists every extent. That is only a hint, and would grow fourfold.
+                None if is_large && !message::is_state(body) => {}
                 None => {
                     let message = message::decode(body)?;
                     if message == ToDestination::MoveControl {
-                        receiver.allow_large_messages();
+                        receiver.allow_messages_of(usize::MAX);
                     }
                     self.handle(message, sender);
                 }
+            }
+            if is_large {
+                receiver.free_buffer();
+                self.machine.end_large_message(self.id);
             }
         }
     }
@@ -145,6 +155,8 @@ impl Incoming {
         match self.place_in(&arrival, header, body) {
             Ok(()) => {}
             Err(stage::Error::Frame(malformed)) => return Err(malformed),
+            // The wait for room has ended with the connection, or with the attempt.
+            Err(stage::Error::Memory(decant_memory::Error::Full)) => {}
             Err(stage::Error::Memory(error)) => arrival.fail(error),
         }
         Ok(())
@@ -153,7 +165,7 @@ impl Incoming {
     fn place_in(&self, arrival: &Arrival, header: Header, body: &[u8]) -> Result<(), stage::Error> {
         let pages = Pages::parse(body, header.round, arrival.stage.all().end)?;
         if header.batch != BatchId::default() {
-            let ack = match arrival.place(&pages, self.hasher.as_ref())? {
+            let ack = match arrival.place(self.id, &pages, self.hasher.as_ref())? {
                 refused if refused.is_empty() => ToSource::Ack(header.batch),
                 refused => ToSource::PartialAck(header.batch, refused),
             };
@@ -164,10 +176,10 @@ impl Incoming {
             return Err(Malformed::Invalid("the answer to a fetch is not final").into());
         }
         let (mut to_fetch, mut answered) = (Vec::new(), 0);
-        arrival.place(&pages, self.hasher.as_ref())?;
+        arrival.place(self.id, &pages, self.hasher.as_ref())?;
         // A page may have been final already, as a clean one, or be a hole. Its thread still waits.
         for page in pages.runs().flat_map(|(run, _)| run.span.pages()) {
-            to_fetch.extend(arrival.on_fetched(page)?);
+            to_fetch.extend(arrival.on_fetched(self.id, page)?);
             answered += 1;
         }
         self.machine.with(|destination| destination.on_answer(self.id, answered));

@@ -24,12 +24,14 @@ pub struct Machine {
 struct State {
     destination: Destination,
     senders: BTreeMap<ConnectionId, Sender>,
+    reads_large_message: Option<ConnectionId>,
 }
 
 impl Machine {
     pub fn new(destination: Destination) -> Self {
         let (wake, woken) = bounded(1);
-        Self { state: State { destination, senders: BTreeMap::new() }.into(), wake, woken }
+        let state = State { destination, senders: BTreeMap::new(), reads_large_message: None };
+        Self { state: state.into(), wake, woken }
     }
 
     /// For the runner: waits until there may be something to do, or until `deadline`.
@@ -60,6 +62,28 @@ impl Machine {
     /// Says whether the session was still using the connection.
     pub fn leave(&self, id: ConnectionId) -> bool {
         self.update(|state| (state.senders.remove(&id), state.destination.on_broken(id))).1
+    }
+
+    pub fn is_open(&self, id: ConnectionId) -> bool {
+        self.state.lock().senders.contains_key(&id)
+    }
+
+    /// Lets connection `id` read one large message, unless another is doing so. Only the control
+    /// connection can take over, since the device state may be stuck on the one before it.
+    pub fn begin_large_message(&self, id: ConnectionId) -> bool {
+        let mut state = self.state.lock();
+        let other = state.reads_large_message.and_then(|it| state.senders.get(&it).cloned());
+        if other.is_some() && state.destination.route_ack(id) != Some(id) {
+            return false;
+        }
+        state.reads_large_message = Some(id);
+        drop(state);
+        other.iter().for_each(Sender::close);
+        true
+    }
+
+    pub fn end_large_message(&self, id: ConnectionId) {
+        self.state.lock().reads_large_message.take_if(|it| *it == id);
     }
 
     pub fn send(&self, id: ConnectionId, message: &ToSource) {

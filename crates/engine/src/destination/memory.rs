@@ -6,6 +6,7 @@ use decant_memory::{Error as MemoryError, FinalBits, GuestView, Ram};
 use decant_protocol::{CHUNK_PAGES, Page, Span};
 
 use super::stage::Memory;
+use crate::marker::Note;
 use crate::{Error, Guest};
 
 pub struct GuestMemory {
@@ -19,12 +20,13 @@ impl GuestMemory {
     pub fn create(guest: &Guest) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         view.hide_all(&ram)?;
+        Note::Files.write(&guest.ram, &ram.file_ids());
         Ok(Self { finals: FinalBits::create(&finals_path(guest), ram.all().end)?, ram, view })
     }
 
     /// Takes over from an earlier agent.
     pub fn reopen(guest: &Guest) -> Result<Self, Error> {
-        let (ram, view) = guest.memory()?;
+        let (ram, view) = guest.arrived_memory()?;
         Ok(Self { finals: FinalBits::open(&finals_path(guest), ram.all().end)?, ram, view })
     }
 
@@ -61,20 +63,20 @@ impl Memory for GuestMemory {
         self.ram.is_hole(span)
     }
 
-    fn read(&self, span: Span, into: &mut [u8]) {
-        self.ram.read(span, into);
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), MemoryError> {
+        self.ram.read(span, into)
     }
 
     fn prefetch(&self, page: Page) {
         self.ram.prefetch(page);
     }
 
-    fn write(&self, span: Span, contents: &[u8]) {
-        self.ram.write(span, contents);
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), MemoryError> {
+        self.ram.write(span, contents)
     }
 
-    fn zero(&self, span: Span) {
-        self.ram.zero(span);
+    fn zero(&self, span: Span) -> Result<(), MemoryError> {
+        self.ram.zero(span)
     }
 
     fn set_final(&self, span: Span) {

@@ -29,13 +29,13 @@ pub trait Memory {
     /// Whether no page of `span` is allocated.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
     /// Copies pages out.
-    fn read(&self, span: Span, into: &mut [u8]);
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), MemoryError>;
     /// A hint that `page` will be read soon.
     fn prefetch(&self, _page: Page) {}
-    /// Copies pages in.
-    fn write(&self, span: Span, contents: &[u8]);
+    /// Copies pages in. It can fail half way if the balloon has punched them, and may be repeated.
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), MemoryError>;
     /// Stores zeros.
-    fn zero(&self, span: Span);
+    fn zero(&self, span: Span) -> Result<(), MemoryError>;
     /// Marks pages final, in a bitmap that survives the agent's crash.
     fn set_final(&self, span: Span);
     /// The ranges of `span` that are final.
@@ -96,6 +96,8 @@ pub struct Stage<M> {
 struct Chunk {
     versions: PageVersions,
     allocated: bool,
+    /// A write has failed half way, so a page that was never staged may not hold zeros.
+    is_smudged: bool,
     /// Final pages that are not yet mapped into the guest.
     unpublished: Vec<Span>,
 }
@@ -116,7 +118,12 @@ impl<M: Memory> Stage<M> {
         let chunk = |span| {
             let finals = memory.finals(span);
             missing -= finals.iter().map(|span| span.len()).sum::<u32>();
-            Mutex::new(Chunk { versions: versions(&finals), allocated: false, unpublished: finals })
+            Mutex::new(Chunk {
+                versions: versions(&finals),
+                allocated: false,
+                is_smudged: false,
+                unpublished: finals,
+            })
         };
         let chunks = memory.all().split(CHUNK_PAGES).map(chunk).collect();
         Self { memory, chunks, missing: missing.into() }
@@ -179,7 +186,10 @@ impl<M: Memory> Stage<M> {
                 Base::Staged => {
                     // Without the lock, so that streams hash side by side. If another writes the
                     // page meanwhile, the torn copy fails the delta's checks.
-                    self.memory.read(span, &mut copy);
+                    if self.memory.read(span, &mut copy).is_err() {
+                        placed.refused.push(page);
+                        continue;
+                    }
                     if let Some(&(next, ..)) = deltas.peek() {
                         self.memory.prefetch(next);
                     }
@@ -237,22 +247,25 @@ impl<M: Memory> Stage<M> {
         contents: impl Fn(Span) -> &'a [u8],
     ) -> Result<(Vec<Claim>, bool), Error> {
         let chunk = &mut *self.chunks[run.span.chunk()].lock();
-        // Allocate first: once a page's version is raised, the write must not fail.
         if !chunk.allocated && (run.fill == Fill::Data || !self.memory.is_hole(run.span)?) {
             self.allocate_locked(chunk, run.span.start)?;
         }
-        let claims = chunk.versions.claim(run, round)?;
+        // Versions rise only once every write has succeeded, so that a failed frame can be repeated.
+        let mut versions = chunk.versions.clone();
+        let claims = versions.claim(run, round)?;
         let last = round == Round::FINAL && run.fill == Fill::Data;
         Sabotage::PublishedEarly.strike(last, || self.memory.publish(run.span));
         Sabotage::BulkOverFinal.strike(last, || self.memory.write(run.span, contents(run.span)));
-        for &Claim { span, blank } in &claims {
-            match run.fill {
-                Fill::Zero if Sabotage::ZeroMarkerDropped.is_on() => {}
-                Fill::Data => self.memory.write(span, contents(span)),
-                Fill::Zero if chunk.allocated && !blank => self.memory.zero(span),
-                Fill::Zero | Fill::Keep => {}
-                Fill::Delta => unreachable!("a delta is placed as the page that it makes"),
-            }
+        let written = claims.iter().try_for_each(|&Claim { span, blank }| match run.fill {
+            Fill::Zero if Sabotage::ZeroMarkerDropped.is_on() => Ok(()),
+            Fill::Data => self.memory.write(span, contents(span)),
+            Fill::Zero if chunk.allocated && (!blank || chunk.is_smudged) => self.memory.zero(span),
+            Fill::Zero | Fill::Keep => Ok(()),
+            Fill::Delta => unreachable!("a delta is placed as the page that it makes"),
+        });
+        written.inspect_err(|_| chunk.is_smudged = true)?;
+        chunk.versions = versions;
+        for &Claim { span, .. } in &claims {
             if round == Round::FINAL {
                 self.memory.set_final(span);
                 self.missing.fetch_sub(span.len(), Ordering::Release);

@@ -33,6 +33,9 @@ const STEADY_RANGE: std::ops::Range<f64> = 0.6..4.0 / 3.0;
 /// The least time between two trials of a path. It doubles each time that two trials agree.
 const MIN_RETRIAL: Duration = Duration::from_millis(250);
 
+/// The longest that the time between two trials grows to.
+const MAX_RETRIAL: Duration = Duration::from_secs(60);
+
 /// A fast path also gets a new trial when it has left the link partly idle for this long: with an
 /// empty qdisc, or at under this share of its trial's rate.
 const MAX_UNDERUSE: Duration = Duration::from_millis(300);
@@ -198,7 +201,7 @@ impl Path {
                 (Some(old), Some(new)) => STEADY_RANGE.contains(&(new / old)),
                 (old, new) => old == new,
             });
-        self.judged = (now, if agrees { 2 * self.judged.1 } else { MIN_RETRIAL });
+        self.judged = (now, if agrees { MAX_RETRIAL.min(2 * self.judged.1) } else { MIN_RETRIAL });
         (self.needs_trial, self.is_lagging, self.trial) = (false, false, None);
         self.underuse = Duration::ZERO;
         tracing::debug!(?verdict, "judged a path");

@@ -30,7 +30,7 @@ use crate::link::SocketQueues;
 use decant_core::timeout;
 
 /// Enough for any frame but the device state and the bitmap of final pages.
-const SMALL_FRAME_BYTES: usize = 1 << 20;
+pub const SMALL_FRAME_BYTES: usize = 1 << 20;
 
 /// Why a connection failed. It cannot be used again.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +41,9 @@ pub enum Error {
     /// The peer's bytes could not be parsed.
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    /// No peer would take a frame of this kind and length.
+    #[error("a {0:?} frame of {1} bytes is too long to send")]
+    TooLong(Kind, usize),
 }
 
 impl Error {
@@ -183,6 +186,12 @@ impl Connection {
         self
     }
 
+    /// From now on, waits no longer than until `deadline`, however the bytes trickle.
+    pub fn with_deadline(mut self, deadline: Instant) -> Self {
+        (self.sender.wait, self.receiver.wait) = (Wait::Until(deadline), Wait::Until(deadline));
+        self
+    }
+
     /// From now on, never blocks. The next read continues a partial frame, and [`Sender::flush`]
     /// sends what a write left over.
     pub fn non_blocking(mut self) -> Self {
@@ -219,6 +228,10 @@ impl Sender {
 
     /// Sends a frame, whole, and gives its size. It may leave `body` encrypted.
     pub fn frame(&self, header: Header, body: &mut Buffer) -> Result<usize, Error> {
+        if body.len() > header.kind.max_bytes() {
+            self.close();
+            return Err(Error::TooLong(header.kind, body.len()));
+        }
         let is_checked =
             !self.relies_on_tls || matches!(header.kind, Kind::Handshake | Kind::Message);
         let header = if is_checked { header.seal(body) } else { header.seal_unchecked(body.len()) };
@@ -312,10 +325,20 @@ impl Receiver {
         Ok(message::decode(self.frame(&[Kind::Message])?.1)?)
     }
 
-    /// Accepts messages of any length from now on. Only a control connection needs to, which bounds
-    /// the memory that a peer can take with its other connections.
-    pub fn allow_large_messages(&mut self) {
-        self.max_body_bytes = usize::MAX;
+    /// Accepts messages of this length from now on. Only a control connection needs more than
+    /// [`SMALL_FRAME_BYTES`], which bounds the memory that a peer can take with its other connections.
+    pub fn allow_messages_of(&mut self, bytes: usize) {
+        self.max_body_bytes = self.max_body_bytes.max(bytes);
+    }
+
+    /// Reads the next frame's header, but not yet its body.
+    pub fn next_body_bytes(&mut self, kinds: &[Kind]) -> Result<usize, Error> {
+        Ok(self.expect(kinds)?.body_bytes)
+    }
+
+    /// Gives back the memory of the frame that was read last.
+    pub fn free_buffer(&mut self) {
+        self.body = Buffer::default();
     }
 
     /// Whether another frame has begun to arrive, as far as is known without asking the kernel.
@@ -324,10 +347,7 @@ impl Receiver {
     }
 
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
-        let expected = match self.expected {
-            Some(expected) => expected,
-            None => self.read_header(kinds)?,
-        };
+        let expected = self.expect(kinds)?;
         while self.filled < expected.body_bytes {
             // The buffer grows only as the body really comes, whatever length the header claims.
             let room =
@@ -338,6 +358,10 @@ impl Receiver {
         (self.expected, self.filled) = (None, 0);
         expected.verify(&self.body, self.reader.is_authenticated())?;
         Ok((expected.header, &self.body))
+    }
+
+    fn expect(&mut self, kinds: &[Kind]) -> Result<Expected, Error> {
+        self.expected.map_or_else(|| self.read_header(kinds), Ok)
     }
 
     fn read_header(&mut self, kinds: &[Kind]) -> Result<Expected, Error> {

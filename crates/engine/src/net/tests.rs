@@ -44,7 +44,7 @@ fn echo(identity: Option<Identity>) -> SocketAddr {
         let socket = listener.accept().unwrap().0;
         let answered = Connection::answer(socket, identity.as_ref()).unwrap().0;
         let Connection { sender, mut receiver, .. } = answered.with_timeout(None);
-        receiver.allow_large_messages();
+        receiver.allow_messages_of(usize::MAX);
         while let Ok((header, body)) = receiver.frame(&[Kind::Message]) {
             sender.frame(header, &mut body.to_vec().into()).unwrap();
         }

@@ -11,7 +11,7 @@ use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
-use decant_protocol::message::{Reason, ToDestination, ToSource};
+use decant_protocol::message::{self, Reason, ToDestination, ToSource};
 
 use super::deltas::Encoder;
 use crate::host::Host;
@@ -70,23 +70,25 @@ impl Dialer {
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let began = Instant::now();
         let (control, features) = self.dial(session, Lane::Control)?;
-        let mut control = control.with_timeout(Some(timeout::CONNECTION));
-        control.receiver.allow_large_messages();
+        let mut control = control.with_deadline(Instant::now() + timeout::CONNECTION);
         let unexpected =
             || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
         let ToSource::Step(peer, reason) = control.receiver.message()? else {
             return Err(unexpected().into());
         };
+        control.receiver.allow_messages_of(message::max_finals_bytes(self.this.pages()));
         Ok(Opening { session, control, features, peer, reason, setup: began.elapsed() })
     }
 
     /// Tells the destination the outcome, if it can be reached at the first try. Gives the step
     /// that it had reached before.
     pub fn send_outcome(&self, outcome: &ToDestination) -> Result<Peer, Error> {
-        let Opening { mut control, peer, .. } = self.open_session()?;
+        let Opening { control, peer, .. } = self.open_session()?;
+        let deadline = Instant::now() + timeout::CONNECTION;
+        let mut control = control.with_deadline(deadline);
         control.sender.tell(outcome);
         // The destination closes the connection, so that nothing unread makes it a reset.
-        while control.receiver.message::<ToSource>().is_ok() {}
+        while Instant::now() < deadline && control.receiver.message::<ToSource>().is_ok() {}
         Ok(peer)
     }
 

@@ -15,7 +15,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use decant_memory::{Error as MemoryError, Ram, Tracker};
+use decant_memory::{DiscardLog, Error as MemoryError, Ram, Tracker};
 use decant_protocol::backlog::DiskTicket;
 use decant_protocol::{CHUNK_PAGES, PageSet, Span};
 use decant_sabotage::Sabotage;
@@ -29,6 +29,7 @@ const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
 
 pub struct DirtyLog {
     pub disks: DiskBarrier,
+    pub discards: DiscardLog,
     tracker: Tracker,
     ram: Ram,
     /// Whether each chunk has been write-protected.
@@ -39,9 +40,10 @@ pub struct DirtyLog {
 impl DirtyLog {
     pub fn new(guest: &Guest, disks: DiskBarrier) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
+        let discards = DiscardLog::new(&ram)?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
-        Ok(Self { disks, tracker, ram, is_armed, was_hole: OnceLock::new() })
+        Ok(Self { disks, discards, tracker, ram, is_armed, was_hole: OnceLock::new() })
     }
 
     /// Precopy will send these pages as holes, unless they are found dirty.
@@ -54,13 +56,15 @@ impl DirtyLog {
         self.is_armed[chunk.chunk()].load(Ordering::Acquire)
     }
 
-    /// The dirty pages of `span`, which is whole chunks. It clears no dirty bit, so it causes the
-    /// guest no faults.
+    /// The dirty pages of `span`, which is whole chunks, in no order. It clears no dirty bit, so it
+    /// causes the guest no faults.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
         let mut dirty = Vec::new();
         for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
             dirty.extend(match is_armed {
-                true => self.tracker.dirty(run)?,
+                true => {
+                    [self.tracker.dirty(run)?, self.discards.discarded(&self.ram, run)?].concat()
+                }
                 false if Sabotage::UnarmedChunkTrusted.is_on() => Vec::new(),
                 false => self.ram.data_in(run)?,
             });
@@ -91,7 +95,9 @@ impl DirtyLog {
         // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
         for (run, is_armed) in self.runs(chunks.iter().copied()) {
             dirty.extend(if is_armed { self.tracker.take_dirty(run)? } else { self.arm(run)? });
+            dirty.extend(self.discards.take_discarded(&self.ram, run)?);
         }
+        self.discards.watch(&self.ram, &dirty)?;
         let ticket = if dirty.is_empty() { DiskTicket::default() } else { self.disks.request() };
         Ok((dirty, ticket))
     }

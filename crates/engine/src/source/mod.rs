@@ -42,6 +42,7 @@ use decant_core::recovery::{self, Marker};
 use decant_core::source::Source;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
+use decant_protocol::handshake::RegionSize;
 
 use self::connections::Machine;
 use self::dialer::Dialer;
@@ -61,6 +62,9 @@ pub fn start(
     is_supervised: bool,
 ) -> Result<Move, Error> {
     let Outgoing { attempt, address } = outgoing;
+    if !RegionSize::fit_a_greeting(&guest.regions()) {
+        return Err(decant_memory::Error::TooManyRegions.into());
+    }
     // First, so that a successor undoes the tracking even if there is no record yet.
     let step = recovery::Step::Source(Step::Precopy);
     marker::write(&guest.ram, Marker { epoch: attempt.epoch, step });
@@ -135,7 +139,8 @@ fn run(
     serves_pages: bool,
 ) -> Result<(), Error> {
     let outbox = guest.as_ref().filter(|_| serves_pages).and_then(|guest| {
-        let outbox = Reader::new(guest, host.settings.zero_pages).map(Outbox::paused);
+        let reader = Reader::of_paused(guest, host.settings.zero_pages, this.attempt().epoch);
+        let outbox = reader.map(Outbox::paused);
         outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
     });
     let machine = Machine::new(source)?;

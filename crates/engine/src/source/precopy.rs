@@ -37,6 +37,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
+/// At ten bytes each, so many fit in a small frame.
+const MAX_ALLOCATE_SPANS: usize = 100_000;
+
 pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
@@ -78,7 +81,7 @@ pub fn run(
     let holes = outbox.reader.holes()?;
     let data: Vec<_> = holes.gaps(outbox.all()).collect();
     if let Some(control) = control {
-        control.tell(&ToDestination::Allocate(data.clone()));
+        control.tell(&ToDestination::Allocate(chunks_with(&data, outbox.all())));
     }
     let data_pages = u64::from(outbox.all().len() - holes.len());
     let chunks = outbox.all().split(CHUNK_PAGES);
@@ -104,7 +107,8 @@ pub fn run(
         round_began: (began, 0),
         pages_until_peek: 0,
     };
-    let reason = precopy.rounds();
+    let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
+    let reason = precopy.rounds().and_then(|reason| look_for_poison().map(|()| reason));
     precopy.end_round();
     // Wait for running scans even after a failure: one could clear a dirty bit that the next
     // attempt needs.
@@ -269,6 +273,22 @@ impl Precopy<'_> {
             decant_api::Round { pages: sent - before, duration_us: micros(began.elapsed()) };
         self.this.stats(|stats| stats.rounds.push(round));
     }
+}
+
+/// The stretches of whole chunks that hold `data`, which is in order. The destination allocates a chunk
+/// at a time, and those that are left out on demand.
+fn chunks_with(data: &[Span], all: Span) -> Vec<Span> {
+    let mut merged: Vec<Span> = Vec::new();
+    for span in data {
+        let start = Span::around(span.start, CHUNK_PAGES).start;
+        let end = Span::around(span.end - 1, CHUNK_PAGES).end.min(all.end);
+        match merged.last_mut() {
+            Some(last) if start <= last.end => last.end = end,
+            _ => merged.push(Span::new(start, end)),
+        }
+    }
+    merged.truncate(MAX_ALLOCATE_SPANS);
+    merged
 }
 
 /// The plan for a round: the chunks that have anything to send, from cold to hot.

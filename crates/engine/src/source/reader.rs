@@ -1,18 +1,23 @@
 //! Reads the pages of the source's guest RAM. It is thread-safe.
 
 use std::cell::RefCell;
-use std::sync::Arc;
-use std::time::Duration;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use decant_core::timeout;
 use decant_memory::Ram;
 use decant_protocol::backlog::Batch;
 use decant_protocol::handshake::ZeroPages;
 use decant_protocol::pages::{Builder, Fill, Run};
-use decant_protocol::{PAGE_BYTES, Page, PageSet, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Span};
 use decant_sabotage::Sabotage;
 use decant_vmm::Vmm;
+use parking_lot::Mutex;
 
 use super::deltas::Encoder;
+use crate::marker::Note;
 use crate::{Error, Guest};
 
 pub struct Reader {
@@ -22,6 +27,14 @@ pub struct Reader {
     /// Whether pages are copied straight from the agent's mapping. That fills holes, so it will not
     /// do if none are looked for, or if a balloon may punch more. Private memory has no such mapping.
     is_mapped: bool,
+    ram_path: PathBuf,
+    /// Why the first read that failed did so, and why one was given up.
+    failed: OnceLock<String>,
+    given_up: OnceLock<String>,
+    /// When reads began to fail, and when one last did.
+    failing: Mutex<Option<(Instant, Instant)>>,
+    /// The host's corrupted memory when every page was last found readable.
+    corrupted_kib: AtomicU64,
 }
 
 thread_local! {
@@ -33,7 +46,56 @@ impl Reader {
     pub fn new(guest: &Guest, zero_pages: ZeroPages) -> Result<Self, Error> {
         let elide_zeros = zero_pages == ZeroPages::Markers;
         let is_mapped = elide_zeros && guest.regions().is_empty();
-        Ok(Self { ram: guest.open_ram()?, vmm: guest.vmm.clone(), elide_zeros, is_mapped })
+        Ok(Self {
+            ram: guest.open_ram()?,
+            vmm: guest.vmm.clone(),
+            elide_zeros,
+            is_mapped,
+            ram_path: guest.ram.clone(),
+            failed: OnceLock::new(),
+            given_up: OnceLock::new(),
+            failing: None.into(),
+            corrupted_kib: 0.into(),
+        })
+    }
+
+    /// The reader of a guest that an earlier agent paused, in the attempt of this `epoch`.
+    pub fn of_paused(guest: &Guest, zero_pages: ZeroPages, epoch: u64) -> Result<Self, Error> {
+        let this = Self::new(guest, zero_pages)?;
+        match Note::Footprint.read(&guest.ram).as_deref() {
+            Some([noted, footprint @ ..]) if *noted == epoch => this.ram.keep_frozen(footprint),
+            _ => this.freeze(epoch, || Ok(()))?,
+        }
+        Ok(this)
+    }
+
+    /// From now on nothing may leave the paused guest's RAM. A VMM discards its RAM only as it exits,
+    /// so one that can still `save` had not begun to when the footprint was taken.
+    pub fn freeze<T>(
+        &self,
+        epoch: u64,
+        save: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let footprint = self.ram.footprint()?;
+        let saved = save()?;
+        self.ram.freeze(&footprint)?;
+        Note::Footprint.write(&self.ram_path, &[&[epoch], &footprint[..]].concat());
+        Ok(saved)
+    }
+
+    /// If the host has had a new memory error, reads every page until `is_ended`. Postcopy would
+    /// find a poisoned page only after the commit, when that costs the VM.
+    pub fn look_for_poison(&self, is_ended: impl Fn() -> bool) -> Result<(), Error> {
+        let corrupted = decant_memory::corrupted_kib();
+        if corrupted > self.corrupted_kib.swap(corrupted, Ordering::Relaxed) {
+            let mut buffer = vec![0; Span::new(0, CHUNK_PAGES).bytes().len()];
+            for chunk in self.all().split(CHUNK_PAGES).take_while(|_| !is_ended()) {
+                let data = self.ram.data_in(chunk)?;
+                let len = data.iter().map(|span| span.bytes().len()).sum();
+                self.ram.read_sparse(&data, &mut buffer[..len])?;
+            }
+        }
+        Ok(())
     }
 
     pub fn all(&self) -> Span {
@@ -54,41 +116,55 @@ impl Reader {
         Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
     }
 
-    /// Copies a page that is not known to be a hole.
+    /// Copies a page that is not known to be a hole, for statistics. A failure leaves anything there.
     pub fn copy(&self, page: Page, into: &mut [u8; PAGE_BYTES]) {
-        match self.is_mapped {
+        _ = match self.is_mapped {
             true => self.ram.read(Span::page(page), into),
             false => self.ram.read_sparse(&[Span::page(page)], into),
-        }
+        };
     }
 
-    /// Reads a batch into a frame's body, with deltas if there is an encoder.
-    pub fn read(&self, batch: &Batch, body: &mut Builder, encoder: Option<&Encoder>) {
+    /// Reads a batch into a frame's body, with deltas if there is an encoder. `on_read` sees each
+    /// page of a guest that may have a balloon.
+    pub fn read(
+        &self,
+        batch: &Batch,
+        body: &mut Builder,
+        encoder: Option<&Encoder>,
+        on_read: impl Fn(Page, &[u8]),
+    ) -> Result<(), Error> {
         let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
-        if self.is_mapped {
+        let read = if self.is_mapped {
             // Each page is fetched into the cache while the one before it is hashed.
-            let mut next_pages = data.flat_map(Span::pages).skip(1);
+            let (mut next_pages, mut read) = (data.flat_map(Span::pages).skip(1), Ok(()));
             self.encode(batch, body, encoder, |page, into| {
-                self.ram.read(page, into);
+                if let Err(error) = self.ram.read(page, into) {
+                    read = Err(error);
+                }
                 if let Some(next) = next_pages.next() {
                     self.ram.prefetch(next);
                 }
             });
+            read
         } else {
             // One system call for the batch is five times as fast as one for each page.
             let spans: Vec<_> = data.collect();
             GATHERED.with_borrow_mut(|gathered| {
                 gathered.resize(spans.iter().map(|span| span.bytes().len()).sum(), 0);
-                self.ram.read_sparse(&spans, gathered);
+                self.ram.read_sparse(&spans, gathered)?;
                 let mut pages = gathered.chunks(PAGE_BYTES);
-                self.encode(batch, body, encoder, |_, into| {
-                    into.copy_from_slice(pages.next().expect("each page is copied once"))
+                self.encode(batch, body, encoder, |page, into| {
+                    into.copy_from_slice(pages.next().expect("each page is copied once"));
+                    on_read(page.start, into);
                 });
-            });
-        }
+                Ok(())
+            })
+        };
+        read.inspect_err(|error| _ = self.failed.get_or_init(|| error.to_string()))?;
         if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
             self.tag_live_pages(batch, encoder);
         }
+        Ok(())
     }
 
     /// `copy` is called for each page of data, in order.
@@ -120,16 +196,33 @@ impl Reader {
         std::thread::sleep(Duration::from_micros(200));
         let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);
         for page in data.flat_map(|run| run.span.split(1)) {
-            self.ram.read(page, &mut live);
+            self.copy(page.start, &mut live);
             encoder.encode(batch, page.start, Some(&live));
         }
     }
 
-    /// Fails if what has been read so far may be wrong.
+    /// Fails if what has been read so far may be wrong, or the pages can never be read again.
     pub fn check(&self) -> Result<(), Error> {
         if self.vmm.has_run_since_pause() {
             return Err(Error::RanSincePause);
         }
-        Ok(self.ram.check()?)
+        self.ram.check()?;
+        self.given_up.get().map_or(Ok(()), |why| Err(Error::Unreadable(why.clone())))
+    }
+
+    /// Fails if any read has failed. That ends a move only before its commit.
+    pub fn check_reads(&self) -> Result<(), Error> {
+        self.failed.get().map_or(Ok(()), |why| Err(Error::Unreadable(why.clone())))
+    }
+
+    /// Gives up for good once reads have been failing for `patience`. A worker that fails may be
+    /// replaced with its session, so no one of them can time that.
+    pub fn on_failed_read(&self, error: &Error, patience: Option<Duration>) {
+        let (now, mut failing) = (Instant::now(), self.failing.lock());
+        let ongoing = failing.filter(|&(_, last)| now - last < timeout::CONNECTION);
+        let (since, _) = *failing.insert((ongoing.map_or(now, |(since, _)| since), now));
+        if patience.is_some_and(|patience| now - since > patience) {
+            self.given_up.get_or_init(|| error.to_string());
+        }
     }
 }

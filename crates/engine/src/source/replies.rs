@@ -111,7 +111,7 @@ impl Replies {
         let (Workers { dialer, outbox, .. }, sender) = (&*self.workers, &self.connection.sender);
         if sender.unsent_bytes() < MAX_UNSENT_ANSWERS
             && let Some(batch) = outbox.fetch(&self.fetches)
-            && self.workers.read_pages(&batch, &mut self.answer)
+            && self.workers.read_pages(&batch, &mut self.answer).unwrap_or(false)
         {
             let label = dialer.this.label();
             let header = Header { round: Round::FINAL, ..Header::plain(Kind::Pages, label) };

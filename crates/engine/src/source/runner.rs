@@ -239,6 +239,9 @@ impl Runner {
         let (throttle, guest) = (self.throttle.clone(), self.guest());
         self.precopy = Some(self.background("precopy", move |report| {
             let Dialer { this, flow, deltas, .. } = &*dialer;
+            if let Err(error) = outbox.reader.look_for_poison(|| outbox.is_closed()) {
+                return report(Event::Input(Input::Failed(guest.cause_of(error))));
+            }
             // The guest is not tracked while its move waits for a turn on the link.
             while !(outbox.is_closed() || this.is_postcopy_requested() || flow.try_start()) {
                 std::thread::sleep(QUEUE_POLL);
@@ -265,12 +268,14 @@ impl Runner {
 
     fn pause_guest(&self) {
         let (guest, throttle) = (self.guest(), self.throttle.clone());
+        let (outbox, epoch) = (self.outbox().clone(), self.dialer.this.attempt().epoch);
         self.background("pause", move |report| {
             priority::raise();
             let paused = guest.vmm.pause();
             throttle.end();
-            let state = paused.and_then(|()| guest.vmm.save());
-            report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error.into())))))
+            let state = (paused.map_err(Error::from))
+                .and_then(|()| outbox.reader.freeze(epoch, || Ok(guest.vmm.save()?)));
+            report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error)))))
         });
     }
 

@@ -105,3 +105,36 @@ fn precopy_does_not_end_with_a_scan_under_way() {
         held.join().unwrap().unwrap();
     });
 }
+
+/// Precopy plans by the round in which its peek began, and the workers may be a round ahead by then.
+#[test]
+fn c7_no_round_follows_the_last() {
+    let (_puppet, outbox, _home) = start(&[]);
+    for _ in 0..u8::MAX {
+        outbox.plan_next(Vec::new());
+        assert_eq!(next_scan(&outbox), None);
+    }
+    assert_eq!(outbox.round(), Round::LAST);
+    assert!(outbox.await_progress(u64::MAX, Round::LAST, Duration::ZERO).unwrap().is_drained);
+}
+
+#[test]
+fn w2_a_new_agent_knows_what_the_paused_guest_had_but_only_in_that_attempt() {
+    let (puppet, outbox, _home) = start(&[]);
+    let successor = |epoch| Reader::of_paused(&puppet.guest(), ZeroPages::Markers, epoch).unwrap();
+    outbox.reader.freeze(7, || Ok(())).unwrap();
+    successor(7).check().unwrap();
+    puppet.discard(chunk(3));
+    assert!(outbox.reader.check().is_err() && successor(7).check().is_err());
+    successor(8).check().unwrap();
+}
+
+#[test]
+fn w2_a_guest_that_is_emptied_while_its_state_is_saved_is_not_handed_over() {
+    let (puppet, outbox, _home) = start(&[]);
+    let save = || {
+        puppet.discard(chunk(3));
+        Ok(())
+    };
+    assert!(outbox.reader.freeze(7, save).is_err());
+}

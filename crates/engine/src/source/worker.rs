@@ -28,6 +28,7 @@ use super::codec_choice::{CodecChoice, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
+use crate::Error;
 use decant_core::timeout::TICK;
 
 /// How many workers a move has. Each can fill about 15 Gbit/s.
@@ -190,7 +191,7 @@ impl Workers {
         buffers: &mut Buffers,
     ) {
         let (Dialer { this, flow, .. }, Buffers { builder, compressor }) = (&*self.dialer, buffers);
-        if !self.read_pages(batch, builder) {
+        if !self.read_patiently(batch, builder) {
             return;
         }
         let plain = builder.finish();
@@ -252,14 +253,34 @@ impl Workers {
     }
 
     /// Reads a batch, and returns whether it may be sent. During the read the guest may have been
-    /// resumed, or its RAM file truncated.
-    pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> bool {
+    /// resumed, or its RAM file truncated or emptied.
+    pub fn read_pages(&self, batch: &Batch, body: &mut Builder) -> Result<bool, Error> {
         let Dialer { this, deltas, flow, .. } = &*self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
             && deltas.is_wanted(batch, || flow.rate().is_some_and(|rate| rate < SLOW_LINK));
-        self.outbox.reader.read(batch, body, is_encoded.then_some(deltas));
-        this.count_pages(body);
-        !(this.is_released() || self.outbox.is_closed()) && self.outbox.reader.check().is_ok()
+        let read = self.outbox.read(batch, body, is_encoded.then_some(deltas));
+        if read.is_ok() {
+            this.count_pages(body);
+        }
+        let is_over = this.is_released() || self.outbox.is_closed();
+        if is_over || self.outbox.reader.check().is_err() { Ok(false) } else { read.map(|()| true) }
+    }
+
+    /// Before the commit the runner ends a move whose read has failed. After it that would cost the
+    /// VM, so the read is repeated up to the postcopy timeout, while other workers send other pages.
+    fn read_patiently(&self, batch: &Batch, body: &mut Builder) -> bool {
+        loop {
+            let error = match self.read_pages(batch, body) {
+                Ok(may_send) => return may_send,
+                Err(error) => error,
+            };
+            let timeout = self.dialer.this.parameters().postcopy_timeout_ms;
+            self.outbox.reader.on_failed_read(&error, timeout.map(Duration::from_millis));
+            if self.is_stopped.load(Relaxed) {
+                return false;
+            }
+            std::thread::sleep(TICK);
+        }
     }
 
     fn on_encoded(&self, batch: &Batch, bytes: usize) {

@@ -30,6 +30,8 @@ pub enum Backing {
     Memfd,
     Hugetlb,
     PrivateHugetlb,
+    /// A shared file in this directory.
+    InDirectory(&'static Path),
 }
 
 pub struct Puppet {
@@ -202,6 +204,11 @@ impl Backing {
         let bytes = pages as usize * PAGE_BYTES;
         let flags = match self {
             Self::Anonymous => return (Mapping::anonymous(bytes).unwrap(), None),
+            Self::InDirectory(directory) => {
+                let file = tempfile::tempfile_in(directory).unwrap();
+                file.set_len(bytes as u64).unwrap();
+                return (Mapping::new(&file).unwrap(), Some(file));
+            }
             Self::Memfd => MemfdFlags::empty(),
             Self::Hugetlb | Self::PrivateHugetlb => MemfdFlags::HUGETLB,
         };

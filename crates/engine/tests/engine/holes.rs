@@ -120,3 +120,23 @@ fn a_fetch_brings_a_page_that_lseek_calls_a_hole() {
         pair.assert_differs_in(&[]);
     });
 }
+
+/// A balloon can take every other page, and a list of those would outgrow a message at 258 GiB.
+#[test]
+fn w7_scattered_holes_do_not_lengthen_the_list_to_allocate() {
+    use decant_protocol::message::ToDestination;
+
+    let [from, to] = [[("pc.ram", crate::guest::Backing::Memfd, 4096)]; 2];
+    let pair = Pair::with_regions(Postcopy::Never, &from, &to);
+    (0..2048).step_by(2).for_each(|page| pair.old.write(page, 1));
+    (1..2048).step_by(2).for_each(|page| pair.old.discard(decant_protocol::Span::page(page)));
+    let (told, lists) = crossbeam_channel::unbounded();
+    pair.moved(&pair.start(move |frame| {
+        if let Some(ToDestination::Allocate(spans)) = frame.message() {
+            told.send(spans.len()).unwrap();
+        }
+        Fate::Pass
+    }));
+    assert_eq!(Vec::from_iter(lists.try_iter()), [1]);
+    pair.assert_differs_in(&[]);
+}

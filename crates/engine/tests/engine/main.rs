@@ -8,6 +8,7 @@
 #[macro_use(test)]
 extern crate test_fork;
 
+mod babble;
 mod causes;
 mod compression;
 mod connections;
@@ -19,6 +20,7 @@ mod guest;
 mod handover;
 mod held;
 mod holes;
+mod hostile;
 mod impostors;
 mod nonsense;
 mod old_peers;

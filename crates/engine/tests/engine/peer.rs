@@ -77,6 +77,11 @@ impl Peer {
         Self { stream: Box::new(StreamOwned::new(tls.unwrap(), plain)), socket, label }
     }
 
+    /// Keeps the connection open with one descriptor.
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
     /// Gives up, and says so, if the other end has stopped reading.
     pub fn write_unless_full(&mut self, bytes: &[u8]) -> bool {
         self.socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
@@ -113,6 +118,10 @@ impl Peer {
 
     /// The next frame, unless the other end hangs up.
     pub fn listen(&mut self) -> Option<(Kind, Vec<u8>)> {
+        self.next_frame().map(|(header, body)| (header.kind, body))
+    }
+
+    pub fn next_frame(&mut self) -> Option<(Header, Vec<u8>)> {
         let mut header = [0; HEADER_BYTES];
         if let Err(error) = self.stream.read_exact(&mut header) {
             assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "it was never hung up on");
@@ -121,7 +130,7 @@ impl Peer {
         let expected = Header::open(header, &Kind::ALL).ok()?;
         let mut body = vec![0; expected.body_bytes];
         self.stream.read_exact(&mut body).ok()?;
-        Some((expected.header.kind, body))
+        Some((expected.header, body))
     }
 
     /// The answer to its greeting.

@@ -154,21 +154,24 @@ impl Memory for Handle {
         Ok(!self.machine.lock().allocated.contains(&span.chunk()))
     }
 
-    fn read(&self, span: Span, into: &mut [u8]) {
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
         for (half, into) in into.chunks_mut(PAGE_BYTES / 2).enumerate() {
             into.fill(self.machine.lock().page(span.start + half as Page / 2)[half % 2]);
         }
+        Ok(())
     }
 
-    fn write(&self, span: Span, contents: &[u8]) {
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), Error> {
         self.store(span, |index| contents[index * PAGE_BYTES]);
+        Ok(())
     }
 
-    fn zero(&self, span: Span) {
+    fn zero(&self, span: Span) -> Result<(), Error> {
         // The pages that hold zeros already would only make the run longer.
         let used: Vec<_> =
             self.machine.lock().contents.range(span.pages()).map(|it| *it.0).collect();
         used.into_iter().for_each(|page| self.store(Span::page(page), |_| 0));
+        Ok(())
     }
 
     fn set_final(&self, span: Span) {

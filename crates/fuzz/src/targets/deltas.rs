@@ -159,16 +159,18 @@ impl Memory for &Ram {
         Ok(false)
     }
 
-    fn read(&self, span: Span, into: &mut [u8]) {
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
         into.copy_from_slice(&self.pages.borrow().as_flattened()[span.bytes()]);
+        Ok(())
     }
 
-    fn write(&self, span: Span, contents: &[u8]) {
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), Error> {
         assert_eq!(self.finals.borrow().count(span), 0);
         self.pages.borrow_mut().as_flattened_mut()[span.bytes()].copy_from_slice(contents);
+        Ok(())
     }
 
-    fn zero(&self, _: Span) {
+    fn zero(&self, _: Span) -> Result<(), Error> {
         unreachable!("no markers are sent");
     }
 

@@ -221,23 +221,26 @@ impl Memory for &Ram {
         Ok(self.at(span).iter().all(|held| !held.allocated))
     }
 
-    fn read(&self, span: Span, into: &mut [u8]) {
+    fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
         for (held, into) in self.at(span).iter().zip(into.chunks_mut(PAGE_BYTES)) {
             assert!(held.allocated);
             into.fill(held.byte);
         }
+        Ok(())
     }
 
-    fn write(&self, span: Span, contents: &[u8]) {
+    fn write(&self, span: Span, contents: &[u8]) -> Result<(), Error> {
         assert_eq!(contents.len(), span.bytes().len());
         for (page, contents) in span.split(1).zip(contents.chunks(PAGE_BYTES)) {
             assert_eq!(contents.first(), contents.last(), "{page:?} is torn");
             self.store(page, contents[0]);
         }
+        Ok(())
     }
 
-    fn zero(&self, span: Span) {
+    fn zero(&self, span: Span) -> Result<(), Error> {
         self.store(span, 0);
+        Ok(())
     }
 
     fn set_final(&self, span: Span) {

@@ -25,7 +25,7 @@ fn a_process_that_is_being_reaped_or_has_gone_has_no_holes_and_no_clean_pages() 
     let tracker = Tracker::new(Arc::new(view.unwrap()), pid).unwrap();
     tracker.arm(all).unwrap();
     let mut contents = [0; PAGE_BYTES];
-    rams[0].read(page, &mut contents);
+    rams[0].read(page, &mut contents).unwrap();
     assert_eq!((rams[0].data().unwrap(), contents[0]), (vec![all], 1));
     assert_eq!(tracker.dirty(all).unwrap(), []);
 
@@ -35,7 +35,7 @@ fn a_process_that_is_being_reaped_or_has_gone_has_no_holes_and_no_clean_pages() 
         assert!(matches!(ram.is_hole(page), Err(Error::Exited)), "{stage}");
         assert!(tracker.dirty(all).ok().is_none_or(|dirty| dirty == [all]), "{stage}");
         ram.check().unwrap();
-        ram.read(page, &mut contents);
+        assert!(matches!(ram.read(page, &mut contents), Err(Error::Exited)), "{stage}");
         assert!(matches!(ram.check(), Err(Error::Exited)), "{stage}");
     }
     assert!(open().is_err());

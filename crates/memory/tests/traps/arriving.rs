@@ -42,7 +42,7 @@ fn pages_published_together_wake_their_threads_and_show_nothing_in_between() {
 fn a_hole_that_the_agent_has_read_is_still_hidden() {
     let guest = Guest::new();
     let view = guest.hidden();
-    guest.ram.read(Span::page(7), &mut [0; PAGE_BYTES]);
+    guest.ram.read(Span::page(7), &mut [0; PAGE_BYTES]).unwrap();
     assert_eq!(guest.allocated_chunks(), 1);
     guest.read(&view, 7).unwrap_err();
     view.reveal_all().unwrap();

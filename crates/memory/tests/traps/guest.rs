@@ -121,7 +121,7 @@ impl Guest {
     /// Stages pages as the agent does.
     pub fn stage(&self, span: Span, byte: u8) {
         self.ram.allocate(span).unwrap();
-        self.ram.write(span, &vec![byte; span.bytes().len()]);
+        self.ram.write(span, &vec![byte; span.bytes().len()]).unwrap();
     }
 
     pub fn write(&self, page: Page, byte: u8) {

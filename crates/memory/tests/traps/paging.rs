@@ -76,7 +76,7 @@ fn writes_are_remembered(disturb: impl Fn(&Guest)) {
         assert_eq!(tracker.dirty(ALL).unwrap(), []);
 
         let mut contents = [0; PAGE_BYTES];
-        guest.ram.read(written[0], &mut contents);
+        guest.ram.read(written[0], &mut contents).unwrap();
         assert_eq!(contents[0], byte);
         disturb(&guest);
     }

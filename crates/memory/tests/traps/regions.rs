@@ -7,8 +7,8 @@ use std::sync::Arc;
 use decant_memory::{BlockTracker, DirtyRun, Error, Mapping, PAGE_BYTES, Region};
 use decant_memory::{GuestView, HUGE_PAGE_BYTES, Ram, Tracker, check_regions, create_userfaultfd};
 use decant_nested::kernel::{self, Cgroup, Migrator};
-use decant_protocol::{CHUNK_PAGES, Page, Span};
-use rustix::fs::{MemfdFlags, memfd_create};
+use decant_protocol::{CHUNK_PAGES, Page, PageSet, Span};
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
 use crate::guest::{ALL, chunk};
@@ -112,9 +112,13 @@ impl Anonymous {
         self.mapping.write(self.bytes(Span::page(page)).start, &[byte]);
     }
 
+    fn discard(&self, span: Span) {
+        self.mapping.discard(self.bytes(span)).unwrap();
+    }
+
     fn read(&self, page: Page) -> u8 {
         let mut contents = [0; PAGE_BYTES];
-        self.ram.read(Span::page(page), &mut contents);
+        self.ram.read(Span::page(page), &mut contents).unwrap();
         self.ram.check().unwrap();
         contents[0]
     }
@@ -215,4 +219,85 @@ fn reading_and_collapsing_leave_pages_merged(await_merge: impl Fn()) {
     guest.view().collapse(&guest.ram).unwrap();
     // All but the first page, which shows that the process lives.
     assert!(before >= 2048 && merged_kib() + 4 >= before, "{} of {before} KiB", merged_kib());
+}
+
+#[test]
+fn y4_regions_that_no_greeting_could_list_are_refused() {
+    let mappings = [(); 64].map(|()| Mapping::anonymous(PAGE_BYTES).unwrap());
+    let named = |len| mappings.each_ref().map(|it| Region { name: "n".repeat(len), ..region(it) });
+    check_regions(this_process().as_fd(), &named(40)).unwrap();
+    let refusal = check_regions(this_process().as_fd(), &named(255));
+    assert!(matches!(refusal, Err(Error::TooManyRegions)));
+}
+
+/// From Linux 6.14 on that frees the chunks' page tables, and some kernels scan such a range as clean.
+#[test]
+fn k13_whole_chunks_of_anonymous_memory_that_are_discarded_are_dirty() {
+    for (is_written, is_read) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (guest, freed) = (Anonymous::new(), Span::new(0, 2 * CHUNK_PAGES));
+        // Small pages, so that there are page tables to free.
+        freed.split(CHUNK_PAGES).for_each(|it| guest.discard(Span::page(it.start)));
+        let tracker = Tracker::new(Arc::new(guest.view()), getpid().as_raw_pid()).unwrap();
+        tracker.arm(DATA).unwrap();
+        freed.pages().filter(|_| is_written).for_each(|page| guest.write(page, 2));
+        guest.discard(freed);
+        assert!(!is_read || guest.read(7) == 0);
+        let clean = |dirty| PageSet::of(ALL.end, dirty).gaps(DATA).collect::<Vec<_>>();
+        assert_eq!(clean(tracker.dirty(DATA).unwrap()), [chunk(2)]);
+        assert_eq!(clean(tracker.take_dirty(DATA).unwrap()), [chunk(2)]);
+        assert_eq!(tracker.dirty(DATA).unwrap(), []);
+        guest.write(7, 3);
+        assert_eq!(tracker.dirty(DATA).unwrap(), [Span::page(7)]);
+    }
+}
+
+/// The last scan runs while fetches read the paused guest, and a read gives a page an entry again.
+/// Linux 6.12 scans a discarded huge page as unwritten, as others do a range without a page table.
+#[test]
+fn k13_a_read_during_a_scan_hides_no_discarded_page_on_debians_kernel() {
+    decant_nested::test("hugepages=128", || {
+        let all = Span::new(0, 64 * CHUNK_PAGES);
+        let file = File::from(memfd_create("ram", MemfdFlags::HUGETLB).unwrap());
+        file.set_len(all.bytes().len() as u64).unwrap();
+        let mapping = Mapping::private(&file).unwrap();
+        let (process, userfaultfd) = (this_process(), create_userfaultfd().unwrap());
+        let regions = [region(&mapping)];
+        let ram = Ram::of_process(process.as_fd(), &regions).unwrap();
+        let view = GuestView::of_regions(process.as_fd(), userfaultfd.as_fd(), &regions, &ram);
+        let tracker = Tracker::new(Arc::new(view.unwrap()), getpid().as_raw_pid()).unwrap();
+        for _ in 0..10 {
+            tracker.arm(all).unwrap();
+            all.split(CHUNK_PAGES).for_each(|it| mapping.write(it.bytes().start, &[1]));
+            mapping.discard(all.bytes()).unwrap();
+            std::thread::scope(|scope| {
+                let read = |it: Span| mapping.read(it.bytes().start, &mut [0]);
+                let reader = scope.spawn(move || all.split(CHUNK_PAGES).for_each(read));
+                while !reader.is_finished() {
+                    assert_eq!(PageSet::of(all.end, tracker.dirty(all).unwrap()).len(), all.len());
+                }
+            });
+        }
+    });
+}
+
+/// A punch of many small pages takes a while, and changes the file's size in blocks only at its end.
+#[test]
+fn w2_no_read_during_a_punch_of_a_frozen_file_passes_its_check() {
+    let (all, file) =
+        (Span::new(0, 1 << 15), File::from(memfd_create("ram", MemfdFlags::CLOEXEC).unwrap()));
+    file.set_len(all.bytes().len() as u64).unwrap();
+    let mapping = Mapping::new(&file).unwrap();
+    all.split(1).for_each(|page| mapping.write(page.bytes().start, &[1]));
+    let ram = Ram::of_process(this_process().as_fd(), &[region(&mapping)]).unwrap();
+    ram.freeze(&ram.footprint().unwrap()).unwrap();
+    std::thread::scope(|scope| {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let file = &file;
+        scope.spawn(move || fallocate(file, punch, 0, all.bytes().len() as u64).unwrap());
+        let mut contents = [1; PAGE_BYTES];
+        while contents[0] == 1 {
+            ram.read(Span::page(100), &mut contents).unwrap();
+        }
+        assert!(matches!(ram.check(), Err(Error::Emptied)));
+    });
 }

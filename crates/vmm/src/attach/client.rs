@@ -1,16 +1,18 @@
 //! The agent's end of the attach protocol.
 
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
 
 use super::message::{Message, VERSION};
 use super::{Launch, VARIABLE, VCPU_THREAD};
 use crate::process::Memory;
 use crate::socket::Socket;
-use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, threads};
+use crate::{Attachment, Error, Plan, Process, RamLayout, Region, Throttle, Vmm, threads};
 
 const SOCKET: &str = "socket";
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -20,6 +22,15 @@ const REATTACH_TIME: Duration = Duration::from_millis(200);
 pub(crate) struct Client {
     line: Line,
     memory: Memory,
+    /// See [`regions_in`].
+    regions: Option<Vec<Region>>,
+}
+
+/// For `make page-soak`, whose guest stands for a libvirt domain: it has allocated its RAM itself, has a
+/// balloon, and reads a disk on threads named `reader`. No release build looks for the list.
+fn regions_in(directory: &Path) -> Option<Vec<Region>> {
+    let list = decant_sabotage::IS_ARMED.then(|| std::fs::read(directory.join("regions")))?;
+    serde_json::from_slice(&list.ok()?).ok()
 }
 
 impl Client {
@@ -38,16 +49,25 @@ impl Client {
             .map_err(|e| Error::failed("start", e))?;
         let socket = Mutex::new(Some(process.await_start(|| Socket::connect(&launch.socket))?));
         let line = Line { process, path: launch.socket, socket };
-        Ok(Self { memory: line.attach(CALL_TIME)?, line })
+        Ok(Self { memory: line.attach(CALL_TIME)?, line, regions: regions_in(plan.directory) })
     }
 
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
         let line = Line { process, path: directory.join(SOCKET), socket: Mutex::new(None) };
         // Do without the VMM's answer if need be: it may be frozen, or blocked on a page fault that
         // only an attached agent can serve.
+        let regions = regions_in(directory);
+        if regions.is_some() {
+            let found = decant_memory::find_userfaultfd(line.process.as_fd()).ok().flatten();
+            let memory = match found {
+                Some(userfaultfd) => Memory { userfaultfd, address: 0, flaw: None },
+                None => line.attach(CALL_TIME)?,
+            };
+            return Ok(Self { line, memory, regions });
+        }
         let memory =
             line.attach(REATTACH_TIME).or_else(|_| line.process.inspect_or_disable(ram))?;
-        Ok(Self { line, memory })
+        Ok(Self { line, memory, regions })
     }
 
     fn command(&self, action: &'static str, request: Message) -> Result<(), Error> {
@@ -59,7 +79,9 @@ impl Client {
 
 impl Vmm for Client {
     fn attachment(&self) -> Attachment<'_> {
-        self.line.process.attachment(&self.memory)
+        let attachment = self.line.process.attachment(&self.memory);
+        let ram = self.regions.as_deref().map_or(attachment.ram, RamLayout::Regions);
+        Attachment { ram, ..attachment }
     }
 
     fn pause(&self) -> Result<(), Error> {
@@ -89,12 +111,22 @@ impl Vmm for Client {
     }
 
     fn await_device_writes(&self) -> Result<(), Error> {
-        Ok(())
+        if self.regions.is_none() {
+            return Ok(());
+        }
+        let process = &self.line.process;
+        let wait = || {
+            let threads = threads::list(process.pid())?;
+            let others = threads.iter().filter(|it| it.name().is_some_and(|it| it != "reader\n"));
+            let others: Vec<_> = others.map(|thread| thread.id).collect();
+            crate::qemu::await_reads(process.pid(), &others, CALL_TIME)
+        };
+        wait().map_err(|error| process.blame("wait for its disks", error))
     }
 
     /// The attach protocol allows only writes that dirty tracking sees.
     fn has_untracked_writes(&self) -> bool {
-        false
+        self.regions.is_some() && !Sabotage::DiskReadsIgnored.is_on()
     }
 
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {

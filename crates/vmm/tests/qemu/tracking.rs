@@ -27,7 +27,7 @@ impl Mirror {
         tracker.arm(ram.all()).unwrap();
         vmm.await_device_writes().unwrap();
         let mut bytes = vec![0; RAM_BYTES as usize];
-        ram.read(ram.all(), &mut bytes);
+        ram.read(ram.all(), &mut bytes).unwrap();
         Self { vmm, ram, tracker, bytes }
     }
 
@@ -37,7 +37,7 @@ impl Mirror {
             self.vmm.await_device_writes().unwrap();
         }
         for span in written {
-            self.ram.read(span, &mut self.bytes[span.bytes()]);
+            self.ram.read(span, &mut self.bytes[span.bytes()]).unwrap();
         }
     }
 
@@ -51,7 +51,7 @@ impl Mirror {
         self.round(false);
         let mut page = [0; PAGE_BYTES];
         let wrong = self.ram.all().split(1).filter(|span| {
-            self.ram.read(*span, &mut page);
+            self.ram.read(*span, &mut page).unwrap();
             page != self.bytes[span.bytes()]
         });
         let wrong = wrong.count();

@@ -125,3 +125,29 @@ fn a_destination_forgets_a_silent_source_and_reports_only_long_postcopies() {
     inflow.end_arrival(at(1000));
     assert!(!inflow.has_arrivals(at(1200)));
 }
+
+/// The source's cores are the limit, but for short spells in which the destination's are. The path is
+/// tried again and again, and each trial that agrees with the last doubles a `Duration`.
+#[test]
+fn c6_a_path_may_be_tried_any_number_of_times() {
+    use std::time::{Duration, Instant};
+
+    use super::super::scheduler::Scheduler;
+    use super::super::{Advice, SocketQueues};
+
+    let start = Instant::now();
+    let mut scheduler = Scheduler::new(None, start);
+    let id = scheduler.open([192, 0, 2, 1].into(), None, start);
+    for ms in 0..300_000 {
+        let now = start + Duration::from_millis(ms);
+        scheduler.set_sockets_full(id, ms % 10 == 0, now);
+        for _ in 0..4 {
+            assert!(scheduler.on_ready(id, 500_000, now));
+            scheduler.on_ack(id, 500_000, now);
+        }
+        if ms % 2 == 0 {
+            scheduler.on_pong(id, Duration::from_micros(100), Advice::default(), now);
+            scheduler.on_socket_queues(id, SocketQueues::default(), now);
+        }
+    }
+}

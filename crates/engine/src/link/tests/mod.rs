@@ -1,6 +1,7 @@
 //! What the link promises. Times are in seconds, and rates in Gbit/s.
 
 mod drawn;
+mod extremes;
 mod limits;
 mod model;
 mod order;

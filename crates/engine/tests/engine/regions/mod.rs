@@ -2,6 +2,7 @@
 
 mod helper;
 mod kinds;
+mod missing;
 mod postcopy;
 mod source;
 

@@ -1,5 +1,8 @@
 //! The destination in postcopy. The test plays the source, so a page comes only when it says so.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::thread::{self, JoinHandle};
 
 use decant_api::Postcopy;
@@ -11,10 +14,13 @@ use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
 use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
 use decant_vmm::{Region, Vmm};
+use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::helper::{Helper, Role};
-use super::kinds::{Kinds, SECOND};
-use crate::guest::Backing::Hugetlb;
+use super::helper::{self, Helper, Role};
+use super::kinds::{ANONYMOUS, Kinds, SECOND};
+use super::missing::Tmpfs;
+use crate::guest::Backing::{Anonymous, Hugetlb, InDirectory};
+use crate::hostile::threads_named;
 use crate::pair::{Pair, until};
 use crate::peer::{Peer, hello, label, poison};
 
@@ -178,4 +184,82 @@ pub fn a_new_agent_finishes_what_a_killed_one_began(kinds: Kinds) {
     assert!(read.outcome() == pair.old.contents(awaited));
     source.finish(&into);
     pair.assert_differs_in(&[written]);
+}
+
+/// Puts `file`, or else a read-only file of a disk, where the first region was. QEMU unmaps a DIMM
+/// that is unplugged, and may map anything there later.
+#[allow(unsafe_code)]
+fn unplug(pair: &Pair, file: Option<&File>) {
+    let Region { address, bytes, .. } = pair.new.regions[0];
+    let (address, bytes) = (address as *mut libc::c_void, bytes as usize);
+    let other = File::open(std::env::current_exe().unwrap()).unwrap();
+    let (protection, file) = match file {
+        Some(file) => (libc::PROT_READ | libc::PROT_WRITE, file),
+        None => (libc::PROT_READ, &other),
+    };
+    let flags = libc::MAP_SHARED | libc::MAP_FIXED;
+    // SAFETY: the range is the puppet's own, which does not touch it again.
+    let mapped = unsafe { libc::mmap(address, bytes, protection, flags, file.as_raw_fd(), 0) };
+    assert_eq!(mapped, address);
+}
+
+fn assert_has_its_other_regions(pair: &Pair) {
+    assert!(pair.new.is_alive());
+    let differs = |&page: &Page| pair.old.contents(page) != pair.new.contents(page);
+    assert_eq!((5 * CHUNK_PAGES..pair.new.pages).find(differs), None);
+}
+
+#[test]
+fn v1_a_guest_that_gives_up_a_dimm_in_postcopy_arrives() {
+    let pair = patient_pair(ANONYMOUS);
+    let (into, mut source) = (pair.receive(), Source::connect(&pair, pair.destination.port()));
+    source.hand_over(&[]);
+    unplug(&pair, None);
+    source.finish(&into);
+    assert_has_its_other_regions(&pair);
+}
+
+#[test]
+fn v1_a_new_agent_takes_over_a_guest_that_gave_up_a_dimm_and_leaves_its_successor_alone() {
+    helper::play_role();
+    for is_replaced in [false, true] {
+        let pair = patient_pair(ANONYMOUS);
+        let (records, attempt) = (pair.new.path.with_file_name("c"), pair.attempt.clone().into());
+        let role = Role::Agent { records: records.clone(), attempt, guest: pair.new.handle() };
+        let (agent, port) = Helper::start(&role);
+        Source::connect(&pair, port).hand_over(&[]);
+        pair.new.resume().unwrap();
+        drop(agent);
+        let dimm = File::from(memfd_create("dimm", MemfdFlags::CLOEXEC).unwrap());
+        dimm.set_len(pair.new.regions[0].bytes).unwrap();
+        unplug(&pair, is_replaced.then_some(&dimm));
+
+        let engine = Pair::engine_on(records);
+        let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+        engine.open();
+        Source::connect(&pair, engine.port()).finish(&into);
+        assert_has_its_other_regions(&pair);
+        assert_eq!(dimm.metadata().unwrap().blocks(), 0, "the new DIMM got the old one's pages");
+    }
+}
+
+/// Each session's thread waits for room with a page in hand, until the next session replaces it.
+#[test]
+fn c8_a_destination_that_waits_for_room_keeps_no_thread_of_a_closed_connection() {
+    let tmpfs = Tmpfs::mount();
+    let [from, to] = [Anonymous, InDirectory(tmpfs.0)].map(|it| [("pc.ram", it, CHUNK_PAGES)]);
+    let mut pair = Pair::with_regions(Postcopy::Force, &from, &to);
+    pair.attempt.parameters.postcopy_timeout_ms = None;
+    pair.old.write_noise(0);
+    let (into, port) = (pair.receive(), pair.destination.port());
+    Source::connect(&pair, port).hand_over(&[]);
+    let other_file = tmpfs.fill();
+    for _ in 0..20 {
+        Source::connect(&pair, port).answer(0);
+        thread::sleep(std::time::Duration::from_millis(20));
+    }
+    until("only the last session has a thread", || threads_named("receive") <= 1);
+    drop(other_file);
+    Source::connect(&pair, port).finish(&into);
+    pair.assert_differs_in(&[]);
 }

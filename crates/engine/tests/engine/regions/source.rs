@@ -22,14 +22,14 @@ use crate::progress::start_in_postcopy;
 use crate::wiretap::{Fate, Frame};
 
 /// What every page holds at the pause.
-const LATEST: u8 = 5;
+pub const LATEST: u8 = 5;
 
 /// Cuts a source off in postcopy.
 #[derive(Clone, Default)]
-struct Cut {
+pub struct Cut {
     /// Sessions are numbered by the clock. Those from this one on get through.
     healed_us: Arc<AtomicU64>,
-    has_seen_wrong_page: Flag,
+    pub has_seen_wrong_page: Flag,
 }
 
 impl Cut {
@@ -48,12 +48,18 @@ impl Cut {
             }
             Ok(())
         }));
+        let (this, moves) = Self::start_on(&pair);
+        (this, pair, moves, vmm)
+    }
+
+    /// The same, for a guest that holds [`LATEST`] in every page at its pause.
+    pub fn start_on(pair: &Pair) -> (Self, Moves) {
         let this = Self { healed_us: AtomicU64::new(u64::MAX).into(), ..Self::default() };
         let cut = this.clone();
-        let moves = start_in_postcopy(&pair, move |frame| cut.tap(frame));
+        let moves = start_in_postcopy(pair, move |frame| cut.tap(frame));
         until("the guest runs", || pair.new.is_running());
         until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
-        (this, pair, moves, vmm)
+        (this, moves)
     }
 
     fn tap(&self, frame: &Frame) -> Fate {
@@ -68,7 +74,7 @@ impl Cut {
         if SESSION.get() < self.healed_us.load(SeqCst) { Fate::Reset } else { Fate::Pass }
     }
 
-    fn heal_for_a_new_agent(&self) {
+    pub fn heal_for_a_new_agent(&self) {
         self.healed_us.store(micros(UNIX_EPOCH.elapsed().unwrap()), SeqCst);
     }
 

@@ -1,0 +1,176 @@
+//! The other host of one migration has the ticket, and tries to harm the whole agent.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use decant_api::Postcopy;
+use decant_api::agent::Outgoing;
+use decant_protocol::frame::Kind;
+use decant_protocol::handover::destination;
+use decant_protocol::handshake::{Format, Lane, Reply, ZeroPages};
+use decant_protocol::message::{self, ToDestination, ToSource};
+use decant_protocol::{Round, StreamId};
+
+use crate::guest::{Backing, PAGES};
+use crate::nonsense::{false_destination, join};
+use crate::pair::{Pair, loopback, until};
+use crate::peer::{Peer, label};
+
+const MIB: usize = 1 << 20;
+
+fn status(field: &str) -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+    line.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+fn mib(field: &str) -> u64 {
+    status(field) >> 10
+}
+
+pub fn threads_named(name: &str) -> usize {
+    let comm = |task: fs::DirEntry| fs::read_to_string(task.path().join("comm")).ok();
+    let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
+    tasks.filter_map(comm).filter(|it| it.trim() == name).count()
+}
+
+fn setting(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+/// A message whose one field is a list of `count` items, each of `item_bytes` zeros.
+fn list_of_zeros(empty: Vec<u8>, count: usize, item_bytes: usize) -> Vec<u8> {
+    let mut body = [&empty[..1], &message::encode(&count)].concat();
+    body.resize(body.len() + count * item_bytes, 0);
+    body
+}
+
+fn await_pong(peer: &mut Peer) -> bool {
+    let pong = message::encode(&ToSource::Pong { has_arrivals: false });
+    peer.tell(&ToDestination::Ping);
+    std::iter::from_fn(|| peer.listen()).any(|(_, body)| body == pong)
+}
+
+/// Y3. `MoveControl` lifts the limit of 1 MiB on any connection, which must not keep its buffer.
+#[test]
+fn a_source_cannot_fill_memory_by_moving_its_control_connection() {
+    let (streams, bytes) = (setting("STREAMS", 16), setting("MESSAGE_MIB", 64) * MIB - 16);
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let _into = pair.receive();
+    let mut control = join(&pair, Lane::Control);
+    let body = list_of_zeros(message::encode(&ToDestination::Allocate(Vec::new())), bytes / 2, 2);
+    let frame = control.seal(Kind::Message, Round(0), &body);
+    let before = mib("RssAnon:");
+    let mut peers = Vec::new();
+    for stream in 0..streams as u32 {
+        let mut peer = join(&pair, Lane::Bulk(StreamId(stream)));
+        peer.tell(&ToDestination::MoveControl);
+        peer.write(&frame);
+        await_pong(&mut peer);
+        control.tell(&ToDestination::MoveControl);
+        await_pong(&mut control);
+        peers.push(peer);
+    }
+    let growth = mib("RssAnon:").saturating_sub(before);
+    assert!(growth < 300, "{streams} streams, none the control connection, hold {growth} MiB");
+}
+
+/// Y3. Decoded, an item of one byte would take eight.
+#[test]
+fn one_message_of_a_destination_cannot_take_gigabytes() {
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let body = list_of_zeros(message::encode(&ToSource::Finals(Vec::new())), 256 * MIB - 16, 1);
+    let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
+    let (header, before) = (header.seal(&body), mib("VmHWM:"));
+    let (_out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
+    let (_, mut control) = connections.recv().unwrap();
+    control.write(&header);
+    control.write(&body);
+    control.hear_out();
+    let growth = mib("VmHWM:") - before;
+    assert!(growth < 300, "one message for a guest of 17 MiB took {growth} MiB");
+}
+
+/// Y3. A first message that trickles in must not keep the thread that opens a session.
+#[test]
+fn a_destination_holds_nothing_of_a_source_after_the_move_has_ended() {
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let listener = TcpListener::bind(loopback(0)).unwrap();
+    let (address, label) = (listener.local_addr().unwrap(), label(&pair.attempt));
+    let body = Arc::new(vec![1; 256 * MIB]);
+    let header = decant_protocol::frame::Header::plain(Kind::Message, label).seal(&body);
+    let before = mib("RssAnon:");
+    thread::spawn(move || {
+        for socket in listener.incoming() {
+            let (mut peer, body) = (Peer::on(socket.unwrap(), None, label), body.clone());
+            thread::spawn(move || {
+                peer.listen();
+                peer.greet(&Reply::Ok(Format::ours(ZeroPages::Markers)));
+                peer.write(&header);
+                peer.write(&body[..255 * MIB]);
+                while peer.write_unless_full(&[1]) {
+                    thread::sleep(Duration::from_secs(1));
+                }
+            });
+        }
+    });
+    let out = pair.send(address);
+    until("the move has failed", || out.migration().phase.is_over());
+    thread::sleep(Duration::from_secs(15));
+    let threads = threads_named("dial") + threads_named("outcome");
+    let growth = mib("RssAnon:").saturating_sub(before);
+    assert_eq!(threads, 0, "15 s after the end, these threads hold {growth} MiB");
+}
+
+/// Y4. The greeting lists the regions, and is at most 16 KiB.
+#[test]
+fn a_guest_with_many_regions_does_not_abort_the_source() {
+    let names: Vec<_> = (0..setting("REGIONS", 64)).map(|it| format!("{it:0>255}")).collect();
+    let layout: Vec<_> = names.iter().map(|name| (&name[..], Backing::Memfd, 512)).collect();
+    let pair = Pair::with_regions(Postcopy::Auto, &layout, &layout);
+    let _into = pair.receive();
+    let outgoing =
+        Outgoing { attempt: pair.attempt.clone(), address: loopback(pair.destination.port()) };
+    // To refuse the guest is as good as to move it.
+    if let Ok(out) = pair.source.send(outgoing, pair.old.guest()) {
+        until("the move ends", || out.migration().phase.is_over());
+    }
+}
+
+/// Y3. Each connection takes over as the control connection, and stops one byte short of its message.
+#[test]
+fn a_source_cannot_fill_memory_with_messages_that_it_never_finishes() {
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let _into = pair.receive();
+    let control = join(&pair, Lane::Control);
+    let state = message::encode(&ToDestination::State(vec![1; 64 * MIB]));
+    let (frame, before) = (control.seal(Kind::Message, Round(0), &state), mib("RssAnon:"));
+    let begin = |stream| {
+        let mut peer = join(&pair, Lane::Bulk(StreamId(stream)));
+        peer.tell(&ToDestination::MoveControl);
+        peer.write(&frame[..frame.len() - 1]);
+        peer
+    };
+    let _peers = Vec::from_iter((0..8).map(begin));
+    until("only one message is held", || mib("RssAnon:").saturating_sub(before) < 200);
+}
+
+/// Y3. The first message is small, so that only the one after it is judged by the guest's size.
+#[test]
+fn a_bitmap_that_is_too_long_for_the_guest_is_not_read() {
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let listener = TcpListener::bind(loopback(0)).unwrap();
+    let _out = pair.send(listener.local_addr().unwrap());
+    let mut control = Peer::on(listener.accept().unwrap().0, None, label(&pair.attempt));
+    control.listen();
+    control.greet(&Reply::Ok(Format::ours(ZeroPages::Markers)));
+    control.tell(&ToSource::Step(destination::Step::Receiving, None));
+    let body = list_of_zeros(message::encode(&ToSource::Finals(Vec::new())), 64 * MIB, 1);
+    let (frame, before) = (control.seal(Kind::Message, Round(0), &body), mib("RssAnon:"));
+    control.write(&frame);
+    control.hear_out();
+    let growth = mib("VmHWM:").saturating_sub(before);
+    assert!(growth < 200, "one message for a guest of 17 MiB took {growth} MiB");
+}

@@ -1,0 +1,11 @@
+# C6. About 66 trials of a path overflowed a `Duration`
+
+**Showed.** The scheduler panicked after a few minutes of made-up readings of a steady path.
+
+**Cause.** Each trial that agreed with the last doubled the time until the next, with no limit.
+
+**Fix.** That time stops at 60 s.
+
+**Cost.** None.
+
+**Test.** `c6_a_path_may_be_tried_any_number_of_times` in `engine/src/link/tests/limits.rs`.

@@ -1,0 +1,11 @@
+# C7. A supervised move could run past its last round (W8)
+
+**Showed.** With its precopy thread held up, a move that never met its limit aborted the agent in round 200.
+
+**Cause.** Precopy planned the next round by the round in which its peek had begun. The workers could be one ahead by then.
+
+**Fix.** The outbox takes no plan in the last round.
+
+**Cost.** None.
+
+**Test.** `c7_no_round_follows_the_last` in `engine/src/source/tests.rs`.

@@ -1,0 +1,11 @@
+# C8. A destination that waited for room gained 15 threads a second
+
+**Showed.** With a full tmpfs in postcopy, the agent had over 1,100 threads after 90 s.
+
+**Cause.** A connection's thread waited for room though its connection had been closed, and the source dialled another.
+
+**Fix.** It stops waiting once its connection is closed. Its batch was not acknowledged, so it comes again. The move now times the wait, since no one thread sees all of it.
+
+**Cost.** None.
+
+**Test.** `c8_a_destination_that_waits_for_room_…` in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/core/full-tmpfs.sh`.

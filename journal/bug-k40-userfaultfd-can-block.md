@@ -1,0 +1,11 @@
+# K40. On Linux 6.9 a VMM could block the reading of its userfaultfd
+
+**Showed.** From the code. A VMM that cleared `O_NONBLOCK` could make its own move wait for ever.
+
+**Cause.** `RWF_NOWAIT` works on a userfaultfd only from Linux 6.10, and the agent fell back on a plain read.
+
+**Fix.** The agent needs 6.10, and the plain read is gone.
+
+**Cost.** A host with Linux 6.9 is refused. Debian 13, and the backports of 12, have 6.12.
+
+**Test.** `a_kernel_on_which_a_vmm_can_block_its_userfaultfd_is_refused` in `memory/src/check.rs`.

@@ -1,0 +1,12 @@
+# V1. Unplugging a DIMM in postcopy killed the VM
+
+**Showed.** The guest gave up a DIMM and ran on. Its agent killed it when the last page had come, or at once if it was restarted.
+
+**Cause.** QEMU had unmapped the region. Unregistering it failed, and so did opening it again.
+
+**Fix.** A region that is no longer mapped needs no unregistering. A new agent gives the pages of such a region to a file that nobody maps.
+QEMU may have put another DIMM at the same address, so the first agent notes each region's file. A source, and a destination whose guest has not run, still fail on a missing region.
+
+**Cost.** One more extended attribute. A move that an older agent began has none, and its regions are judged by the mappings alone.
+
+**Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`.

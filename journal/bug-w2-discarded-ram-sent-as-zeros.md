@@ -1,0 +1,14 @@
+# W2. RAM that a source discarded as it exited was sent as zeros
+
+**Showed.** With `discard='yes'`, QEMU punches out its RAM as it exits. In postcopy the agent went on serving the file. The move was `completed`, and the guest ran on zeros.
+
+**Cause.** A hole in a shared file was always believed.
+
+**Fix.** Between the pause and the saving of the device state, the source notes each file's `st_blocks`; afterwards it clears the file's mtime. The note is an extended attribute, so a new agent has it too.
+After every read, and before that is sent, it compares. If the blocks have fallen and the mtime is set, the pages are gone, and [the source says so](bug-c4-source-never-says-its-pages-are-gone.md).
+Blocks alone would not do on a tmpfs, where the kernel may reclaim a page that was never written. Both figures change only when a punch ends, so the check first takes the inode's lock, by an `lseek`.
+A VMM that exits and leaves its file alone still has its pages served.
+
+**Cost.** Two system calls for each shared file and frame after the pause, and about six in the pause. A RAM file shows an mtime of 1970 until it is next written.
+
+**Test.** The `w2_` tests in `engine/tests/engine/regions/missing.rs`, `engine/src/source/tests.rs` and `memory/tests/traps/regions.rs`; `checks/findings/pages/w2-discard.sh`.

@@ -1,0 +1,12 @@
+# W5. Serving a ballooned hugetlbfs guest needed free huge pages
+
+**Showed.** With the pool empty, one read of a freed private page stopped every page, and the VM was lost with the MTU for a cause. Shared huge pages with a hole could not even be opened.
+
+**Cause.** Reading a freed private page allocates one, and one failed read was final. Mapping a shared file reserved a page for each hole.
+
+**Fix.** The agent maps with `MAP_NORESERVE`. A private huge page that cannot be read, and has no entry or only a marker, is zeros.
+After the commit any other read that fails is repeated while the VMM lives, up to the postcopy timeout. Then the source says that its pages are gone, and why.
+
+**Cost.** None.
+
+**Test.** The three `w5_` tests in `engine/tests/engine/regions/missing.rs`.

@@ -1,0 +1,11 @@
+# W7. A huge guest with scattered holes overflowed a message
+
+**Showed.** With every other page a hole, a guest of over 258 GiB ended its agent at each attempt.
+
+**Cause.** `Allocate` listed every extent, and a frame that was too long was an assertion.
+
+**Fix.** It lists merged chunks, at most 100,000 stretches. A frame that is too long fails its connection.
+
+**Cost.** None.
+
+**Test.** `w7_scattered_holes_…` in `engine/tests/engine/holes.rs`, and `checks/findings/pages/w7-extents.sh`.

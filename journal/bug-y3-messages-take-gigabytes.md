@@ -1,0 +1,12 @@
+# Y3. A peer's messages took gigabytes
+
+**Showed.** A source kept 64 MiB on each of 16 streams. One `Finals` took 2.3 GiB of a source. Threads held 512 MiB after their move had failed.
+
+**Cause.** `MoveControl` lifted a connection's limit for good, and buffers never shrank. Lists were decoded whatever their length. A session's first message was timed byte by byte.
+
+**Fix.** A destination reads one message of over 1 MiB at a time for each move, and frees it afterwards. Only the control connection can take that turn from another, which is then closed.
+Of such messages it decodes only the device state. A source takes no more than the guest's bitmap needs, and that only after the first step. That step, and the telling of an outcome, each have one deadline.
+
+**Cost.** An `Allocate` of over 1 MiB from an older source is ignored, so that guest is allocated on demand.
+
+**Test.** `engine/tests/engine/hostile.rs`. The random peers of `babble.rs`, and `engine/src/link/tests/extremes.rs`, found nothing, and now run with the rest.
