@@ -6,7 +6,8 @@
 
 **Fix.** The agent maps with `MAP_NORESERVE`. A private huge page that cannot be read, and has no entry or only a marker, is zeros.
 After the commit any other read that fails is repeated while the VMM lives, up to the postcopy timeout. Then the source says that its pages are gone, and why.
+A new agent that lacks the memory or the descriptors to open a guest's RAM fails to start, and its supervisor tries again. It used to kill that guest.
 
-**Cost.** None.
+**Cost.** While such a shortage lasts, the host has no agent.
 
-**Test.** The three `w5_` tests in `engine/tests/engine/regions/missing.rs`.
+**Test.** The three `w5_` tests in `engine/tests/engine/regions/missing.rs`, and one in `postcopy.rs` beside it.

@@ -133,6 +133,20 @@ async fn every_guest_that_was_admitted_can_fill_all_its_holes() {
     }
 }
 
+/// A tmpfs reserves nothing for a hole. A guest that made this write would get `SIGBUS`.
+#[tokio::test]
+#[should_panic(expected = "No space left on device")]
+async fn known_issue_k19_another_file_cannot_take_the_room_of_a_guests_holes() {
+    let ([a], _certs) = hosts(["a"]).await;
+    a.api.start_vm(&spec("vm", 32)).await.unwrap();
+    let path =
+        a.files("memory").into_iter().find(|it| it.extension().is_some_and(|it| it == "ram"));
+    let path = path.unwrap();
+    _ = fs::write(path.with_file_name("other"), vec![1; 80 << 20]);
+    let ram = File::options().write(true).open(path).unwrap();
+    ram.write_all_at(&vec![1; 32 << 20], 0).unwrap();
+}
+
 #[tokio::test]
 async fn a_vmm_is_told_its_migration_and_epoch() {
     let ([a, b], _certs) = hosts(["a", "b"]).await;

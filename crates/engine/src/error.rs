@@ -73,6 +73,15 @@ pub enum Error {
     },
 }
 
+impl Error {
+    /// Whether this host was out of memory or of descriptors, which says nothing of the guest.
+    pub(crate) fn is_shortage(&self) -> bool {
+        use rustix::io::Errno;
+        let Self::Memory(decant_memory::Error::System { cause, .. }) = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::NOMEM | Errno::MFILE | Errno::NFILE))
+    }
+}
+
 impl From<Error> for Cause {
     fn from(error: Error) -> Self {
         match error {

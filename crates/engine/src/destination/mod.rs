@@ -55,19 +55,28 @@ pub fn start(
 }
 
 /// Carries on with an attempt that an earlier agent left at `step`.
-pub fn recover(host: &Host, arrivals: &Arrivals, this: &Move, step: Step, guest: Option<Guest>) {
+pub fn recover(
+    host: &Host,
+    arrivals: &Arrivals,
+    this: &Move,
+    step: Step,
+    guest: Option<Guest>,
+) -> Result<(), Error> {
     let running = guest.as_ref().filter(|_| step == Step::Running);
     let (stage, failure) = match running.map(GuestMemory::reopen).transpose() {
         Ok(memory) => (memory.map(Stage::recovered), None),
+        Err(error) if error.is_shortage() => return Err(error),
         Err(error) => (None, Some(error.into())),
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
     let destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
     if destination.is_finished() {
         this.publish(&destination.status());
-        return this.save();
+        this.save();
+        return Ok(());
     }
     let machine = Arc::new(Machine::new(destination));
     this.attach(Arc::<Machine>::downgrade(&machine));
     Runner::spawn(&host.link, arrivals, this.clone(), machine, guest, stage);
+    Ok(())
 }

@@ -138,11 +138,15 @@ fn run(
     guest: Option<Guest>,
     serves_pages: bool,
 ) -> Result<(), Error> {
-    let outbox = guest.as_ref().filter(|_| serves_pages).and_then(|guest| {
-        let reader = Reader::of_paused(guest, host.settings.zero_pages, this.attempt().epoch);
-        let outbox = reader.map(Outbox::paused);
-        outbox.inspect_err(|error| tracing::error!(%error, "cannot serve the guest's pages")).ok()
-    });
+    let open = |guest| Reader::of_paused(guest, host.settings.zero_pages, this.attempt().epoch);
+    let outbox = match guest.as_ref().filter(|_| serves_pages).map(open).transpose() {
+        Ok(reader) => reader.map(Outbox::paused),
+        Err(error) if error.is_shortage() => return Err(error),
+        Err(error) => {
+            tracing::error!(%error, "cannot serve the guest's pages");
+            None
+        }
+    };
     let machine = Machine::new(source)?;
     this.attach(Arc::<Machine>::downgrade(&machine));
     Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), guest, outbox);

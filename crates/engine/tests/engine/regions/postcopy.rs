@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 
 use decant_api::Postcopy;
@@ -15,6 +16,7 @@ use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
 use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
 use decant_vmm::{Region, Vmm};
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::helper::{self, Helper, Role};
 use super::kinds::{ANONYMOUS, Kinds, SECOND};
@@ -203,6 +205,16 @@ fn unplug(pair: &Pair, file: Option<&File>) {
     assert_eq!(mapped, address);
 }
 
+/// Gives the dead agent's records.
+fn commit_and_kill_the_agent(pair: &Pair) -> PathBuf {
+    let (records, attempt) = (pair.new.path.with_file_name("c"), pair.attempt.clone().into());
+    let role = Role::Agent { records: records.clone(), attempt, guest: pair.new.handle() };
+    let (_agent, port) = Helper::start(&role);
+    Source::connect(pair, port).hand_over(&[]);
+    pair.new.resume().unwrap();
+    records
+}
+
 fn assert_has_its_other_regions(pair: &Pair) {
     assert!(pair.new.is_alive());
     let differs = |&page: &Page| pair.old.contents(page) != pair.new.contents(page);
@@ -224,12 +236,7 @@ fn v1_a_new_agent_takes_over_a_guest_that_gave_up_a_dimm_and_leaves_its_successo
     helper::play_role();
     for is_replaced in [false, true] {
         let pair = patient_pair(ANONYMOUS);
-        let (records, attempt) = (pair.new.path.with_file_name("c"), pair.attempt.clone().into());
-        let role = Role::Agent { records: records.clone(), attempt, guest: pair.new.handle() };
-        let (agent, port) = Helper::start(&role);
-        Source::connect(&pair, port).hand_over(&[]);
-        pair.new.resume().unwrap();
-        drop(agent);
+        let records = commit_and_kill_the_agent(&pair);
         let dimm = File::from(memfd_create("dimm", MemfdFlags::CLOEXEC).unwrap());
         dimm.set_len(pair.new.regions[0].bytes).unwrap();
         unplug(&pair, is_replaced.then_some(&dimm));
@@ -261,5 +268,25 @@ fn c8_a_destination_that_waits_for_room_keeps_no_thread_of_a_closed_connection()
     until("only the last session has a thread", || threads_named("receive") <= 1);
     drop(other_file);
     Source::connect(&pair, port).finish(&into);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn w5_a_new_agent_that_is_out_of_descriptors_leaves_the_guest_to_the_next() {
+    helper::play_role();
+    let pair = patient_pair(ANONYMOUS);
+    let records = commit_and_kill_the_agent(&pair);
+    let limit = getrlimit(Resource::Nofile);
+    let failed = Pair::engine_on(records.clone()).recover(|_| {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        Some(pair.new.guest())
+    });
+    setrlimit(Resource::Nofile, limit).unwrap();
+    assert!(failed.is_err());
+
+    let engine = Pair::engine_on(records);
+    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+    engine.open();
+    Source::connect(&pair, engine.port()).finish(&into);
     pair.assert_differs_in(&[]);
 }
