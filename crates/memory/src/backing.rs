@@ -1,14 +1,18 @@
 //! Finds out what backs a region, from the kernel and not from the VMM.
 
 use std::fs::File;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::io::ErrorKind;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use decant_protocol::handshake::RegionSize;
-use rustix::fs::{MemfdFlags, fstatfs, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, fstatfs, memfd_create};
 
 use crate::process::Process;
 use crate::procfs::{self, FileId, Origin};
 use crate::{Error, HUGE_PAGE_BYTES, PAGE_BYTES, Ram, Region};
+
+/// This only keeps a VMM that never stops changing its mappings from holding the caller for ever.
+const MAX_LISTINGS: u32 = 10_000;
 
 /// What backs a region.
 #[derive(Debug)]
@@ -31,15 +35,33 @@ pub fn check_regions(process: BorrowedFd, regions: &[Region]) -> Result<(), Erro
 }
 
 impl Backing {
-    /// What backs each of `regions`.
-    pub fn find(process: &Process, regions: &[Region]) -> Result<Vec<Result<Self, Error>>, Error> {
-        let maps =
-            procfs::maps(process.as_fd()).map_err(Error::trying("list the VMM's mappings"))?;
-        let found = regions.iter().map(|region| Self::of(region, process, &maps)).collect();
-        if process.is_doomed() {
-            return Err(Error::Exited);
-        }
-        Ok(found)
+    /// What backs each of `regions`, or `None` if it `is_unplugged`, given its index and its areas.
+    pub fn find(
+        process: &Process,
+        regions: &[Region],
+        is_unplugged: impl Fn(usize, &[Origin]) -> bool,
+    ) -> Result<Vec<Option<Self>>, Error> {
+        let list =
+            || procfs::maps(process.as_fd()).map_err(Error::trying("list the VMM's mappings"));
+        let mut maps = list()?;
+        let mut find = |(index, region): (usize, &Region)| {
+            if is_unplugged(index, &procfs::origins_in(&maps, region)) {
+                return Ok(None);
+            }
+            // A file is opened by its area's addresses, which change when the kernel splits or joins it.
+            let mut found = Self::of(region, process, &maps);
+            for _ in 0..MAX_LISTINGS {
+                match &found {
+                    Err(Error::System { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
+                    _ => break,
+                }
+                maps = list()?;
+                found = Self::of(region, process, &maps);
+            }
+            found.map(Some)
+        };
+        let found = regions.iter().enumerate().map(&mut find).collect();
+        if process.is_doomed() { Err(Error::Exited) } else { found }
     }
 
     /// A file of the region's size that no guest maps.
@@ -66,8 +88,10 @@ impl Backing {
         let path = format!("/proc/{pid}/map_files/{:x}-{:x}", addresses.start, addresses.end);
         let inspect = || {
             // Opening a device could act on it, so the file system is looked at first.
-            let system = rustix::fs::statfs(&path)?;
-            let is_ram = [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC].contains(&system.f_type);
+            let found = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            let path = format!("/proc/thread-self/fd/{}", found.as_raw_fd());
+            let is_ram =
+                [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC].contains(&fstatfs(&found)?.f_type);
             if !(is_ram && std::fs::metadata(&path)?.is_file()) {
                 return Ok(None);
             }

@@ -5,6 +5,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
+use crate::Region;
+
 /// A file's device and inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FileId {
@@ -60,6 +62,13 @@ pub(crate) fn mapping_of(maps: &str, addresses: Range<u64>) -> Option<Area<'_>> 
         }
     }
     (next >= addresses.end).then_some(first)
+}
+
+/// Of every area of `maps` that has any of the region's addresses.
+pub(crate) fn origins_in(maps: &str, region: &Region) -> Vec<Origin> {
+    let (start, end) = (region.address, region.address.saturating_add(region.bytes));
+    let inside = areas(maps).filter(|it| it.addresses.start < end && start < it.addresses.end);
+    inside.map(|area| area.origin).collect()
 }
 
 pub(crate) fn areas(maps: &str) -> impl Iterator<Item = Area<'_>> {

@@ -58,7 +58,7 @@ impl Ram {
 
     /// The `regions` of `process` (a pidfd), end to end in that order.
     pub fn of_process(process: BorrowedFd, regions: &[Region]) -> Result<Self, Error> {
-        Self::of_backings(process, regions, |_, backing| backing.map(Some))
+        Self::of_backings(process, regions, |_, _| false)
     }
 
     /// The same, for an arriving guest that has run, and may have given up a DIMM since. Such a
@@ -69,27 +69,24 @@ impl Ram {
         regions: &[Region],
         file_ids: Option<&[u64]>,
     ) -> Result<Self, Error> {
-        Self::of_backings(process, regions, |index, backing| match backing {
-            Ok(backing @ Backing::Shared { id, .. }) => {
-                let earlier = file_ids.and_then(|ids| ids.chunks(2).nth(index));
-                Ok(earlier.is_none_or(|it| it == id.numbers()).then_some(backing))
-            }
-            Ok(_) | Err(Error::Unsupported { .. } | Error::WrongMapping) => Ok(None),
-            Err(error) => Err(error),
+        Self::of_backings(process, regions, |index, origins| {
+            let earlier = file_ids.and_then(|ids| ids.chunks(2).nth(index));
+            !origins.iter().any(|origin| match origin {
+                Origin::File { id, is_shared: true } => earlier.is_none_or(|it| it == id.numbers()),
+                _ => false,
+            })
         })
     }
 
-    /// `judge` gives `None` for a region that is unplugged.
     fn of_backings(
         process: BorrowedFd,
         regions: &[Region],
-        judge: impl Fn(usize, Result<Backing, Error>) -> Result<Option<Backing>, Error>,
+        is_unplugged: impl Fn(usize, &[Origin]) -> bool,
     ) -> Result<Self, Error> {
         let process = Process::new(process).map_err(Error::trying("find the VMM's process"))?;
-        let backings = Backing::find(&process, regions)?;
+        let backings = Backing::find(&process, regions, is_unplugged)?;
         let (private, mut layout) = (Arc::new(PrivateMemory::new(process)?), Layout::new());
-        for (index, (region, backing)) in regions.iter().zip(backings).enumerate() {
-            let backing = judge(index, backing)?;
+        for (region, backing) in regions.iter().zip(backings) {
             let is_unplugged = backing.is_none();
             let backing = backing.map_or_else(|| Backing::stand_in(region), Ok)?;
             let (origin, is_hugetlb) = (backing.origin(), backing.is_hugetlb());

@@ -301,3 +301,28 @@ fn w2_no_read_during_a_punch_of_a_frozen_file_passes_its_check() {
         assert!(matches!(ram.check(), Err(Error::Emptied)));
     });
 }
+
+/// Any advice, or the end of tracking, splits a mapping or joins it again.
+#[test]
+#[allow(unsafe_code)]
+fn a_region_is_opened_while_its_mapping_is_split_and_joined() {
+    let memfd = sized(memfd_create("ram", MemfdFlags::CLOEXEC).unwrap().into());
+    let mapping = Mapping::new(&memfd).unwrap();
+    let region = &region(&mapping);
+    let open = || {
+        (0..500)
+            .try_for_each(|_| check_regions(this_process().as_fd(), std::slice::from_ref(region)))
+    };
+    std::thread::scope(|scope| {
+        let opener = scope.spawn(open);
+        for advice in [libc::MADV_DONTDUMP, libc::MADV_DODUMP].into_iter().cycle() {
+            if opener.is_finished() {
+                break;
+            }
+            // SAFETY: the page is mapped, and neither advice changes its contents.
+            assert_eq!(unsafe { libc::madvise(region.address as *mut _, PAGE_BYTES, advice) }, 0);
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+        opener.join().unwrap().unwrap();
+    });
+}
