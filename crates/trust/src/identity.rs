@@ -148,8 +148,10 @@ impl Identity {
     }
 
     fn refresh(&self) {
+        // The files are read before the lock is taken, since every new connection needs it.
+        let now = fingerprint(&self.0.path, [CA, CERT, KEY]);
+        let crls_now = fingerprint(&self.0.path, [SAVED_CRL, CRL]);
         let (this, Latest { seen, credentials, crls_seen }) = (&self.0, &mut *self.0.latest.lock());
-        let now = fingerprint(&this.path, [CA, CERT, KEY]);
         let is_renewed = std::mem::replace(seen, now) != now;
         if is_renewed {
             match this.renewal() {
@@ -165,8 +167,7 @@ impl Identity {
                 this.revocations.replace(None);
             }
         }
-        let now = fingerprint(&this.path, [SAVED_CRL, CRL]);
-        if std::mem::replace(crls_seen, now) != now || is_renewed {
+        if std::mem::replace(crls_seen, crls_now) != crls_now || is_renewed {
             for name in [SAVED_CRL, CRL] {
                 if let Err(error) = this.read_crl(name, credentials) {
                     tracing::warn!(%error, "keeping the revocation list in use");

@@ -1,6 +1,10 @@
 //! Real handshakes, in memory.
 
+use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use decant_trust::{Authority, CertError, Error, Identity, Principal};
@@ -135,4 +139,22 @@ fn an_authority_that_lost_its_certificate_keeps_its_key() {
     std::fs::remove_file(ca.path().join("ca.pem")).unwrap();
     assert!(matches!(Authority::open_or_create(&ca), Err(Error::Unusable { .. })));
     assert_eq!(key(), before);
+}
+
+#[test]
+fn a_connection_does_not_wait_while_another_reads_the_files() {
+    let dir = tempdir().unwrap();
+    let ca = tempdir().unwrap();
+    Authority::open_or_create(&ca).unwrap().issue(&host("b"), &dir).unwrap();
+    let (identity, fifo) = (Identity::load(&dir).unwrap(), dir.path().join("crl.pem"));
+    assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let slow = identity.clone();
+    thread::spawn(move || slow.server_config());
+    // This returns once that thread has opened the FIFO, which it then reads for as long as this is open.
+    let _writer = File::options().write(true).open(&fifo).unwrap();
+    fs::remove_file(&fifo).unwrap();
+
+    let (done, is_done) = mpsc::channel();
+    thread::spawn(move || done.send(identity.client_config()));
+    is_done.recv_timeout(Duration::from_secs(60)).expect("it waited for the other");
 }

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
 
+use crossbeam_channel::Receiver;
 use decant_api::MigrationId;
 use decant_core::recovery::Step;
 use decant_core::timeout::{self, TICK};
@@ -20,15 +21,28 @@ use crate::net::{Connection, Error};
 /// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
 const MAX_PENDING: usize = 512;
 
+/// Evicted connections whose threads have yet to end. A flood evicts faster than threads may get
+/// to run, so at this many the listener waits, and new connections stay in the kernel's queue.
+const MAX_EVICTED: usize = 64;
+
 /// A connection's slot among the pending handshakes, which dropping this frees.
 struct Slot {
     pending: Arc<Mutex<PendingHandshakes<Weak<TcpStream>>>>,
     from: IpAddr,
     socket: Arc<TcpStream>,
+    /// Holds one message for each slot that exists, evicted or not.
+    taken: Receiver<()>,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        _ = self.taken.try_recv();
+    }
 }
 
 pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
+    let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
     loop {
         let accepted = host
             .listener
@@ -40,7 +54,9 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
             std::thread::sleep(TICK);
             continue;
         };
-        let slot = Slot { pending: pending.clone(), from: from.ip(), socket: Arc::new(handle) };
+        take.send(()).expect("this thread has a receiver");
+        let (pending, taken) = (pending.clone(), taken.clone());
+        let slot = Slot { pending, from: from.ip(), socket: Arc::new(handle), taken };
         if !slot.enter() {
             continue;
         }

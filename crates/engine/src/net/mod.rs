@@ -119,10 +119,12 @@ impl Connection {
     /// slowloris attacks.
     pub fn answer(socket: TcpStream, identity: Option<&Identity>) -> Result<(Self, Hello), Error> {
         let wait = Wait::Until(Instant::now() + timeout::CONNECTION);
+        let socket = Socket::new(socket)?;
+        // Getting the settings reads the certificate's files, which a mere connection must not cost.
+        socket.await_first_byte(wait)?;
         let tls =
             identity.map(|it| rustls::ServerConnection::new(it.server_config()).map(Into::into));
-        let mut this =
-            Self::new(Socket::new(socket)?, tls, Label { migration: 0, epoch: 0 }, wait)?;
+        let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
         let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
         let hello = handshake::decode(body)?;
         (this.sender.label, this.receiver.label) = (header.label, header.label);

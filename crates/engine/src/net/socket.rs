@@ -114,6 +114,14 @@ impl Socket {
         _ = self.stream.shutdown(Shutdown::Both);
     }
 
+    /// Waits until the peer has sent something, and leaves that unread.
+    pub fn await_first_byte(&self, wait: Wait) -> io::Result<()> {
+        match self.retry(PollFlags::IN, wait, || self.stream.peek(&mut [0]))? {
+            0 => Err(ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Reads at least a byte. If it has to sleep, it sleeps until the `expected` bytes that the
     /// peer is due to send have arrived (`SO_RCVLOWAT`), instead of waking for each packet.
     pub fn read(&self, into: &mut [u8], expected: usize, wait: Wait) -> io::Result<usize> {

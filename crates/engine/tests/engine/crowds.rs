@@ -1,7 +1,8 @@
 //! Many callers at the stream port at once, and the true source among them.
 
 use std::cell::OnceCell;
-use std::io::{ErrorKind, Read};
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,14 +12,20 @@ use decant_engine::LocalState;
 use decant_protocol::StreamId;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::ToDestination;
+use decant_trust::{Authority, Identity, Principal};
+use rustix::fs::Mode;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
 
 use crate::pair::{Pair, in_time, loopback, until};
 use crate::peer::{Peer, hello, label};
 
 /// How many callers the stream port keeps before it hangs up on one.
 const LOBBY: usize = 512;
+
+/// How many more it may have hung up on, whose threads have yet to end.
+const EVICTED: usize = 64;
 
 /// How long the port waits for a caller's greeting.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -119,4 +126,45 @@ fn a_past_source_cannot_hold_more_connections_than_the_lobby_has_room_for() {
     };
     let held: Vec<_> = (0..LOBBY + 100).map(connect).collect();
     assert!(count_open(&held) <= LOBBY);
+}
+
+/// A destination whose certificate directory hangs: opening a FIFO waits for a writer.
+fn pair_with_hung_certificates() -> (Pair, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().join("b");
+    Authority::open_or_create(&dir).unwrap().issue(&Principal::Host("b".into()), &home).unwrap();
+    let identity = Identity::load(&home).unwrap();
+    let pair =
+        Pair::with_settings(Postcopy::Auto, |_| {}, |it| it.identity = Some(identity.clone()));
+    rustix::fs::mkfifoat(rustix::fs::CWD, home.join("crl.pem"), Mode::RUSR).unwrap();
+    (pair, dir)
+}
+
+fn count_receiving_threads() -> usize {
+    let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let names = tasks.filter_map(|task| fs::read_to_string(task.path().join("comm")).ok());
+    names.filter(|name| name == "receive\n").count()
+}
+
+#[test]
+fn strangers_whose_threads_cannot_end_do_not_pile_them_up() {
+    allow_many_sockets();
+    let (pair, _dir) = pair_with_hung_certificates();
+    for _ in 0..2 * LOBBY {
+        let mut stranger = TcpStream::connect(loopback(pair.destination.port())).unwrap();
+        stranger.write_all(b"x").unwrap();
+    }
+    until("the port is full", || count_receiving_threads() >= LOBBY + EVICTED);
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(count_receiving_threads(), LOBBY + EVICTED);
+}
+
+#[test]
+fn a_stranger_that_sends_nothing_makes_the_port_read_no_file() {
+    let (pair, _dir) = pair_with_hung_certificates();
+    let stranger = TcpStream::connect(loopback(pair.destination.port())).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    let strangers = [stranger];
+    until("the port has hung up on it", || count_open(&strangers) == 0);
+    until("its thread has ended", || count_receiving_threads() == 0);
 }
