@@ -54,7 +54,7 @@ meant reads elsewhere in RAM, and so extra faults in postcopy; copying among the
 
 - **A dump that was wrong and said nothing.** The JVM's recipe took any line of output to mean that the service was warm. In one build of the first two, something else came first,
   and the dump had 283 MiB in place of 1,230. Only the table above showed it. The line was not kept, and seven more runs printed nothing odd, so we do not know whether
-  it was a warning or a crash under emulation. Now only the right line counts. A guest that fails is run once more, and its log is kept.
+  it was a warning or a crash under emulation. Now only the right line counts.
 - The two PostgreSQL recipes both listened on port 5432 in their chroots. The first build of all six passed only because they were 17 s apart.
 - A minimal Debian has no `mount`. Building `pgshop` in a fresh Debian 13 found that.
 - `mmdebstrap` passes a descriptor's number to `dash`, which knows only 0 to 9. So it fails if its caller holds three more open.

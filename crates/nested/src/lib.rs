@@ -9,12 +9,10 @@ pub mod kernel;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
 
 /// The nested machine's CPUs, half of them on each NUMA node.
 pub const CPUS: usize = 4;
@@ -24,10 +22,6 @@ const SWAP_BYTES: u64 = 1 << 30;
 
 /// This only turns a hang into a failure.
 const TIMEOUT: &str = "20m";
-
-/// A boot takes about ten seconds.
-const BOOT_TIMEOUT: Duration = Duration::from_secs(150);
-const BOOTS: u32 = 3;
 
 /// Set inside the nested machine.
 const VARIABLE: &str = "DECANT_NESTED";
@@ -63,47 +57,16 @@ pub fn run(kernel_args: &str, script: &str) -> Result<String> {
     fs::write(job.path().join("script"), format!("{preamble}\n{script}\n"))?;
     File::create(job.path().join("swap"))?.set_len(SWAP_BYTES)?;
 
-    // On a busy host QEMU 10.0 can hang while the machine boots, or fail an assertion of its own
-    // (`iotlb_to_section`). A script that has begun is never run again.
-    let mut ended = boot(&images, job.path(), kernel_args)?;
-    for _ in 1..BOOTS {
-        if !has_begun(job.path()) {
-            eprintln!("booting again after {ended}:\n{}", console(job.path()));
-            ended = boot(&images, job.path(), kernel_args)?;
-        }
-    }
+    let ended = qemu(&images, job.path(), kernel_args).output().context("cannot start QEMU")?;
     let read = |name| fs::read(job.path().join(name)).unwrap_or_default();
     let output = String::from_utf8_lossy(&read("output")).into_owned();
     ensure!(
         read("status") == b"0\n",
-        "the script failed or never ended; QEMU's {ended}\n{output}\nconsole:\n{}",
-        console(job.path())
+        "the script failed or never ended; QEMU's {}\n{output}\nconsole:\n{}",
+        ended.status,
+        String::from_utf8_lossy(&[ended.stdout, ended.stderr].concat())
     );
     Ok(output)
-}
-
-/// Runs the machine until it powers off, or has taken too long to reach the script.
-fn boot(images: &Path, job: &Path, kernel_args: &str) -> Result<ExitStatus> {
-    let (console, mut command) =
-        (File::create(job.join("console"))?, qemu(images, job, kernel_args));
-    let qemu = command.stdout(console.try_clone()?).stderr(console).spawn();
-    let (mut qemu, began) = (qemu.context("cannot start QEMU")?, Instant::now());
-    while !has_begun(job) && qemu.try_wait()?.is_none() {
-        if began.elapsed() > BOOT_TIMEOUT {
-            kill_process(Pid::from_child(&qemu), Signal::TERM)?;
-            break;
-        }
-        thread::sleep(Duration::from_millis(100));
-    }
-    Ok(qemu.wait()?)
-}
-
-fn has_begun(job: &Path) -> bool {
-    job.join("output").exists()
-}
-
-fn console(job: &Path) -> String {
-    String::from_utf8_lossy(&fs::read(job.join("console")).unwrap_or_default()).into_owned()
 }
 
 fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
@@ -138,7 +101,8 @@ fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
     }
     command.arg("-kernel").arg(images.join("kernel")).arg("-initrd").arg(images.join("initrd"));
     // Without `no_timer_check`, the kernel panics at boot if the outer machine is busy.
-    let fixed = "console=ttyS0 quiet panic=-1 oops=panic no_timer_check mitigations=off";
+    // `guests/nested/init` says why it boots on one CPU.
+    let fixed = "console=ttyS0 quiet panic=-1 oops=panic no_timer_check mitigations=off maxcpus=1";
     command.arg("-append").arg(format!("{fixed} {kernel_args}"));
     command
 }

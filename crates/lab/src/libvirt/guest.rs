@@ -11,7 +11,6 @@ use rustix::mount::{UnmountFlags, unmount};
 use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
 use super::rig::Rig;
-use crate::progress::progress;
 use crate::qemu::BRIDGE;
 use crate::qemu::linux::{self, Linux, Tally};
 
@@ -43,17 +42,9 @@ impl<'a> Guest<'a> {
         rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
         fs::write(domain.file("xml"), domain.xml())?;
         rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
-        let start = || {
-            rig.virsh(host, &format!("start {}", domain.name))?;
-            Linux::watch(domain.address(), linux::follow(File::open(domain.file("console"))?))
-        };
-        // With no agent near it, an emulating QEMU fails an assertion in about 1 boot of 140.
-        let linux = start().or_else(|error| {
-            let log = rig.read(host, &format!("/var/log/libvirt/qemu/{}.log", domain.name))?;
-            let assertion = log.lines().rev().take(2).find(|line| line.contains("Assertion"));
-            progress(format_args!("booting {} again: {}", domain.name, assertion.ok_or(error)?));
-            start()
-        })?;
+        rig.virsh(host, &format!("start {}", domain.name))?;
+        let console = linux::follow(File::open(domain.file("console"))?);
+        let linux = Linux::watch(domain.address(), console)?;
         alter(rig, host, &domain)?;
         let invariants = Invariants::of(rig, host, &domain)?;
         Ok(Self { rig, domain, host, linux, invariants })

@@ -112,9 +112,11 @@ pub fn address(number: u8) -> Ipv4Addr {
 }
 
 /// The kernel's command line for a guest that checks its disk, and that much of its memory.
+/// `guests/linux/init` says why it boots on one CPU.
 pub fn cmdline(address: Ipv4Addr, checked_mib: u64) -> String {
     format!(
-        "console=ttyS0 quiet panic=-1 work=check address={address}/24 checked_mib={checked_mib}"
+        "console=ttyS0 quiet panic=-1 maxcpus=1 work=check address={address}/24 \
+         checked_mib={checked_mib}"
     )
 }
 
