@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -62,7 +62,14 @@ test: test-packages lint deny sabotage
 	cargo build --workspace --locked
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 	$(MAKE) try-qemu DEBIAN=trixie-backports TESTS=tracking::
+	$(MAKE) findings FINDINGS=--marked
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+
+# Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
+findings: package test-packages
+	@scripts/install-packages debootstrap git jq nodejs python3 systemd-container
+	$(MAKE) -C guests all nested
+	$(SUDO) env PATH="$$PATH" checks/findings/run $(FINDINGS)
 
 # Tests the QEMU of one of Debian's suites without installing it: make try-qemu DEBIAN=forky. See docs/qemu.md.
 try-qemu: rust
@@ -83,7 +90,7 @@ soak: build
 page-soak: sabotage
 	shuf -i 1-30000 -n 3 | tee /dev/stderr | xargs -P 3 -n 1 $(SUDO) env DECANT_BIN=target/sabotage/debug REGIONS=1 checks/findings/pages/soak.sh 300
 
-# Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and vhost-net. About 45 minutes.
+# Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and hugetlbfs. About 45 minutes.
 libvirt-soak: build test-packages
 	$(SUDO) target/release/decant-lab libvirt --moves 50
 	$(SUDO) target/release/decant-lab libvirt --moves 10 --debian trixie-backports

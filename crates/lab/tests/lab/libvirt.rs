@@ -1,6 +1,6 @@
 //! The promises, with domains that `virsh` started. `make libvirt-soak` has the long runs.
 
-use std::process::Command;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use decant_api::Milestone::{self, Committed, Copying, Ended, Paused, Resumed};
@@ -13,7 +13,7 @@ use decant_lab::testbed::{Options, Testbed};
 use decant_lab::workload::Kind::{AgentCrash, Cut, LibvirtdCrash};
 
 use crate::qemu::in_sandbox;
-use crate::support::{Cores, options, sandboxed, sandboxed_on};
+use crate::support::{Cores, LAB, options, sandboxed_on};
 
 const MEMORY_MIB: u64 = 384;
 
@@ -74,22 +74,19 @@ fn a_move_to_a_newer_qemu_leaves_a_domain_unharmed_whether_or_not_it_loads() {
     });
 }
 
-/// On Debian's kernel, whose KVM runs on the emulated processor's own virtualisation.
+/// On Debian's kernel, since huge pages are a setting of the whole machine. Its guest is no Linux,
+/// which would not boot in time under two emulators.
 #[test]
-#[ignore = "it takes four minutes; `make libvirt-soak` runs it"]
-fn a_domain_with_vhost_net_moves_to_and_fro() {
-    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
-    decant_nested::test("", || {
-        sandboxed(|| {
-            let modules = Command::new("modprobe").args(["-a", "kvm_amd", "vhost_net"]).status();
-            assert!(modules.unwrap().success());
-            // The engine refuses it, so libvirt moves it, with no remote fault.
-            let domains = vec![Domain::new(0, Kind::VhostNet, MEMORY_MIB, 2)];
-            let rig = Rig::start(2, Domain::gbit(&domains), options()).unwrap();
-            let report = to_and_fro(&rig, domains, 2);
-            assert!(report.ok && report.remote_faults == 0, "{report}");
-        });
-    });
+#[ignore = "it takes minutes; `make libvirt-soak` runs it"]
+fn a_domain_on_hugetlbfs_moves_to_and_fro() {
+    let _cores = Cores::take(decant_nested::CPUS);
+    let decant = Path::new(LAB).with_file_name("decant");
+    let script = format!(
+        "modprobe -a bridge veth && cd ../.. &&
+         DECANT='{}' LIMIT=1100 checks/findings/known/hugetlbfs-domain.sh",
+        decant.display()
+    );
+    print!("{}", decant_nested::run("hugepages=128", &script).unwrap());
 }
 
 #[test]
@@ -175,7 +172,6 @@ fn a_domain_outlives_either_libvirtd_at_each_step() {
 
 /// Its autostart is off from the pause on.
 #[test]
-#[ignore = "`make libvirt-soak` runs it"]
 fn a_domain_that_stays_after_its_pause_keeps_its_autostart() {
     let kills = [(AgentCrash, Destination), (LibvirtdCrash, Destination), (AgentCrash, Source)];
     let mut trials = Vec::from(kills.map(|(kind, side)| strike(Action::Fault(kind), side, Paused)));

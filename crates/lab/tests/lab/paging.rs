@@ -6,7 +6,7 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use decant_api::controller::MigrateVm;
-use decant_api::{Parameters, Postcopy};
+use decant_api::{Parameters, Phase, Postcopy};
 use decant_lab::guest::wire::Event;
 use decant_lab::progress::progress;
 use decant_lab::testbed::{Testbed, kib};
@@ -14,7 +14,7 @@ use decant_lab::verdict::violations;
 use decant_memory::HUGE_PAGE_BYTES;
 use decant_nested::kernel::{self, Cgroup, Migrator};
 
-use crate::support::{Cores, PATIENCE, fleet, migrate_within, options, sandboxed, two_hosts};
+use crate::support::{Cores, PATIENCE, attempt_within, fleet, options, sandboxed, two_hosts};
 
 /// How hard the kernel is driven.
 struct Pressure {
@@ -109,11 +109,13 @@ fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
             let parameters =
                 Parameters { postcopy, streams: 2, max_downtime_ms: 8000, ..Parameters::default() };
             let order = MigrateVm { destination: Some(host.into()), parameters: Some(parameters) };
-            let migrate = || migrate_within(pressure.seconds_a_move, &testbed, &order);
+            let migrate = || attempt_within(pressure.seconds_a_move, &testbed, &order);
             let migration = while_paging(pressure, &hosts, &mut counts, migrate);
             *counts.entry("remote_faults".into()).or_default() += migration.stats.remote_faults;
-            progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
+            // The pages come first, so that a timeout can be told from a wrong page.
             check_every_page(&testbed);
+            assert_eq!(migration.phase, Phase::Completed, "{:?}", migration.failure);
+            progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
         }
         assert_eq!(counts["remote_faults"] > 0, postcopy == Postcopy::Force);
         for counter in [

@@ -1,0 +1,11 @@
+# K7. The paging test could not tell a timeout from a wrong page
+
+**Showed.** `make paging` failed now and then on a starved machine, and said only that a move had failed.
+
+**Cause.** The test stopped at a failed move, before it checked the pages. The failures that were traced were timeouts, with the workers waiting for swap.
+
+**Fix.** It checks every page first, and then still fails if the move did.
+
+**Cost.** None.
+
+**Test.** `crates/lab/tests/lab/paging.rs`.
