@@ -43,6 +43,12 @@ pub struct Which {
 
 impl Which {
     async fn find(&self, session: &Session) -> Result<Migration, Error> {
+        // By itself, if it can be: a list is long, and may leave out details.
+        if let Ok(id) = self.name.clone().try_into()
+            && let Ok(migration) = session.controller.migration(id).await
+        {
+            return Ok(migration);
+        }
         let all = session.controller.migrations().await?;
         let found =
             all.into_iter().rfind(|it| it.id.to_string() == self.name || it.vm == self.name);

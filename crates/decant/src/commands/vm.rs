@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
-use decant_api::{Parameters, Postcopy, Vm, VmSpec};
+use decant_api::{Parameters, Postcopy, Vm, VmSpec, VmState};
 
 use super::migration::watch_to_end;
 use crate::session::{Session, SessionArgs, Wait};
@@ -25,7 +25,7 @@ pub enum Command {
     /// Print the latest output of a VM's serial console
     #[command(after_help = "Example:\n  decant vm console web --follow")]
     Console {
-        /// The VM
+        /// The VM; NAME@HOST if several have its name
         name: String,
         /// Go on printing, wherever the VM moves
         #[arg(long, short, conflicts_with = "json")]
@@ -38,7 +38,7 @@ pub enum Command {
   decant vm migrate web --to b --postcopy never --max-downtime 50ms")]
     #[command(override_usage = "decant vm migrate [OPTIONS] <NAME> [--to <HOST>]")]
     Migrate {
-        /// The VM
+        /// The VM; NAME@HOST if several have its name
         name: String,
         /// The destination; by default the controller chooses
         #[arg(long, value_name = "HOST")]
@@ -57,7 +57,7 @@ pub enum Command {
     )]
     #[command(alias = "stop")]
     Destroy {
-        /// The VM
+        /// The VM; NAME@HOST if several have its name
         name: String,
         /// Act only if it is dead, as a script should; exit code 3 if it lives, 4 if that is unknown
         #[arg(long)]
@@ -70,7 +70,7 @@ pub enum Command {
     )]
     #[command(alias = "release")]
     Resolve {
-        /// The VM
+        /// The VM; NAME@HOST if several have its name
         name: String,
         /// Run it again: you vouch that it never ran elsewhere, and never will
         #[arg(long, group = "resolution")]
@@ -178,7 +178,12 @@ impl Command {
                 output.result(&plan, |plan| planned(std::slice::from_ref(plan)));
             }
             Self::Migrate { name, to, parameters, wait, .. } => {
-                let own = controller.vms().await?.into_iter().find(|vm| vm.spec.name == name);
+                let is_meant = |vm: &Vm| {
+                    vm.state != VmState::Failed
+                        && (vm.spec.name == name || format!("{}@{}", vm.spec.name, vm.host) == name)
+                };
+                // If it is not listed alive, the controller says why it cannot be moved.
+                let own = controller.vms().await?.into_iter().find(is_meant);
                 let parameters = own.map(|vm| parameters.over(vm.spec.parameters));
                 let migration = controller
                     .migrate_vm(&name, &MigrateVm { destination: to, parameters })

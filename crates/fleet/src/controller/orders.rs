@@ -82,17 +82,13 @@ impl Leader {
             Ok(None) => self.prepare_destination(attempt).await.map(|()| None),
             prepared => prepared,
         };
-        let fallback = prepared.map_err(|(host, error)| {
-            self.update(|fleet| fleet.charge_refusal(host, &error.to_string()));
-            (error, VmOutcome::Stayed)
-        })?;
+        let fallback = prepared.map_err(|error| (error, VmOutcome::Stayed))?;
 
         let start = self.ask(&attempt.source, async |agent| match &fallback {
             Some(order) => agent.outgoing_fallback(order).await,
             None => agent.outgoing(outgoing).await,
         });
         let Err(error) = start.await else { return Ok(()) };
-        self.update(|fleet| fleet.charge_refusal(&attempt.source, &error.to_string()));
         let may_have_begun = matches!(error, Error::Unanswered { sent: true, .. });
         // A destination cannot keep libvirt's own migration from happening, and must be there to
         // resume the guest. It is cancelled as an orphan if the source turns out not to have begun.
@@ -106,40 +102,38 @@ impl Leader {
 
     /// Gives the destination of libvirt's own migration its source's offer. `None` for any other
     /// migration, and if either agent is of a release that has no such route.
-    async fn prepare_fallback<'a>(
+    async fn prepare_fallback(
         &self,
-        outgoing: &'a Outgoing,
-    ) -> Result<Option<FallbackOrder>, (&'a str, Error)> {
+        outgoing: &Outgoing,
+    ) -> Result<Option<FallbackOrder>, Error> {
         let attempt @ Attempt { vm, source, destination, .. } = &outgoing.attempt;
         if vm.engine() != Some(MigrationEngine::Libvirt) {
             return Ok(None);
         }
         let prepare = async {
-            let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await;
-            let offer = offer.map_err(|error| (source.as_str(), error))?;
+            let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await?;
             let order = FallbackOrder { outgoing: outgoing.clone(), offer };
             let told = self.ask(destination, async |agent| agent.incoming_fallback(&order).await);
-            told.await.map_err(|error| (destination.as_str(), error))?;
+            told.await?;
             Ok(order)
         };
         match prepare.await {
-            Err((_, Error::Refused(problem))) if problem.kind == ProblemKind::NotFound => Ok(None),
+            Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => Ok(None),
             prepared => prepared.map(Some),
         }
     }
 
-    /// For a domain, the destination needs the source's offer. A failure names the host that failed.
-    async fn prepare_destination<'a>(&self, attempt: &'a Attempt) -> Result<(), (&'a str, Error)> {
+    /// For a domain, the destination needs the source's offer.
+    async fn prepare_destination(&self, attempt: &Attempt) -> Result<(), Error> {
         let Attempt { vm, source, destination, .. } = attempt;
         let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
-            let offer = self.ask(source, async |agent| agent.offer(attempt).await).await;
-            let offer = offer.map_err(|error| (source.as_str(), error))?;
+            let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
             let incoming = IncomingDomain { attempt: attempt.clone(), offer };
             self.ask(destination, async |agent| agent.incoming_domain(&incoming).await).await
         } else {
             self.ask(destination, async |agent| agent.incoming(attempt).await).await
         };
-        prepared.map(drop).map_err(|error| (destination.as_str(), error))
+        prepared.map(drop)
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

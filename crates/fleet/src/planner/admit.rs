@@ -71,6 +71,7 @@ impl<'a> CapacityTable<'a> {
         let free_to_go = |vm: &super::Vm| !vm.mobility.is_stuck() && self.backoff_of(vm).is_none();
         host.patch == Patch::Due
             && host.reachable
+            && host.hindrance.is_none()
             && self.capacity(index).inbound_mib == 0
             && host.vms.iter().all(free_to_go)
     }
@@ -138,13 +139,16 @@ impl<'a> CapacityTable<'a> {
         let mut held_back = BTreeMap::new();
         for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
             let stuck = |vm: &super::Vm| vm.mobility.is_stuck() || self.backoff_of(vm).is_some();
-            let blockers = if stalled {
-                self.blockers_after_packing(index)
-            } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
-                self.blockers(index, |vm| !hosts[index].reachable || stuck(vm))
-            } else {
-                continue;
-            };
+            let blockers =
+                if let Some(reason) = hosts[index].hindrance.filter(|_| hosts[index].reachable) {
+                    vec![Blocker { vm: None, reason: reason.into() }]
+                } else if stalled {
+                    self.blockers_after_packing(index)
+                } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
+                    self.blockers(index, |vm| !hosts[index].reachable || stuck(vm))
+                } else {
+                    continue;
+                };
             held_back.insert(hosts[index].name.into(), blockers);
         }
         held_back

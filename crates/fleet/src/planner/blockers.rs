@@ -15,6 +15,8 @@ impl<'a> CapacityTable<'a> {
         let silent = format!("host `{}` does not answer; bring its agent back", host.name);
         if !host.reachable && host.vms.is_empty() {
             return vec![Blocker { vm: None, reason: silent }];
+        } else if let Some(reason) = host.hindrance.filter(|_| host.vms.is_empty()) {
+            return vec![Blocker { vm: None, reason: reason.into() }];
         }
         let reason = |vm: &'a Vm| match vm.mobility {
             _ if !host.reachable => silent.clone(),

@@ -1,10 +1,11 @@
 //! The capacity table: each host's free and reserved memory, and which hosts suit a VM.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ptr::from_ref;
 
 use decant_api::VmSpec;
 
-use super::snapshot::{Host, Mobility, Patch, Service, Snapshot, Vm};
+use super::snapshot::{Compatibility, Host, Mobility, Patch, Service, Snapshot, Vm};
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +93,8 @@ pub(super) struct CapacityTable<'a> {
     /// Sorted by kind.
     classes: Vec<Class<'a>>,
     reservations: Vec<Assignment<'a>>,
-    reserved_vms: HashSet<&'a str>,
+    /// By address, since VMs on two hosts may share a name.
+    reserved_vms: HashSet<*const VmSpec>,
     /// The reservations whose purpose is to measure a path's rate.
     pub probes: Vec<Assignment<'a>>,
 }
@@ -117,7 +119,7 @@ impl<'a> CapacityTable<'a> {
     }
 
     pub fn is_reserved(&self, vm: &Vm) -> bool {
-        self.reserved_vms.contains(&*vm.spec.name)
+        self.reserved_vms.contains(&from_ref(vm.spec))
     }
 
     pub fn capacity(&self, host: usize) -> &HostCapacity<'a> {
@@ -140,7 +142,7 @@ impl<'a> CapacityTable<'a> {
     }
 
     pub fn reserve(&mut self, assignment: Assignment<'a>) {
-        self.reserved_vms.insert(&assignment.vm.spec.name);
+        self.reserved_vms.insert(assignment.vm.spec);
         self.hosts[assignment.destination].reserved_in.push(assignment.vm.spec);
         self.adjust(&assignment, assignment.vm.mib());
         self.reservations.push(assignment);
@@ -149,7 +151,7 @@ impl<'a> CapacityTable<'a> {
     /// Cancels all reservations but the oldest `count`.
     pub fn roll_back(&mut self, count: usize) {
         for assignment in self.reservations.split_off(count) {
-            self.reserved_vms.remove(&*assignment.vm.spec.name);
+            self.reserved_vms.remove(&from_ref(assignment.vm.spec));
             self.hosts[assignment.destination].reserved_in.pop();
             self.adjust(&assignment, -assignment.vm.mib());
         }
@@ -246,6 +248,16 @@ impl<'a> CapacityTable<'a> {
             }
         }
         self.check_features(subject, host.features, strictness)?;
+        if let Some(source) = subject.source.map(|source| &self.snapshot.hosts[source]) {
+            let applies = |known: &&Compatibility| {
+                known.only.as_ref().is_some_and(|only| *only == [source.name, host.name])
+                    && (&*known.from, &*known.to) == (source.features, host.features)
+            };
+            let mut known = self.snapshot.compatibility.iter().filter(applies);
+            if let Some(refusal) = known.find_map(|known| known.refusal.as_deref()) {
+                return Err(Unsuitable::Incompatible(refusal));
+            }
+        }
         for failed in subject.vm.failed_moves {
             let applies = failed.destination.as_ref().is_none_or(|name| name == host.name);
             if applies && failed.until_ms > self.snapshot.now_ms {
@@ -269,8 +281,8 @@ impl<'a> CapacityTable<'a> {
         if from == to {
             return Ok(());
         }
-        match self.snapshot.compatibility.iter().find(|known| known.from == from && known.to == to)
-        {
+        let mut general = self.snapshot.compatibility.iter().filter(|known| known.only.is_none());
+        match general.find(|known| known.from == from && known.to == to) {
             Some(known) => {
                 known.refusal.as_deref().map_or(Ok(()), |r| Err(Unsuitable::Incompatible(r)))
             }

@@ -88,7 +88,7 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
 
     let assignment: Vec<_> = table.reservations().iter().filter(|it| it.purpose == host).collect();
     let stuck = |vm: &Vm| match vm.mobility {
-        Mobility::Movable => assignment.iter().all(|it| it.vm.spec.name != vm.spec.name),
+        Mobility::Movable => !table.is_reserved(vm),
         mobility => mobility.is_stuck(),
     };
     let named = |assignment: &&Assignment| {
@@ -104,15 +104,22 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
 ///
-/// This is for an operator's request, so the backoff from earlier failures does not apply. The
-/// error says why no host will do.
+/// This is for an operator's request, so the backoff from earlier failures does not apply. It
+/// takes no room that the `earlier` plan has reserved for a rollout's other VMs. The error says why no host will do.
 pub fn choose<'a>(
     snapshot: &Snapshot<'a>,
+    earlier: &[Reservation],
     spec: &VmSpec,
     source: Option<&str>,
     wanted: Option<&str>,
 ) -> Result<&'a str, String> {
-    let table = CapacityTable::new(snapshot);
+    let mut table = CapacityTable::new(snapshot);
+    let is_out =
+        |name: &str| snapshot.find(name).is_some_and(|it| snapshot.hosts[it].patch == Patch::Out);
+    let booked = earlier
+        .iter()
+        .filter(|it| is_out(&it.purpose) && (Some(&*it.source), &it.vm) != (source, &spec.name));
+    table.keep(&booked.cloned().collect::<Vec<_>>());
     let vm = Vm::new(spec, Mobility::Movable, None);
     let subject = VmToPlace { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
     let roomiest =
@@ -261,12 +268,15 @@ impl<'a> CapacityTable<'a> {
     }
 
     fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
-        let served: HashSet<usize> = self
-            .reservations()
-            .iter()
-            .filter(|it| self.is_connected(it))
-            .map(|it| it.purpose)
-            .collect();
+        // A reservation that counts on room is no progress by itself. The moves that make it are.
+        let can_start = |it: &&Assignment| {
+            let destination = &self.snapshot.hosts[it.destination];
+            let is_making_room =
+                || destination.vms.iter().any(|vm| vm.mobility == Mobility::Leaving);
+            self.is_connected(it) && (destination.free_mib() >= it.vm.mib() || is_making_room())
+        };
+        let served: HashSet<usize> =
+            self.reservations().iter().filter(can_start).map(|it| it.purpose).collect();
         let soon =
             |failed: &FailedMoves| failed.is_transient && failed.until_ms > self.snapshot.now_ms;
         // A failed move leaves a copy on its destination for a moment, which hides the true
@@ -283,8 +293,9 @@ impl<'a> CapacityTable<'a> {
         };
         let stalled = |index: &&usize| {
             let host = &self.snapshot.hosts[**index];
-            let is_progressing =
-                served.contains(index) || host.vms.is_empty() || host.vms.iter().any(may_progress);
+            let is_progressing = served.contains(index)
+                || host.vms.is_empty() && host.hindrance.is_none()
+                || host.vms.iter().any(may_progress);
             !(host.reachable && is_progressing)
         };
         let explain =
@@ -303,8 +314,11 @@ impl<'a> CapacityTable<'a> {
         let hosts = &self.snapshot.hosts;
         let awaits_probes = self.awaits_probes();
         let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
-        let started: HashSet<_> = starts.iter().map(|it| &it.vm.spec.name).collect();
-        let later = self.reservations().iter().filter(|it| !started.contains(&it.vm.spec.name));
+        let started: HashSet<_> = starts.iter().map(|it| (it.source, &it.vm.spec.name)).collect();
+        let later = self
+            .reservations()
+            .iter()
+            .filter(|it| !started.contains(&(it.source, &it.vm.spec.name)));
         let named = |assignment: &Assignment| Reservation {
             vm: assignment.vm.spec.name.clone(),
             source: hosts[assignment.source].name.into(),

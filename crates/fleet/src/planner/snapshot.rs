@@ -50,6 +50,8 @@ pub struct Host<'a> {
     pub service: Service,
     /// Where the host stands in a rollout.
     pub patch: Patch,
+    /// Why the host cannot be emptied just now, whatever its VMs are doing.
+    pub hindrance: Option<&'a str>,
     /// The host's rack.
     pub rack: Option<&'a str>,
     /// The limit on the sum of its VMs' memory.
@@ -213,6 +215,9 @@ pub struct Compatibility {
     pub from: Vec<String>,
     /// The destination's features.
     pub to: Vec<String>,
+    /// The source and the destination, if this holds only for them. Either could be lying, so a
+    /// refusal binds others only once two other hosts have met it too.
+    pub only: Option<[String; 2]>,
     /// Why the features are incompatible. `None` if they are compatible.
     pub refusal: Option<String>,
 }

@@ -49,6 +49,7 @@ impl HostCapacity {
 
     fn plan(&self, earlier: &[Reservation]) -> Plan {
         let hosts = self.machines.iter().map(|machine| Host {
+            hindrance: None,
             name: &machine.name,
             reachable: true,
             service: machine.service,
@@ -184,7 +185,12 @@ fn an_unlike_host_is_tried_last_and_only_until_it_refuses() {
     assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>c", "a1>b"]);
 
     let refusal = Some("zero pages differ".into());
-    capacity.compatibility.push(Compatibility { from: vec![], to: vec!["other".into()], refusal });
+    capacity.compatibility.push(Compatibility {
+        from: vec![],
+        to: vec!["other".into()],
+        only: None,
+        refusal,
+    });
     let (moves, plan) = capacity.play();
     assert_eq!(routes(&moves), ["a0>c"]);
     assert!(reason(&plan).contains("zero pages differ"));

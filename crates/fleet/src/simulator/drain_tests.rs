@@ -104,7 +104,7 @@ impl Trial {
     }
 
     fn host_of(&self, vm: &str) -> String {
-        self.simulator.fleet.host_of(vm).unwrap()
+        self.simulator.fleet.host_of(vm).unwrap().1
     }
 }
 

@@ -237,3 +237,20 @@ proptest! {
         prop_assert_eq!(simulator.cordoned(), [""; 0]);
     }
 }
+
+/// `a0` fits only on `b`, once the VMs of `b` have gone to `c`. `c` dies after the first of them.
+#[test]
+fn a_host_goes_back_to_waiting_when_the_moves_that_make_room_for_it_cannot_start() {
+    let (intent, reports) = fleet(&[(8, &[8]), (8, &[1, 1, 1, 1]), (4, &[])]);
+    let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let mut simulator = FleetSimulator::new(intent, reports, LINK_RATE, once);
+    let policy = Policy { moves_per_host: Some(1), ..Policy::default() };
+    simulator.fleet.start_rollout(StartRollout { hosts: vec!["a".into()], policy }, 0).unwrap();
+    while !simulator.copies().any(|it| it.host == "c" && it.state == VmState::Running) {
+        simulator.tick(TICK_MS);
+    }
+    simulator.set_reachable("c", false);
+    simulator.handovers(3600);
+    let drain = simulator.fleet.host("a").unwrap().drain;
+    assert_eq!((simulator.state(), drain), (State::Blocked, None), "an hour later");
+}

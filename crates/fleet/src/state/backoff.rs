@@ -41,7 +41,7 @@ impl Backoff {
             FailureKind::Incompatible
                 if from != to && self.find_compatibility(from, to).is_none() =>
             {
-                return self.record_compatibility(from, to, Some(failure.message.clone()));
+                return self.record_refusal(ended, from, to, failure.message.clone());
             }
             FailureKind::Incompatible => (here, LONG_BACKOFF_MS),
             FailureKind::NotConverging | FailureKind::Cancelled => (None, LONG_BACKOFF_MS),
@@ -76,15 +76,32 @@ impl Backoff {
     }
 
     fn find_compatibility(&self, from: &[String], to: &[String]) -> Option<usize> {
-        self.compatibility.iter().position(|entry| entry.from == from && entry.to == to)
+        self.compatibility.iter().position(|it| it.only.is_none() && it.from == from && it.to == to)
+    }
+
+    fn record_refusal(&mut self, ended: &Migration, from: &[String], to: &[String], why: String) {
+        let hosts = [ended.source.clone(), ended.destination.clone()];
+        let alike = self.compatibility.iter().filter(|it| it.from == from && it.to == to);
+        let mut pairs = alike.filter_map(|it| it.only.as_ref());
+        if pairs.any(|pair| pair.iter().all(|host| !hosts.contains(host))) {
+            return self.record_compatibility(from, to, Some(why));
+        }
+        let (from, to) = (from.into(), to.into());
+        let entry = Compatibility { from, to, only: Some(hosts), refusal: Some(why) };
+        // One for each pair, though its hosts keep changing their features.
+        self.compatibility.retain(|other| other.only != entry.only);
+        self.compatibility.push(entry);
     }
 
     fn record_compatibility(&mut self, from: &[String], to: &[String], refusal: Option<String>) {
         match self.find_compatibility(from, to) {
             Some(index) => self.compatibility[index].refusal = refusal,
-            None => {
-                self.compatibility.push(Compatibility { from: from.into(), to: to.into(), refusal })
-            }
+            None => self.compatibility.push(Compatibility {
+                from: from.into(),
+                to: to.into(),
+                only: None,
+                refusal,
+            }),
         }
     }
 }

@@ -7,7 +7,7 @@ use decant_api::{
 };
 
 use super::script::Script;
-use super::{Order, Repair};
+use super::{Error, Order, Repair};
 
 fn domain(host: &str, uuid: &str, engine: Option<MigrationEngine>, state: VmState) -> Vm {
     let why = (engine != Some(MigrationEngine::Decant)).then(|| "it has a \x1b[1mTPM".into());
@@ -180,4 +180,89 @@ fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
     let copying = (Some(VmState::Leaving), Phase::Active, None);
     let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);
     assert!(matches!(fallback_with(copying, Some(given_up)).2[..], [Repair::Cancel(_)]));
+}
+
+/// `a` and `b` each run a `web`, with these UUIDs.
+fn two_webs(uuids: [&str; 2]) -> Script {
+    let mut script = Script::without_the_vm();
+    script.add("c");
+    lists(&mut script, "c", Vec::new());
+    for (host, uuid) in ["a", "b"].into_iter().zip(uuids) {
+        let web = domain(host, uuid, Some(MigrationEngine::Decant), VmState::Running);
+        lists(&mut script, host, vec![web]);
+    }
+    script
+}
+
+fn destroy_the_one_on_b(script: &mut Script) {
+    let refusal = script.fleet.destroy_vm("web").unwrap_err();
+    assert!(matches!(refusal, Error::Ambiguous { .. }), "{refusal}");
+    let target = script.fleet.destroy_vm("web@b").unwrap();
+    assert_eq!((target.name(), script.fleet.holders(&target)), ("web", vec!["b".into()]));
+    lists(script, "b", Vec::new());
+    script.fleet.confirm_destroyed(&target).unwrap();
+    let [left] = script.fleet.vms().try_into().unwrap();
+    assert_eq!((&*left.host, left.state, left.reason), ("a", VmState::Running, None));
+    script.reboots("a");
+    assert_eq!(states(script), [VmState::Failed]);
+}
+
+#[test]
+fn two_domains_of_one_name_are_both_listed_and_a_command_must_say_which_it_means() {
+    let mut script = two_webs(["1", "2"]);
+    assert_eq!(states(&script), [VmState::Running; 2]);
+    assert_eq!(script.fleet.overview(0).unhealthy_vms, []);
+    assert!(matches!(script.fleet.plan_move("web", None), Err(Error::Ambiguous { .. })));
+    assert!(matches!(script.fleet.host_of("web"), Err(Error::Ambiguous { .. })));
+    for host in ["a", "b"] {
+        assert_eq!(script.fleet.plan_move(&format!("web@{host}"), None).unwrap().source, host);
+    }
+    destroy_the_one_on_b(&mut script);
+}
+
+#[test]
+fn a_domain_that_dies_beside_its_namesake_is_failed_and_only_it_is_cleared_away() {
+    for (dead, alive, uuid) in [("a", "b", "2"), ("b", "a", "1")] {
+        let mut script = two_webs(["1", "2"]).with_a_new_controller();
+        script.reboots("c");
+        script.reboots(dead);
+        lists(&mut script, alive, vec![domain(alive, uuid, None, VmState::Running)]);
+        let [summary] = script.fleet.overview(0).unhealthy_vms.try_into().unwrap();
+        assert_eq!((&*summary.host, summary.state), (dead, VmState::Failed));
+
+        let (target, discards) = script.fleet.destroy_failed_vm("web").unwrap();
+        assert_eq!(discards, []);
+        script.fleet.confirm_destroyed(&target).unwrap();
+        assert_eq!(states(&script), [VmState::Running]);
+    }
+}
+
+#[test]
+fn namesakes_on_two_draining_hosts_each_get_a_destination() {
+    let mut script = two_webs(["1", "2"]);
+    script.add("d");
+    lists(&mut script, "d", Vec::new());
+    script.drain("a");
+    script.drain("b");
+    let second = script.fleet.drain_plan("b", 0).unwrap();
+    assert_eq!((second.moves.len(), second.blockers), (1, vec![]));
+    assert_eq!(script.step().len(), 2);
+}
+
+#[test]
+fn a_domain_that_runs_on_two_hosts_raises_an_alarm_and_either_copy_can_be_killed() {
+    let mut script = two_webs(["1", "1"]);
+    let alarms = script.fleet.overview(0).unhealthy_vms;
+    assert_eq!(Vec::from_iter(alarms.iter().map(|it| &*it.host)), ["a", "b"]);
+    assert!(alarms.iter().all(|it| it.reason.as_ref().unwrap().contains("TWO COPIES")));
+    destroy_the_one_on_b(&mut script);
+}
+
+#[test]
+fn a_source_whose_report_lags_raises_no_alarm() {
+    let engine = Some(MigrationEngine::Decant);
+    let mut script = with_a_domain(engine);
+    script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", engine, VmState::Running) }]);
+    assert_eq!(script.fleet.overview(0).unhealthy_vms, []);
 }

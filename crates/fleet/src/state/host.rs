@@ -10,6 +10,9 @@ use super::intent::{HostIntent, RolloutStep};
 use super::quota::WriteQuota;
 use crate::planner::{self, Mobility, Patch, Service};
 
+/// An agent that is busy for longer than this blocks its host's drain.
+const BUSY_TIMEOUT_MS: u64 = 10_000;
+
 #[derive(Debug)]
 pub(super) struct HostRecord {
     pub intent: HostIntent,
@@ -36,6 +39,24 @@ pub(super) struct HostRecord {
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
     pub quota: WriteQuota,
+    /// For the moves from this host that did not start.
+    pub refusal_quota: WriteQuota,
+    /// Since when the agent has not answered.
+    pub silent_ms: Option<u64>,
+    /// Since when the agent has been busy without a break.
+    pub busy_ms: Option<u64>,
+    /// Since when every move of the host's drain has failed.
+    pub failing_ms: Option<u64>,
+    /// Set once the rollout has put the host back for that.
+    pub setback: Option<Setback>,
+}
+
+/// Keeps a host whose moves fail from taking the turn of those that can be emptied.
+#[derive(Debug)]
+pub(super) struct Setback {
+    pub count: u32,
+    pub until_ms: u64,
+    pub reason: String,
 }
 
 impl HostRecord {
@@ -55,7 +76,32 @@ impl HostRecord {
             unconfirmed,
             departing,
             quota: WriteQuota::default(),
+            refusal_quota: WriteQuota::default(),
+            silent_ms: None,
+            busy_ms: None,
+            failing_ms: None,
+            setback: None,
         }
+    }
+
+    pub fn note_time(&mut self, now_ms: u64) {
+        let is_busy =
+            self.reachable && self.report.as_ref().is_some_and(|it| it.watermark.busy > 0);
+        self.busy_ms = is_busy.then(|| self.busy_ms.unwrap_or(now_ms));
+        self.silent_ms = (!self.reachable).then(|| self.silent_ms.unwrap_or(now_ms));
+    }
+
+    /// What keeps the host from being emptied, besides the state of its VMs.
+    fn hindrance(&self, backoff: &Backoff, now_ms: u64) -> Option<&str> {
+        if self.busy_ms.is_some_and(|since_ms| now_ms >= since_ms + BUSY_TIMEOUT_MS) {
+            return Some(
+                "its agent cannot vouch for what runs there, as when libvirtd is down or a command \
+                 hangs; that agent's log says why",
+            );
+        }
+        let has_failing_vm = || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
+        let setback = self.setback.as_ref().filter(|it| now_ms < it.until_ms && has_failing_vm());
+        setback.map(|setback| &*setback.reason)
     }
 
     /// Takes in a report that lists only the copies that changed. Returns whether a plan could be
@@ -152,6 +198,7 @@ impl HostRecord {
         patch: Patch,
         backoff: &'a Backoff,
         parameters_for: impl Fn(Parameters) -> Parameters,
+        now_ms: u64,
     ) -> planner::Host<'a> {
         let vm = |(spec, mobility): (&'a VmSpec, _)| {
             let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
@@ -170,6 +217,7 @@ impl HostRecord {
             reachable: self.reachable,
             service: self.service(),
             patch,
+            hindrance: self.hindrance(backoff, now_ms),
             rack: self.intent.rack.as_deref(),
             capacity_mib: self.capacity_mib(),
             features: self.features(),

@@ -3,8 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use decant_api::agent::Attempt;
 use decant_api::rollout::{Policy, State};
-use decant_api::{Failure, MigrationId, Vm};
+use decant_api::{
+    Failure, FailureKind, Mark, Migration, MigrationEngine, MigrationId, Milestone, Parameters,
+    Phase, Stats, Vm, VmSpec,
+};
 use serde::{Deserialize, Serialize};
 
 /// The whole content of the store.
@@ -12,7 +16,8 @@ use serde::{Deserialize, Serialize};
 pub struct Intent {
     /// The known hosts, by name.
     pub hosts: BTreeMap<String, HostIntent>,
-    /// The VMs that were booted and not destroyed since, by name, as last seen outside a move.
+    /// The VMs that were booted and not destroyed since, as last seen outside a move. The key is the
+    /// name, or `NAME/UUID` for a domain whose name another had first.
     pub vms: BTreeMap<String, Vm>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
@@ -34,6 +39,76 @@ pub struct Outcome {
     /// The downtime, as it was known when the migration ended.
     #[serde(rename = "pause_us", default, skip_serializing_if = "Option::is_none")]
     pub downtime_us: Option<u64>,
+    /// Earlier releases did not store this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<Summary>,
+}
+
+/// Enough of a migration to show it once no agent lists it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    vm: String,
+    epoch: u64,
+    #[serde(with = "decant_api::stored")]
+    parameters: Parameters,
+    #[serde(with = "decant_api::stored")]
+    engine: MigrationEngine,
+    pub(super) started_us: Option<u64>,
+    ended_us: Option<u64>,
+    total_bytes: u64,
+    sent_bytes: u64,
+}
+
+impl Summary {
+    pub(super) fn of(migration: &Migration) -> Self {
+        let Migration { vm, epoch, parameters, engine, timeline, stats, .. } = migration;
+        let at = |wanted| timeline.iter().find(|it| it.milestone == wanted).map(|it| it.at_us);
+        Self {
+            vm: vm.clone(),
+            epoch: *epoch,
+            parameters: *parameters,
+            engine: *engine,
+            started_us: at(Milestone::Started),
+            ended_us: at(Milestone::Ended),
+            total_bytes: stats.total_bytes,
+            sent_bytes: stats.sent_bytes,
+        }
+    }
+}
+
+impl Outcome {
+    pub(super) fn show(&self, id: MigrationId) -> Migration {
+        let Self { hosts: [source, destination], failure, downtime_us, summary } = self.clone();
+        let Summary {
+            vm,
+            epoch,
+            parameters,
+            engine,
+            started_us,
+            ended_us,
+            total_bytes,
+            sent_bytes,
+        } = summary.unwrap_or_default();
+        let (ticket, vm) = (String::new(), VmSpec::new(&vm, 0, ""));
+        let attempt = Attempt { id, ticket, vm, epoch, source, destination, parameters };
+        let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
+        let marks = [(Milestone::Started, started_us), (Milestone::Ended, ended_us)];
+        Migration {
+            engine,
+            phase: final_phase(failure.as_ref()),
+            failure,
+            timeline: marks.into_iter().filter_map(mark).collect(),
+            ..attempt.unstarted(Stats { total_bytes, sent_bytes, downtime_us, ..Stats::default() })
+        }
+    }
+}
+
+pub(super) fn final_phase(failure: Option<&Failure>) -> Phase {
+    match failure.map(|it| it.kind) {
+        None => Phase::Completed,
+        Some(FailureKind::Cancelled) => Phase::Cancelled,
+        Some(_) => Phase::Failed,
+    }
 }
 
 /// What is wanted of one host.
@@ -166,7 +241,10 @@ impl Changes {
         self.made += 1;
         match &change {
             Change::Outcome(_, Some(_)) => self.last_outcome = self.made,
-            Change::Vm(name, _) => drop(self.unsaved_vms.insert(name.clone(), self.made)),
+            Change::Vm(key, vm) => {
+                let name = vm.as_ref().map_or(key, |vm| &vm.spec.name);
+                self.unsaved_vms.insert(name.clone(), self.made);
+            }
             _ => {}
         }
         self.unwritten.push(change);

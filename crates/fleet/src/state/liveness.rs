@@ -4,27 +4,80 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::{Vm, VmOutcome, VmState};
+use decant_api::{Vm, VmOutcome, VmSpec, VmState, word};
 
-use super::Fleet;
 use super::moves::MoveRecord;
+use super::names::{identity, is_same_vm};
 use super::views::rank;
+use super::{Fleet, HostRecord};
+
+/// For so long, a VM on a silent host keeps the state that it was last reported in.
+pub(super) const LAST_WORD_MS: u64 = 5 * 60_000;
 
 impl Fleet {
-    /// The authoritative copy (see [`rank`]) of each VM whose name is `wanted`, sorted by name.
+    /// The authoritative copy (see [`rank`]) of each VM whose name is `wanted`, sorted by name. Any
+    /// other copy that runs is listed too, so that neither a fault nor a lying host can hide it.
     pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
         let all =
             self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
         let mut best: Vec<_> = all.filter(|vm| wanted(&vm.spec.name)).collect();
-        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name).then_with(|| rank(b).cmp(&rank(a))));
-        best.dedup_by(|a, b| a.spec.name == b.spec.name);
+        best.sort_by(|a, b| {
+            identity(&a.spec).cmp(&identity(&b.spec)).then_with(|| rank(b).cmp(&rank(a)))
+        });
+        let mut rivals = Vec::new();
+        best.dedup_by(|copy, first| {
+            let is_same = identity(&copy.spec) == identity(&first.spec);
+            rivals.extend((is_same && self.surely_runs(copy)).then(|| copy.clone()));
+            is_same
+        });
+        self.revise_dead_copies(&mut best);
+        for vm in best.iter_mut().filter(|vm| self.is_out_of_sight(vm)) {
+            let (host, state) = (&vm.host, word(vm.state));
+            let reason = format!("it was {state} on host `{host}`, which has long been silent");
+            *vm = Cow::Owned(Vm {
+                state: VmState::Unknown,
+                reason: Some(reason),
+                ..vm.as_ref().clone()
+            });
+        }
 
-        // One pass over all moves and copies, however many VMs have died.
+        let count = best.len();
+        for mut rival in rivals {
+            let first =
+                best[..count].partition_point(|vm| identity(&vm.spec) < identity(&rival.spec));
+            if best[first].host != rival.host {
+                let reason = second_copy(&best[first], &rival.host);
+                rival.to_mut().reason = Some(second_copy(&rival, &best[first].host));
+                best[first].to_mut().reason = Some(reason);
+                best.push(rival);
+            }
+        }
+        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
+        best
+    }
+
+    /// A source that has just been told to move a VM may not have reported that yet.
+    fn surely_runs(&self, copy: &Vm) -> bool {
+        let is_current =
+            |host: &HostRecord| host.reachable && !host.departing.contains(&copy.spec.name);
+        copy.state == VmState::Running && self.hosts.get(&copy.host).is_some_and(is_current)
+    }
+
+    /// Whether a copy's host has been silent for so long that its last word means nothing.
+    pub(super) fn is_out_of_sight(&self, vm: &Vm) -> bool {
+        let since_ms =
+            self.hosts.get(&vm.host).filter(|host| !host.reachable).and_then(|host| host.silent_ms);
+        !matches!(vm.state, VmState::Failed | VmState::Unknown)
+            && since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAST_WORD_MS)
+    }
+
+    /// One pass over all moves and copies, however many VMs have died.
+    fn revise_dead_copies(&self, best: &mut [Cow<Vm>]) {
         let dead = best.iter().filter(|vm| vm.state == VmState::Failed);
         let mut evidence: BTreeMap<_, _> =
             dead.map(|vm| (vm.spec.name.clone(), Evidence::default())).collect();
         if evidence.is_empty() {
-            return best;
+            return;
         }
         for record in self.moves.all() {
             evidence.get_mut(&record.attempt.vm).into_iter().for_each(|it| it.moves.push(record));
@@ -32,20 +85,18 @@ impl Fleet {
         for copy in self.copies().filter(|copy| copy.state != VmState::Failed) {
             evidence.get_mut(&copy.spec.name).into_iter().for_each(|it| it.live.push(copy));
         }
-        for vm in &mut best {
-            if let Some(truth) =
-                evidence.remove(&vm.spec.name).and_then(|it| self.revise_dead_copy(vm, it))
-            {
+        for vm in best.iter_mut().filter(|vm| vm.state == VmState::Failed) {
+            if let Some(truth) = self.revise_dead_copy(vm, evidence[&vm.spec.name].clone()) {
                 *vm = Cow::Owned(truth);
             }
         }
-        best
     }
 
     /// What to show instead of a dead copy, unless the VM surely died with it.
     fn revise_dead_copy(&self, dead: &Vm, Evidence { moves, mut live }: Evidence) -> Option<Vm> {
         let name = &dead.spec.name;
-        let is_latest = self.registry.get(name).is_none_or(|last| last.epoch <= dead.epoch);
+        live.retain(|copy| is_same_vm(&copy.spec, &dead.spec));
+        let is_latest = self.entry_of(&dead.spec).is_none_or(|(_, last)| last.epoch <= dead.epoch);
         let fatal_move = moves.iter().find(|record| {
             is_latest
                 && record.attempt.epoch == dead.epoch
@@ -54,7 +105,13 @@ impl Fleet {
         if let Some(record) = fatal_move {
             // The source's copy died with the move, whatever a silent source last said of it.
             let is_doomed = |copy: &Vm| copy.epoch == dead.epoch || !self.is_reachable(&copy.host);
-            live.retain(|copy| !(record.involves(&copy.host) && is_doomed(copy)));
+            // But one host could invent a move, so it needs some sign of it from the copy's host.
+            let took_part = |copy: &Vm| {
+                record.involves(&copy.host)
+                    && (record.is_confirmed()
+                        || copy.epoch == dead.epoch && copy.state != VmState::Running)
+            };
+            live.retain(|copy| !(took_part(copy) && is_doomed(copy)));
         }
         // The dead copy may be of an earlier VM of this name, whose epoch came from a faster clock.
         let survivor = live.iter().filter(|copy| match copy.state {
@@ -92,7 +149,9 @@ impl Fleet {
     /// the VM to a host that has never reported, the VM cannot have gone on from there to a third.
     pub(super) fn possible_holders(&self, vm: &str, moves: &[&MoveRecord]) -> Vec<&String> {
         let is_unheard = |name| self.hosts.get(name).is_some_and(|host| host.is_unknown());
-        let last = self.registry.get(vm);
+        // Moves go by name, so they say nothing certain of one of several namesakes.
+        let mut entries = self.entries_of(vm).map(|(_, vm)| vm);
+        let last = entries.next().filter(|_| entries.next().is_none());
         let departures = moves.iter().filter(|record| {
             let attempt = &record.attempt;
             last.is_some_and(|last| attempt.source == last.host && attempt.epoch >= last.epoch)
@@ -109,10 +168,17 @@ impl Fleet {
 }
 
 /// What is known of a VM besides its dead copy.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Evidence<'a> {
     moves: Vec<&'a MoveRecord>,
     live: Vec<&'a Vm>,
+}
+
+fn second_copy(Vm { spec: VmSpec { name, .. }, host, .. }: &Vm, other: &str) -> String {
+    format!(
+        "TWO COPIES: host `{other}` has this VM too, and they may corrupt its disks; \
+         `decant vm destroy {name}@{host}` kills only this one"
+    )
 }
 
 /// Lists hosts for a message, as in "host `a` or `b`".

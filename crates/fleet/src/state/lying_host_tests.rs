@@ -209,3 +209,121 @@ fn only_the_host_that_invented_outcomes_pays_for_them() {
     assert_eq!(script.fleet.reachable().collect::<Vec<_>>(), ["a", "b"]);
     assert!(script.fleet.unreachable_reason("c").unwrap().contains("faster than"));
 }
+
+#[test]
+fn a_report_that_lists_a_name_twice_is_rejected() {
+    let mut script = Script::new();
+    let mut report = script.report("b", Some((Failed, 1)), None);
+    report.vms.push(report.vms[0].clone());
+    script.fleet.handle_report(report);
+    assert!(script.fleet.unreachable_reason("b").unwrap().contains("twice"));
+}
+
+#[test]
+fn a_host_that_answers_no_repair_is_sent_only_a_few() {
+    let mut script = Script::new();
+    script.add("c");
+    let orphan = |id| going(&Attempt { id: MigrationId(id), ..forged(1) }, Phase::Active);
+    let mut orders = 0;
+    for round in 0..3 {
+        let migrations = (round * 500..(round + 1) * 500).map(orphan).collect();
+        script.fleet.handle_report(Report { migrations, ..script.report("c", None, None) });
+        orders += script.step().len();
+    }
+    assert!((1..100).contains(&orders), "{orders}");
+}
+
+#[test]
+fn one_host_cannot_make_a_list_too_long_to_read() {
+    let mut script = Script::new();
+    script.add("c");
+    let mut report = script.report("c", Some((Running, 1)), None);
+    let mut vm = report.vms.remove(0);
+    vm.spec.settings = "x".repeat(65_000).into();
+    let address = "[1111:2222:3333:4444:5555:6666:7777:8888]:65535".parse().unwrap();
+    for number in 0..1024 {
+        vm.spec.name = format!("vm{number}");
+        report.vms.push(vm.clone());
+        let view = going(&Attempt { id: MigrationId(number), ..forged(1) }, Phase::Completed);
+        report.migrations.push(Migration { stream_addresses: vec![address; 1024], ..view });
+    }
+    script.fleet.handle_report(report);
+    let (vms, migrations) = (script.fleet.vms(), script.fleet.migrations());
+    assert_eq!((vms.len(), migrations.len()), (1025, 1024));
+    let sizes = [serde_json::to_vec(&vms), serde_json::to_vec(&migrations)];
+    assert!(sizes.into_iter().all(|json| json.unwrap().len() < 16 << 20));
+}
+
+#[test]
+fn an_invented_loss_does_not_make_a_vm_on_a_silent_host_failed() {
+    let mut script = Script::new();
+    script.add("c");
+    script.says("c", Some((Failed, 9)), failed(&forged(9), VmOutcome::Lost));
+    script.fleet.handle_unreachable("a", "cut off");
+    assert_eq!(script.fleet.vm_states(), [VmState::Unknown]);
+}
+
+#[test]
+#[should_panic(expected = "a liar's word made it failed")]
+fn known_issue_m10_nor_under_a_controller_that_has_never_heard_that_host() {
+    let mut script = Script::new();
+    script.add("c");
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("a", "cut off");
+    script.says("b", None, None);
+    script.says("c", Some((Failed, 9)), failed(&forged(9), VmOutcome::Lost));
+    assert_ne!(script.fleet.vm_states(), [Failed], "a liar's word made it failed");
+}
+
+#[test]
+fn a_host_that_takes_a_vms_name_neither_hides_it_nor_keeps_it_from_moving() {
+    for state in [Running, Held, VmState::Postcopy] {
+        let mut script = Script::new();
+        script.add("c");
+        script.says("c", Some((state, 9)), None);
+        assert!(script.fleet.vms().iter().any(|vm| (&*vm.host, vm.state) == ("a", Running)));
+        assert_eq!(script.fleet.plan_move("vm@a", None).unwrap().source, "a");
+    }
+}
+
+#[test]
+fn refusals_slow_the_moves_of_their_source_and_make_no_host_unreachable() {
+    let mut script = Script::new();
+    let refusal = Failure {
+        kind: FailureKind::Host,
+        vm_outcome: VmOutcome::Stayed,
+        message: "x".repeat(1000),
+    };
+    let mut refused = 0;
+    loop {
+        script.drain("a");
+        let [order] = &script.step()[..] else { break };
+        script.fleet.finished(order, Some(refusal.clone()));
+        script.fleet.learn_from_outcomes(0);
+        refused += 1;
+        assert!(refused < 1000, "the moves are not slowed");
+    }
+    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    assert_eq!((refused > 100, script.fleet.reachable().count()), (true, 2));
+    script.now_ms += 1000;
+    script.expect_move();
+}
+
+#[test]
+fn one_hosts_refusal_does_not_rule_out_the_others_of_its_release() {
+    let mut script = Script::new();
+    script.add("c");
+    let of_another_release = |script: &mut Script, host, view| {
+        let report = script.report(host, None, view);
+        script.fleet.handle_report(Report { features: vec!["new".into()], ..report });
+    };
+    ["b", "c"].into_iter().for_each(|host| of_another_release(&mut script, host, None));
+    script.drain("a");
+    let first = script.expect_move();
+    let mut view = failed(&first, VmOutcome::Stayed).unwrap();
+    view.failure = view.failure.map(|it| Failure { kind: FailureKind::Incompatible, ..it });
+    of_another_release(&mut script, &first.destination, Some(view.clone()));
+    script.says("a", Some((Running, 2)), Some(view));
+    assert_ne!(script.expect_move().destination, first.destination);
+}

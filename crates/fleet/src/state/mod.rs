@@ -16,6 +16,7 @@ mod liveness;
 #[cfg(test)]
 mod lying_host_tests;
 mod moves;
+mod names;
 mod old_store;
 mod orders;
 mod overview;
@@ -42,13 +43,14 @@ use decant_api::agent::{Delta, Report};
 use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
 use rand::rngs::StdRng;
 
-use crate::planner::{self, PathRates, Plan, Snapshot};
+use crate::planner::{self, Mobility, PathRates, Plan, Snapshot};
 use backoff::Backoff;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
 use intent::Changes;
-pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, RolloutStep};
+pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, RolloutStep, Summary};
 use moves::{MoveRecord, MoveRecords};
+pub use names::Target;
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 pub use repairs::Repair;
@@ -62,7 +64,10 @@ pub struct Fleet {
     hosts: BTreeMap<String, HostRecord>,
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
+    /// See [`Intent::vms`].
     registry: BTreeMap<String, Vm>,
+    /// The VMs that are being destroyed, once for each request. They neither move nor boot.
+    destroying: Vec<Target>,
     rollout: Option<RolloutIntent>,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
@@ -94,6 +99,7 @@ impl Fleet {
                 .map(|(name, host)| (name, HostRecord::new(host)))
                 .collect(),
             registry: intent.vms,
+            destroying: Vec::new(),
             rollout: intent.rollout,
             witnesses: intent.witnesses,
             has_hook: false,
@@ -174,7 +180,7 @@ impl Fleet {
             // report, and that host must not pay for it.
             if self.moves.may_settle(&view) {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
-                self.charge(&name, 2, &[&view.source, &view.destination, message]);
+                self.charge(&name, 3, &[&view.vm, &view.source, &view.destination, message]);
             }
             self.needs_step |= self.moves.observe(&name, view);
         }
@@ -225,6 +231,7 @@ impl Fleet {
     /// Plans, and says what to do. `now_ms` counts from 1970.
     pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
         self.now_ms = now_ms;
+        self.hosts.values_mut().for_each(|host| host.note_time(now_ms));
         if !self.has_caught_up() {
             self.needs_step = false;
             return Vec::new();
@@ -240,6 +247,10 @@ impl Fleet {
         orders.extend(self.follow_plan(now_ms));
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
+            if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {
+                self.plan.reservations.push(start);
+                continue;
+            }
             let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);
             self.moves.get_mut(outgoing.attempt.id).expect("it was just ordered").planned = true;
             orders.push(Order::Move(outgoing.into()));
@@ -307,6 +318,7 @@ impl Fleet {
             let features = |name| self.hosts.get(name).map_or(&[][..], HostRecord::features);
             let (from, to) = (features(&migration.source), features(&migration.destination));
             self.backoff.learn(&migration, from, to, now_ms);
+            self.note_move_of_rollout(&migration, now_ms);
             if migration.failure.is_some_and(|failure| failure.vm_outcome != VmOutcome::Stayed) {
                 self.count_failure();
             }
@@ -317,7 +329,21 @@ impl Fleet {
     fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
         let hosts = self.hosts.iter().map(|(name, host)| {
             let parameters_for = |own| self.parameters_for(own, host);
-            host.for_planner(name, self.patch_status(name, host), &self.backoff, parameters_for)
+            let patch = self.patch_status(name, host);
+            let mut host = host.for_planner(name, patch, &self.backoff, parameters_for, now_ms);
+            for vm in &mut host.vms {
+                let is_leaving = match vm.mobility {
+                    Mobility::Movable => self.is_being_destroyed(vm.spec, name),
+                    Mobility::Held => {
+                        self.fetcher_of(vm.spec).is_some_and(|it| self.is_reachable(&it.host))
+                    }
+                    _ => false,
+                };
+                if is_leaving {
+                    vm.mobility = Mobility::Leaving;
+                }
+            }
+            host
         });
         Snapshot {
             now_ms,

@@ -1,5 +1,6 @@
 //! Migrations, pieced together from what their two hosts say.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use decant_api::{
@@ -8,7 +9,7 @@ use decant_api::{
 };
 
 use super::downtime;
-use super::intent::{Change, Changes, Outcome};
+use super::intent::{Change, Changes, Outcome, Summary, final_phase};
 use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
@@ -88,11 +89,7 @@ impl MoveRecord {
     }
 
     pub fn outcome(&self, is_reachable: impl Fn(&str) -> bool) -> (Phase, Option<Failure>) {
-        let ended = |failure: Option<Failure>| match failure.as_ref().map(|it| it.kind) {
-            None => (Phase::Completed, failure),
-            Some(FailureKind::Cancelled) => (Phase::Cancelled, failure),
-            Some(_) => (Phase::Failed, failure),
-        };
+        let ended = |failure: Option<Failure>| (final_phase(failure.as_ref()), failure);
         if let Some(outcome) = &self.settled {
             return ended(outcome.failure.clone());
         }
@@ -301,6 +298,11 @@ impl MoveRecords {
         self.all.values()
     }
 
+    /// The moves that only the store knows of.
+    pub fn inherited(&self) -> &BTreeMap<MigrationId, Outcome> {
+        &self.inherited
+    }
+
     pub fn open(&self) -> impl Iterator<Item = &MoveRecord> {
         self.open.iter().map(|id| &self.all[id])
     }
@@ -385,7 +387,8 @@ impl MoveRecords {
                 && failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::InDoubt)
             {
                 let (hosts, downtime_us) = (record.hosts(), record.downtime_us());
-                record.settled = Some(Outcome { hosts, failure, downtime_us });
+                let summary = Some(Summary::of(&record.merged(&is_reachable)));
+                record.settled = Some(Outcome { hosts, failure, downtime_us, summary });
                 changes.record(Change::Outcome(*id, record.settled.clone()));
             }
             record.settled.is_none()
@@ -395,8 +398,16 @@ impl MoveRecords {
     /// Retires the inherited outcomes that no host is left to report.
     pub fn retire_unexpected(&mut self, is_unheard: impl Fn(&str) -> bool, changes: &mut Changes) {
         let is_told = |id: &_| !self.inherited[id].hosts.iter().any(|host| is_unheard(host));
-        for id in self.expected.extract_if(.., is_told).collect::<Vec<_>>() {
-            self.retire(id, changes);
+        let told: Vec<_> = self.expected.extract_if(.., is_told).collect();
+        if !told.is_empty() {
+            // By age, so that the oldest are dropped. What this term has seen is newer than these.
+            let started_us = |id: &_| match self.inherited.get(id) {
+                Some(outcome) => outcome.summary.as_ref().and_then(|it| it.started_us),
+                None => Some(u64::MAX),
+            };
+            self.retired.extend(told);
+            self.retired.make_contiguous().sort_by_cached_key(|id| Reverse(started_us(id)));
+            self.drop_oldest(changes);
         }
     }
 
@@ -429,6 +440,10 @@ impl MoveRecords {
     /// Moves an attempt that no agent lists to the bounded history, and drops the oldest there.
     pub fn retire(&mut self, id: MigrationId, changes: &mut Changes) {
         self.retired.push_front(id);
+        self.drop_oldest(changes);
+    }
+
+    fn drop_oldest(&mut self, changes: &mut Changes) {
         for old in self.retired.drain(HISTORY.min(self.retired.len())..) {
             let record = self.all.remove(&old);
             if let Some(MoveRecord { attempt, .. }) = &record

@@ -52,6 +52,12 @@ impl Fleet {
                 self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
                     host.departing.retain(|name| *name != vm.name);
+                    // The store will keep the refusal. Either host may be to blame, so neither's
+                    // reports are rejected for it: the source's moves are only slowed.
+                    if let Some(refusal) = &refusal {
+                        let texts = [&vm.name, source, destination, &refusal.message];
+                        host.refusal_quota.charge(self.now_ms, 3, &texts.map(String::as_str));
+                    }
                 }
                 if let Some(record) = self.moves.get_mut(*id) {
                     (record.ordering, record.refusal) = (false, refusal);
@@ -62,11 +68,6 @@ impl Fleet {
             Order::Repair { .. } => self.repairing.retain(|other| other != order),
             Order::Patch { .. } => {}
         }
-    }
-
-    /// Counts a host's refusal of a move against its write quota, since the store will keep it.
-    pub fn charge_refusal(&mut self, host: &str, message: &str) {
-        self.charge(host, 2, &[message]);
     }
 
     /// Marks a boot as done. The rules for answering an [`Order`] apply.

@@ -2,13 +2,14 @@
 //! migrations.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
 use decant_api::rollout::Stage;
 use decant_api::{Vm, VmState};
 
+use super::names::runs_twice;
 use super::{Fleet, HostRecord};
 
 /// An overview has this many of the latest migrations, besides those under way.
@@ -78,13 +79,19 @@ impl Fleet {
             matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
         };
         let missing = self.missing();
-        let suspects = self.copies().chain(&missing).filter(is_unhealthy);
+        let mut seen = HashSet::new();
+        let suspects = self.copies().chain(&missing).filter(|vm| {
+            let is_repeated = !seen.insert(&vm.spec.name);
+            is_repeated || is_unhealthy(vm) || self.is_out_of_sight(vm)
+        });
         let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();
         if suspects.is_empty() {
             return Vec::new();
         }
         let best = self.best_copies(|name| suspects.contains(name));
-        best.iter().map(AsRef::as_ref).filter(is_unhealthy).map(summarise_vm).collect()
+        let unhealthy =
+            best.iter().map(AsRef::as_ref).filter(|vm| is_unhealthy(vm) || runs_twice(&best, vm));
+        unhealthy.map(summarise_vm).collect()
     }
 
     fn latest_migrations(&self) -> Vec<MigrationSummary> {

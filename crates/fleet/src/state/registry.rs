@@ -3,11 +3,12 @@
 //! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So
 //! the registry is kept in the store, and read only for VMs of which no host reports a copy.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use decant_api::agent::Report;
 use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
 
+use super::names::{Target, is_same_vm, uuid};
 use super::validation::MAX_VMS;
 use super::views::rank;
 use super::{Change, Fleet, HostRecord};
@@ -25,8 +26,12 @@ impl Fleet {
         if !at_rest {
             return;
         }
-        // Settings are left out, since they may be big or secret.
-        let entry = Vm { spec: VmSpec::new(name, *memory_mib, vmm), ..copy.clone() };
+        // Settings but a domain's UUID are left out, since they may be big or secret.
+        let mut entry = Vm { spec: VmSpec::new(name, *memory_mib, vmm), ..copy.clone() };
+        let uuid = uuid(&copy.spec);
+        if let Some(uuid) = uuid {
+            entry.spec.settings = serde_json::json!({ "uuid": uuid });
+        }
         let supersedes = |last: &Vm| match last.host == entry.host {
             true => *last != entry,
             false => rank(&entry) > rank(last),
@@ -35,11 +40,30 @@ impl Fleet {
             self.registry.len() < MAX_VMS
                 || self.registry.values().filter(|vm| vm.host == copy.host).count() < MAX_VMS
         };
-        if self.registry.get(name).map_or_else(has_room, supersedes) {
-            self.charge(&copy.host, 1, &[name, vmm, copy.reason.as_deref().unwrap_or_default()]);
-            self.changes.record(Change::Vm(name.clone(), Some(entry.clone().into())));
-            self.registry.insert(name.clone(), entry);
-        }
+        // A host has one VM of a name, so an earlier one there is gone.
+        let earlier = || self.entries_of(name).find(|(_, vm)| vm.host == copy.host);
+        let key = match self.entry_of(&copy.spec).or_else(earlier) {
+            Some((key, last)) if supersedes(last) => key.clone(),
+            None if has_room() && !self.registry.contains_key(name) => name.clone(),
+            None if has_room() => format!("{name}/{}", uuid.unwrap_or_default()),
+            _ => return,
+        };
+        let reason = copy.reason.as_deref().unwrap_or_default();
+        self.charge(&copy.host, 1, &[&key, vmm, uuid.unwrap_or_default(), reason]);
+        self.changes.record(Change::Vm(key.clone(), Some(entry.clone().into())));
+        self.registry.insert(key, entry);
+    }
+
+    /// The entries of every VM that has this name, with their keys.
+    pub(super) fn entries_of(&self, name: &str) -> impl Iterator<Item = (&String, &Vm)> {
+        // `0` is the character after `/`.
+        let later = self.registry.range(format!("{name}/")..format!("{name}0"));
+        let entries = self.registry.get_key_value(name).into_iter().chain(later);
+        entries.filter(move |(_, vm)| vm.spec.name == name)
+    }
+
+    pub(super) fn entry_of<'a>(&'a self, spec: &'a VmSpec) -> Option<(&'a String, &'a Vm)> {
+        self.entries_of(&spec.name).find(|(_, vm)| is_same_vm(&vm.spec, spec))
     }
 
     /// Forgets the domains that were at rest on a host, and that its new `report` no longer lists.
@@ -52,34 +76,52 @@ impl Fleet {
                 && matches!(state, VmState::Running | VmState::Paused)
                 && is_gone(&spec.name)
                 && !host.departing.contains(&spec.name)
-                && self.registry.get(&spec.name).is_some_and(|vm| vm.host == report.host)
         };
         let copies = last.into_iter().flat_map(|last| &last.vms);
-        let names: Vec<_> = copies.filter(is_shut_off).map(|vm| vm.spec.name.clone()).collect();
-        for name in names {
-            self.charge(&report.host, 1, &[&name]);
-            self.deregister(&name);
+        let entries = copies.filter(is_shut_off).filter_map(|copy| self.entry_of(&copy.spec));
+        let entries = entries.filter(|(_, vm)| vm.host == report.host);
+        for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.charge(&report.host, 1, &[&key]);
+            self.remove_entry(key);
         }
     }
 
-    pub(super) fn deregister(&mut self, vm: &str) {
-        if self.registry.remove(vm).is_some() {
-            self.changes.record(Change::Vm(vm.into(), None));
+    pub(super) fn deregister(&mut self, target: &Target) {
+        let entries = self.entries_of(target.name());
+        let entries = entries.filter(|(_, vm)| target.includes(&vm.spec, &vm.host));
+        for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.remove_entry(key);
         }
+        // A VM that ran twice had one entry, which now falls to the copy that is left.
+        let left: Vec<_> = self.copies_of(target.name()).cloned().collect();
+        left.iter().for_each(|copy| self.register(copy));
     }
 
-    /// The registered VMs that no host reports or expects, each with its presumed state.
+    fn remove_entry(&mut self, key: String) {
+        self.registry.remove(&key);
+        self.changes.record(Change::Vm(key, None));
+    }
+
+    /// The registered VMs that no host reports or expects, and nobody is destroying, each with its presumed state.
     pub(super) fn missing(&self) -> Vec<Vm> {
         let is_in_place = |vm: &&Vm| {
             let copies = self.hosts.get(&vm.host).map_or(&[][..], HostRecord::copies);
-            copies.iter().any(|copy| copy.spec.name == vm.spec.name)
+            copies.iter().any(|copy| is_same_vm(&copy.spec, &vm.spec))
+                || self.is_being_destroyed(&vm.spec, &vm.host)
         };
         let mut missing: Vec<_> = self.registry.values().filter(|vm| !is_in_place(vm)).collect();
         if !missing.is_empty() {
             let expected = self.hosts.values().flat_map(|host| &host.expected);
             let specs = self.copies().map(|copy| &copy.spec).chain(expected);
-            let elsewhere: HashSet<_> = specs.map(|spec| &spec.name).collect();
-            missing.retain(|vm| !elsewhere.contains(&vm.spec.name));
+            let mut elsewhere: HashMap<_, Vec<_>> = HashMap::new();
+            specs.for_each(|spec| elsewhere.entry(&spec.name).or_default().push(spec));
+            missing.retain(|vm| {
+                !elsewhere
+                    .get(&vm.spec.name)
+                    .into_iter()
+                    .flatten()
+                    .any(|it| is_same_vm(it, &vm.spec))
+            });
         }
         missing.into_iter().map(|vm| self.presume_state(vm.clone())).collect()
     }

@@ -1,10 +1,16 @@
 //! Cleans up after failed moves: destinations whose source never came, and copies left behind.
 
+use std::collections::HashMap;
+
 use decant_api::agent::Resolve;
 use decant_api::{MigrationEngine, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
+use super::names::identity;
 use super::{Fleet, Order};
+
+/// The most repairs under way at one host. Each costs a task until the host answers.
+const MAX_REPAIRS: usize = 32;
 
 /// A command that clears up after a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,11 +42,24 @@ impl Fleet {
             let resolve = Resolve { epoch: copy.epoch, resume, is_elsewhere };
             Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), resolve)))
         });
-        let orders: Vec<_> = (orphans.chain(redirected).chain(held))
-            .filter(|(host, _)| self.is_reachable(host))
-            .map(|(host, repair)| Order::Repair { host: host.clone(), repair })
-            .filter(|order| !self.repairing.contains(order))
-            .collect();
+        let mut under_way: HashMap<&str, usize> = HashMap::new();
+        for order in &self.repairing {
+            if let Order::Repair { host, .. } = order {
+                *under_way.entry(host).or_default() += 1;
+            }
+        }
+        let mut orders = Vec::new();
+        for (host, repair) in orphans.chain(redirected).chain(held) {
+            let count = under_way.entry(host).or_default();
+            if *count >= MAX_REPAIRS || !self.is_reachable(host) {
+                continue;
+            }
+            let order = Order::Repair { host: host.clone(), repair };
+            if !self.repairing.contains(&order) {
+                *count += 1;
+                orders.push(order);
+            }
+        }
         self.repairing.extend(orders.iter().cloned());
         orders
     }
@@ -78,10 +97,8 @@ impl Fleet {
 
     /// The newer copies of the same VM that have all its pages.
     fn successors<'a>(&'a self, copy: &'a Vm) -> impl Iterator<Item = &'a Vm> {
-        // Nothing keeps two hosts from having different domains of one name.
-        let uuid = |vm: &Vm| vm.spec.domain().map(|domain| domain.uuid);
         self.copies_of(&copy.spec.name).filter(move |other| match other.state {
-            _ if uuid(other) != uuid(copy) => false,
+            _ if identity(&other.spec) != identity(&copy.spec) => false,
             VmState::Running | VmState::Paused => other.epoch >= copy.epoch,
             VmState::Leaving | VmState::Held => other.epoch > copy.epoch,
             _ => false,
@@ -102,6 +119,7 @@ impl Fleet {
         // however high its epoch, may be of an earlier VM of this name.
         let is_dead_successor = |other: &Vm| {
             (other.state, other.epoch) == (VmState::Failed, held.epoch)
+                && identity(&other.spec) == identity(&held.spec)
                 && handover.is_none_or(|it| it.attempt.destination == other.host)
         };
         if self.is_complete_elsewhere(held) {

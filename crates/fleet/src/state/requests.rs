@@ -6,7 +6,8 @@ use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
 use super::liveness::either;
-use super::validation::check_spec;
+use super::names::{Target, is_alive, is_same_vm};
+use super::validation::{check_new_spec, check_parameters};
 use super::{Boot, Change, Fleet, HostIntent, HostRecord};
 use crate::planner::{self, Mobility};
 
@@ -24,6 +25,24 @@ pub enum Error {
     NoSuchMigration(MigrationId),
     #[error("there is a VM `{0}` already; choose another name, or stop that one first")]
     NameTaken(String),
+    #[error(
+        "`{vm}` may mean the VM on {}; say which, as in `{vm}@{}`. See `decant vm list`",
+        either(hosts), hosts[0]
+    )]
+    Ambiguous { vm: String, hosts: Vec<String> },
+    #[error("VM `{0}` is being destroyed")]
+    Destroying(String),
+    #[error(
+        "VM `{vm}` may be dead or alive: the agent of {} has not removed its copy; \
+         see that agent's log, and destroy it again",
+        either(hosts)
+    )]
+    NotDestroyed { vm: String, hosts: Vec<String> },
+    #[error(
+        "VM `{vm}` is moving to host `{host}`, and would die without its held copy's pages; \
+         wait for the move to end, or kill the VM with `decant vm destroy {vm}`"
+    )]
+    Serving { vm: String, host: String },
     #[error("host `{0}` still has VMs; drain it first")]
     NotEmpty(String),
     #[error("VM `{0}` is on its way somewhere; try again when it has settled")]
@@ -95,7 +114,7 @@ impl From<Error> for Problem {
             Invalid(_) => ProblemKind::Invalid,
             NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
-            Silent { .. } | Unknown { .. } | Unheard(_) | Unreachable(_) => {
+            Silent { .. } | Unknown { .. } | NotDestroyed { .. } | Unheard(_) | Unreachable(_) => {
                 ProblemKind::Unavailable
             }
             _ => ProblemKind::Conflict,
@@ -151,13 +170,14 @@ impl Fleet {
 
     /// Finds a host for a new VM. Answer with [`Self::booted`].
     pub fn start_vm(&mut self, StartVm { spec, host }: StartVm) -> Result<Boot, Error> {
-        check_spec(&spec).map_err(|error| Error::Invalid(error.to_string()))?;
+        check_new_spec(&spec).map_err(|error| Error::Invalid(error.to_string()))?;
+        self.check_not_destroying(&spec.name)?;
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
         self.check_hosts_confirmed()?;
         self.check_not_hidden(&spec.name)?;
-        if self.registry.contains_key(&spec.name) {
+        if self.is_listed(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
         let host = self.choose(&spec, None, host.as_deref())?;
@@ -168,8 +188,10 @@ impl Fleet {
     /// Reserves a destination for a VM's move. Carry the result out as an
     /// [`Order::Move`](super::Order::Move).
     pub fn migrate_vm(&mut self, vm: &str, request: MigrateVm) -> Result<Outgoing, Error> {
+        let checked = request.parameters.as_ref().map_or(Ok(()), check_parameters);
+        checked.map_err(|error| Error::Invalid(error.to_string()))?;
         let planned = self.plan_move(vm, request.destination.as_deref())?;
-        Ok(self.order_move(vm, &planned.source, &planned.destination, request.parameters))
+        Ok(self.order_move(&planned.vm, &planned.source, &planned.destination, request.parameters))
     }
 
     /// Whether a VM has no move under way, yet a host still reports it as leaving or arriving. That
@@ -185,9 +207,13 @@ impl Fleet {
 
     /// Finds a destination for a VM, or checks the `wanted` one.
     pub fn plan_move(&self, vm: &str, wanted: Option<&str>) -> Result<ProposedMove, Error> {
-        self.check_listed(vm)?;
+        let (target, _) = self.select(vm, is_alive)?;
+        let vm = target.name();
+        self.check_not_destroying(vm)?;
         let occupants = self.hosts.iter().flat_map(|(name, host)| {
-            host.occupants().filter(|(spec, _)| spec.name == vm).map(move |it| (name, it))
+            host.occupants()
+                .filter(|(spec, _)| target.includes(spec, name))
+                .map(move |it| (name, it))
         });
         let (source, (spec, mobility)) = occupants
             .max_by_key(|(host, (_, mobility))| {
@@ -212,42 +238,60 @@ impl Fleet {
         }
     }
 
-    /// The hosts that must be told to kill their copy of a VM. Answer with
-    /// [`Self::confirm_stopped`].
-    pub fn destroy_vm(&mut self, vm: &str) -> Result<Vec<String>, Error> {
-        if self.is_expected(vm) {
-            return Err(Error::Moving(vm.into()));
+    /// Begins to destroy a VM, which then neither moves nor boots. Tell its [holders](Self::holders)
+    /// to kill their copies, and answer with [`Self::confirm_destroyed`].
+    pub fn destroy_vm(&mut self, vm: &str) -> Result<Target, Error> {
+        let target = match self.select(vm, |_| true) {
+            Err(Error::NoSuchVm(_)) if self.is_expected(vm) => Err(Error::Moving(vm.into())),
+            Err(error @ Error::NoSuchVm(_)) => self.check_not_hidden(vm).and(Err(error)),
+            selected => selected.map(|(target, _)| target),
+        };
+        self.begin_destroying(target?)
+    }
+
+    fn begin_destroying(&mut self, target: Target) -> Result<Target, Error> {
+        if self.is_expected(target.name()) {
+            return Err(Error::Moving(target.name().into()));
+        } else if self.holders(&target).is_empty() {
+            self.check_not_hidden(target.name())?;
         }
-        let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
-        if holders.is_empty() {
-            self.check_not_hidden(vm)?;
-            self.check_listed(vm)?;
-        }
-        // Deregister now, so that the VM is not taken for lost when its hosts report it gone.
-        self.deregister(vm);
-        self.backoff.reset(vm);
-        Ok(holders)
+        self.backoff.reset(target.name());
+        self.destroying.push(target.clone());
+        Ok(target)
+    }
+
+    /// The hosts that report a copy of a VM.
+    pub fn holders(&self, target: &Target) -> Vec<String> {
+        self.copies_in(target).map(|copy| copy.host.clone()).collect()
     }
 
     /// Like [`Self::destroy_vm`], but only if the VM is `failed`. Each host is told to discard one dead
     /// or held copy, so that not even a late command can touch a guest that runs.
-    pub fn destroy_failed_vm(&mut self, name: &str) -> Result<Vec<(String, Resolve)>, Error> {
-        let vm = name.to_owned();
-        match self.best_copies(|it| it == name).first().map(AsRef::as_ref) {
-            None => return Err(Error::NoSuchVm(vm)),
-            Some(Vm { state: VmState::Failed, .. }) => {}
-            Some(Vm { state: VmState::Unknown, reason, .. }) => {
-                return Err(Error::Unknown { vm, reason: reason.clone().unwrap_or_default() });
+    pub fn destroy_failed_vm(
+        &mut self,
+        vm: &str,
+    ) -> Result<(Target, Vec<(String, Resolve)>), Error> {
+        let (target, Vm { state, host, reason, .. }) = self.select(vm, |vm| !is_alive(vm))?;
+        let vm = target.name().to_owned();
+        match state {
+            VmState::Failed => {}
+            VmState::Unknown => {
+                return Err(Error::Unknown { vm, reason: reason.unwrap_or_default() });
             }
-            Some(Vm { state, host, .. }) => {
-                return Err(Error::NotFailed { vm, state: word(state), host: host.clone() });
-            }
+            _ => return Err(Error::NotFailed { vm, state: word(state), host }),
         }
-        self.destroy_vm(name)?;
-        let discard = |copy: &Vm| {
-            (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false, is_elsewhere: false })
-        };
-        Ok(self.copies_of(name).map(discard).collect())
+        let discard = |copy: &Vm| (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false, is_elsewhere: false });
+        let discards = self.copies_in(&target).map(discard).collect();
+        Ok((self.begin_destroying(target)?, discards))
+    }
+
+    pub(super) fn is_being_destroyed(&self, spec: &VmSpec, host: &str) -> bool {
+        self.destroying.iter().any(|target| target.includes(spec, host))
+    }
+
+    fn check_not_destroying(&self, vm: &str) -> Result<(), Error> {
+        let is_destroying = self.destroying.iter().any(|target| target.name() == vm);
+        if is_destroying { Err(Error::Destroying(vm.into())) } else { Ok(()) }
     }
 
     /// Why a migration's source may not know of it just now.
@@ -259,53 +303,59 @@ impl Fleet {
         self.merged(record).phase.is_over().then_some(Error::Ended(id))
     }
 
-    /// Fails unless a VM is gone from every host.
-    pub fn confirm_stopped(&mut self, vm: &str) -> Result<(), Error> {
-        let holders: Vec<_> = self.copies_of(vm).map(|copy| copy.host.clone()).collect();
-        if holders.iter().any(|host| !self.is_reachable(host)) {
-            let hosts = holders.into_iter().filter(|host| !self.is_reachable(host)).collect();
-            return Err(Error::Silent { hosts, vm: vm.into() });
-        } else if !holders.is_empty() {
-            return Err(Error::Moving(vm.into()));
+    /// Ends a destroy. It fails unless the VM is gone from every host, and then the VM stays listed.
+    pub fn confirm_destroyed(&mut self, target: &Target) -> Result<(), Error> {
+        if let Some(index) = self.destroying.iter().position(|it| it == target) {
+            self.destroying.swap_remove(index);
         }
-        // One copy may have been reported dead, and so registered again, while another was being
-        // killed.
-        self.deregister(vm);
-        self.check_not_hidden(vm)
+        self.needs_step = true;
+        let (vm, mut hosts) = (target.name().to_owned(), self.holders(target));
+        if hosts.iter().any(|host| !self.is_reachable(host)) {
+            hosts.retain(|host| !self.is_reachable(host));
+            return Err(Error::Silent { hosts, vm });
+        } else if !hosts.is_empty() {
+            return Err(Error::NotDestroyed { hosts, vm });
+        }
+        self.check_not_hidden(&vm)?;
+        self.deregister(target);
+        Ok(())
     }
 
-    /// The host with a VM's held copy, and what to tell it.
+    /// A VM's held copy, and what to tell its host.
     ///
     /// The operator can vouch that the VM never ran elsewhere, but not that it never will: a silent
-    /// destination may have the commit in hand, and resume the VM when it wakes.
-    pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(String, Resolve), Error> {
-        self.check_listed(vm)?;
-        let held = self.copies_of(vm).filter(|copy| copy.state == VmState::Held);
-        let held = held.max_by_key(|copy| copy.epoch).ok_or_else(|| Error::NotHeld(vm.into()))?;
-        if request.resume {
-            self.check_only_copy(held)?;
-        }
-        Ok((
-            held.host.clone(),
-            Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false },
-        ))
-    }
-
-    fn check_only_copy(&self, copy: &Vm) -> Result<(), Error> {
-        self.check_hosts_confirmed()?;
-        let vm = copy.spec.name.clone();
+    /// destination may have the commit in hand, and resume the VM when it wakes. Nor may a discard
+    /// take the pages that a destination still needs.
+    pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(Vm, Resolve), Error> {
+        let is_held = |copy: &&Vm| copy.state == VmState::Held;
+        let held_of = |vm: &Vm| {
+            let copies = self.copies().filter(is_held).filter(|it| is_same_vm(&it.spec, &vm.spec));
+            copies.max_by_key(|copy| copy.epoch)
+        };
+        let (_, listed) = self.select(vm, |vm| held_of(vm).is_some())?;
+        let held = held_of(&listed).ok_or_else(|| Error::NotHeld(vm.into()))?;
+        let vm = held.spec.name.clone();
+        let is_rival =
+            |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);
         let rival =
-            self.copies_of(&vm).find(|it| it.host != copy.host && it.state != VmState::Failed);
+            if request.resume { self.copies().find(is_rival) } else { self.fetcher_of(&held.spec) };
+        self.check_hosts_confirmed()?;
         match rival.map(|rival| rival.host.clone()) {
-            Some(host) if self.is_reachable(&host) => Err(Error::SecondCopy { vm, host }),
-            Some(host) => Err(Error::Silent { hosts: vec![host], vm }),
+            Some(host) if !self.is_reachable(&host) => Err(Error::Silent { hosts: vec![host], vm }),
+            Some(host) if request.resume => Err(Error::SecondCopy { vm, host }),
+            Some(host) => Err(Error::Serving { vm, host }),
             None => self.check_not_hidden(&vm),
-        }
+        }?;
+        Ok((held.clone(), Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false }))
     }
 
-    fn check_listed(&self, vm: &str) -> Result<(), Error> {
-        let is_listed = self.registry.contains_key(vm) || self.copies_of(vm).next().is_some();
-        if is_listed { Ok(()) } else { Err(Error::NoSuchVm(vm.into())) }
+    /// The copy that needs the pages of a VM's held copy, or will once the commit reaches it.
+    pub(super) fn fetcher_of(&self, held: &VmSpec) -> Option<&Vm> {
+        let same = |copy: &&Vm| is_same_vm(&copy.spec, held);
+        let held = self.copies().filter(same).filter(|copy| copy.state == VmState::Held);
+        let epoch = held.map(|copy| copy.epoch).max()?;
+        let mut copies = self.copies().filter(|copy| same(copy) && copy.epoch == epoch);
+        copies.find(|copy| matches!(copy.state, VmState::Incoming | VmState::Postcopy))
     }
 
     fn is_expected(&self, vm: &str) -> bool {
@@ -333,7 +383,7 @@ impl Fleet {
         {
             return Err(Error::Unreachable(name.into()));
         }
-        planner::choose(&self.snapshot(0), spec, source, wanted)
+        planner::choose(&self.snapshot(0), &self.plan.reservations, spec, source, wanted)
             .map(String::from)
             .map_err(|reason| Error::NoRoom { vm: spec.name.clone(), reason })
     }

@@ -6,10 +6,12 @@
 //!    '- blocked-'            '------------'-> Failed: the hook failed, or time ran out
 //! ```
 //!
-//! A host whose drain stays blocked goes back to waiting, so that it holds up no other.
+//! A host whose drain stays blocked, or whose moves keep failing, goes back to waiting, so that it holds up no other.
 
+use decant_api::Migration;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 
+use super::host::Setback;
 use super::intent::{RolloutIntent, RolloutStep};
 use super::{Change, Error, Fleet, HostRecord, Order};
 use crate::planner::{Limits, Patch};
@@ -18,6 +20,9 @@ use crate::planner::{Limits, Patch};
 const HOSTS_PER_FAILURE: usize = 20;
 /// How long a blocked host stays draining, with its reservations. Transient failures are shorter.
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
+/// How long a host waits after the first turn in which its moves kept failing.
+const SETBACK_MS: u64 = 60_000;
+const MAX_DOUBLINGS: u32 = 8;
 
 /// How a run of the patch hook ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +66,7 @@ impl Fleet {
         });
         self.backoff.forget_refusals();
         self.plan.held_back.clear();
+        self.hosts.values_mut().for_each(|host| host.setback = None);
         Ok(())
     }
 
@@ -71,6 +77,7 @@ impl Fleet {
 
     /// Resumes the rollout, with the count of failures at zero.
     pub fn resume_rollout(&mut self) -> Result<(), Error> {
+        self.hosts.values_mut().for_each(|host| host.setback = None);
         self.amend_rollout(|rollout| (rollout.state, rollout.failures) = (State::Running, 0))
     }
 
@@ -247,6 +254,7 @@ impl Fleet {
     pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
         for name in std::mem::take(&mut self.plan.admitted) {
             self.set_rollout_step(&name, Some(RolloutStep::Draining));
+            self.host_mut(&name).failing_ms = None;
         }
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
@@ -266,6 +274,29 @@ impl Fleet {
             orders.extend(host.is_patching().then_some(Order::Patch { host: name }));
         }
         orders
+    }
+
+    /// Puts a draining host back once its moves have only failed for too long. Each retry looks like
+    /// progress to the planner, so such a host is never blocked for long.
+    pub(super) fn note_move_of_rollout(&mut self, ended: &Migration, now_ms: u64) {
+        let Some(host) = self.hosts.get_mut(&ended.source) else { return };
+        let is_draining = host.intent.rollout_step == Some(RolloutStep::Draining);
+        let failure = ended.failure.as_ref().filter(|_| is_draining);
+        host.failing_ms = failure.map(|_| host.failing_ms.unwrap_or(now_ms));
+        if let Some(failure) = failure
+            && host.failing_ms.is_some_and(|since_ms| now_ms >= since_ms + BLOCKED_TIMEOUT_MS)
+        {
+            // The wait doubles, so that any number of such hosts leave time for the others.
+            let count = host.setback.as_ref().map_or(0, |last| last.count);
+            let reason = format!(
+                "the moves of `{}` keep failing: {}; it will be tried again later, or at once by \
+                 `decant rollout resume`",
+                ended.vm, failure.message
+            );
+            let until_ms = now_ms + (SETBACK_MS << count.min(MAX_DOUBLINGS));
+            host.setback = Some(Setback { count: count + 1, until_ms, reason });
+            self.set_rollout_step(&ended.source, None);
+        }
     }
 
     pub(super) fn count_failure(&mut self) {

@@ -4,6 +4,7 @@ use decant_api::VmState::{Held, Running};
 use decant_api::controller::{AddHost, ResolveVm, StartVm};
 use decant_api::overview::Condition;
 use decant_api::rollout::{Policy, Stage, StartRollout};
+use decant_api::{Failure, FailureKind, VmSpec};
 
 use super::script::{Script, spec};
 use super::*;
@@ -189,4 +190,80 @@ fn after_a_lost_store_empty_hosts_are_cordoned_and_no_guest_starts_until_the_hos
     script.fleet.resolve_vm("vm", ResolveVm { resume: true }).unwrap();
     script.add("d");
     assert!(!is_cordoned(&script, "d"));
+}
+
+/// Starts a rollout of `a` and then `b`, one at a time, with `c` and `d` to spare.
+fn one_at_a_time(script: &mut Script) {
+    ["c", "d"].into_iter().for_each(|host| script.add(host));
+    let policy = Policy { max_unavailable: Some(1), ..Policy::default() };
+    let hosts = vec!["a".into(), "b".into()];
+    script.fleet.start_rollout(StartRollout { hosts, policy }, 0).unwrap();
+}
+
+fn blocker(script: &Script) -> String {
+    let Stage::Waiting { mut blockers } = stage(script) else { panic!("{:?}", stage(script)) };
+    blockers.remove(0).reason
+}
+
+#[test]
+fn a_host_whose_moves_keep_failing_leaves_its_turn_to_another() {
+    let mut script = Script::new();
+    one_at_a_time(&mut script);
+    let (kind, vm_outcome) = (FailureKind::Host, VmOutcome::Stayed);
+    let refusal = Failure { kind, vm_outcome, message: "its state does not load".into() };
+    loop {
+        assert!(script.now_ms < 120_000, "`b` never had its turn");
+        script.fleet.handle_saved(script.fleet.changes_made());
+        match &script.step()[..] {
+            [Order::Patch { host }] => break assert_eq!(host, "b"),
+            orders => orders.iter().for_each(|it| script.fleet.finished(it, Some(refusal.clone()))),
+        }
+        script.now_ms += 250;
+    }
+    assert!(blocker(&script).contains("its state does not load"));
+}
+
+#[test]
+fn an_empty_host_whose_agent_stays_busy_leaves_its_turn_to_another() {
+    let mut script = Script::without_the_vm();
+    let mut report = script.report("a", None, None);
+    report.watermark.busy = 1;
+    script.fleet.handle_report(report);
+    one_at_a_time(&mut script);
+    while handovers(&mut script) != ["b"] {
+        assert!(script.now_ms < 120_000, "`b` never had its turn");
+        script.now_ms += 1000;
+    }
+    assert!(blocker(&script).contains("libvirtd"));
+}
+
+#[test]
+fn an_operator_cannot_take_the_room_that_a_rollout_has_reserved() {
+    let mut script = Script::new();
+    let mut report = script.report("a", Some((Running, 1)), None);
+    report.vms.push(Vm { spec: VmSpec::new("second", 4, "vmm"), ..report.vms[0].clone() });
+    script.fleet.handle_report(report);
+    let policy = Policy { moves_per_host: Some(1), ..Policy::default() };
+    script.fleet.start_rollout(StartRollout { hosts: vec!["a".into()], policy }, 0).unwrap();
+    assert_eq!(script.step().len(), 1);
+    let boot = script.fleet.start_vm(StartVm { spec: VmSpec::new("new", 4, "vmm"), host: None });
+    assert!(matches!(boot, Err(Error::NoRoom { .. })));
+}
+
+#[test]
+#[should_panic(expected = "its hook is never run")]
+fn known_issue_k29_a_hook_that_its_controller_died_before_starting_is_run_by_the_next() {
+    let mut script = Script::new();
+    script.fleet.adopt_hooks();
+    start(&mut script, "b").unwrap();
+    // The store gets `patching`, and the controller dies before the step that would order the hook.
+    while script.fleet.hosts_where(HostRecord::is_patching).is_empty() {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        assert_eq!(script.step(), []);
+    }
+    let mut script = script.with_a_new_controller();
+    script.fleet.adopt_hooks();
+    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    assert_eq!(handovers(&mut script), ["b"], "its hook is never run");
 }

@@ -31,8 +31,9 @@ impl Script {
 
     pub fn without_the_vm() -> Self {
         let mut script = Self::new();
-        script.fleet.destroy_vm("vm").unwrap();
+        let target = script.fleet.destroy_vm("vm").unwrap();
         script.says("a", None, None);
+        script.fleet.confirm_destroyed(&target).unwrap();
         script
     }
 

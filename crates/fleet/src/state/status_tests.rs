@@ -1,11 +1,11 @@
 //! What operators are told of VMs, outcomes and obstacles is true, and the same in every view.
 
 use decant_api::agent::{Attempt, Resolve};
-use decant_api::controller::Drain;
+use decant_api::controller::{Drain, ResolveVm, StartVm};
 use decant_api::events::EventKind;
-use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmState, word};
+use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmSpec, VmState, word};
 
-use super::script::{Script, failed, going};
+use super::script::{Script, failed, going, spec};
 use super::*;
 use VmState::{Failed, Incoming, Running};
 
@@ -94,7 +94,7 @@ fn a_stop_that_is_only_for_a_failed_vm_touches_no_other() {
     assert!(matches!(script.fleet.destroy_failed_vm("vm"), Err(Error::NotFailed { .. })));
     script.says("c", Some((Failed, 2)), Some(going(&attempt, Phase::Completed)));
     let discard = ("c".into(), Resolve { epoch: 2, resume: false, is_elsewhere: false });
-    assert_eq!(script.fleet.destroy_failed_vm("vm"), Ok(vec![discard]));
+    assert_eq!(script.fleet.destroy_failed_vm("vm").unwrap().1, [discard]);
 }
 
 #[test]
@@ -202,5 +202,88 @@ fn a_downtime_that_the_source_did_not_measure_comes_from_the_timelines() {
         script.says("a", Some((VmState::Leaving, 2)), source);
         script.says("b", Some((Running, 2)), destination);
         assert_eq!(downtime_ms(&script, &attempt), Some(expected_ms));
+    }
+}
+
+#[test]
+fn an_outcome_is_still_told_once_its_hosts_have_rebooted_and_the_controller_has_restarted() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
+    script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
+    let told = script.fleet.migration(attempt.id).unwrap();
+    for _ in 0..2 {
+        script = script.with_a_new_controller();
+        script.reboots("a");
+        script.reboots("b");
+        assert_eq!(script.fleet.migration(attempt.id), Ok(told.clone()));
+        assert_eq!(script.fleet.migrations(), std::slice::from_ref(&told));
+    }
+}
+
+#[test]
+fn a_vm_neither_moves_nor_boots_while_it_is_being_destroyed() {
+    let mut script = Script::new();
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    script.drain("a");
+    assert_eq!(script.step(), []);
+    let refusal = Error::Destroying("vm".into());
+    assert_eq!(script.fleet.migrate_vm("vm", Default::default()), Err(refusal.clone()));
+    script.says("a", None, None);
+    assert_eq!(script.fleet.start_vm(StartVm { spec: spec(), host: None }), Err(refusal));
+    assert_eq!(script.fleet.vms(), []);
+    script.fleet.confirm_destroyed(&target).unwrap();
+    script.fleet.start_vm(StartVm { spec: spec(), host: None }).unwrap();
+}
+
+#[test]
+fn a_vm_that_could_not_be_destroyed_is_still_listed_by_the_next_controller() {
+    let mut script = Script::new();
+    script.fleet.handle_unreachable("a", "cut off");
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    assert!(matches!(script.fleet.confirm_destroyed(&target), Err(Error::Silent { .. })));
+    assert_eq!(script.with_a_new_controller().fleet.vm_states(), [Running]);
+}
+
+#[test]
+fn a_vm_is_unknown_once_its_host_has_long_been_silent() {
+    let mut script = Script::new();
+    script.fleet.handle_unreachable("a", "cut off");
+    script.step();
+    assert_eq!(script.fleet.vm_states(), [Running]);
+    script.now_ms += liveness::LAST_WORD_MS;
+    script.step();
+    assert!(shown_as(&script, "unknown").contains("`a`"));
+    script.says("a", Some((Running, 1)), None);
+    assert_eq!(script.fleet.vm_states(), [Running]);
+}
+
+#[test]
+fn a_held_copy_whose_pages_a_guest_needs_is_not_discarded_and_its_drain_waits() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((VmState::Postcopy, 2)), Some(going(&attempt, Phase::PostcopyActive)));
+    script.says("a", Some((VmState::Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+    let discard = |script: &Script| script.fleet.resolve_vm("vm", ResolveVm { resume: false });
+    assert!(matches!(discard(&script), Err(Error::Serving { .. })));
+    assert_eq!(script.progress("a"), Drain::Draining);
+
+    script.fleet.handle_unreachable("b", "cut off");
+    assert!(matches!(discard(&script), Err(Error::Silent { .. })));
+    script.fleet.remove_host("b").unwrap();
+    discard(&script).unwrap();
+}
+
+#[test]
+fn a_vm_that_could_not_be_reported_or_moved_is_not_booted() {
+    let mut script = Script::without_the_vm();
+    let flaws: [fn(&mut VmSpec); 3] = [
+        |it| it.settings = (0..124).fold(it.settings.take(), |inner, _| vec![inner].into()),
+        |it| it.parameters.streams = 0,
+        |it| it.parameters.bandwidth = Some(0),
+    ];
+    for flaw in flaws {
+        let mut spec = spec();
+        flaw(&mut spec);
+        let boot = script.fleet.start_vm(StartVm { spec, host: None });
+        assert!(matches!(boot, Err(Error::Invalid(_))));
     }
 }

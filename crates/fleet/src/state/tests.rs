@@ -274,7 +274,9 @@ fn a_vm_that_went_down_with_its_host_is_listed_until_stopped() {
     let mut script = Script::new();
     script.reboots("a");
     assert_eq!(script.fleet.vms()[0].state, Failed);
-    assert_eq!(script.fleet.destroy_vm("vm"), Ok(Vec::new()));
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    assert_eq!(script.fleet.holders(&target), [""; 0]);
+    script.fleet.confirm_destroyed(&target).unwrap();
     assert_eq!(script.fleet.vms(), []);
 }
 
@@ -402,9 +404,10 @@ fn a_vm_is_not_called_stopped_while_a_host_that_may_have_it_was_never_heard() {
     let mut script = old.with_a_new_controller();
     script.fleet.handle_unreachable("a", "cut off");
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
-    assert_eq!(script.fleet.destroy_vm("vm"), Ok(vec!["b".into()]));
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    assert_eq!(script.fleet.holders(&target), ["b"]);
     script.says("b", None, failed(&attempt, VmOutcome::Stayed));
-    assert!(matches!(script.fleet.confirm_stopped("vm"), Err(Error::Silent { .. })));
+    assert!(matches!(script.fleet.confirm_destroyed(&target), Err(Error::Silent { .. })));
     assert!(matches!(script.fleet.destroy_vm("vm"), Err(Error::Silent { .. })));
 }
 

@@ -3,10 +3,14 @@
 //! A report that no honest agent would make is rejected whole, and its host counts as unreachable.
 //! What an honest agent may pass on from a guest, a peer or its configuration is only cut short.
 
+use std::collections::HashSet;
+
 use decant_api::agent::{Delta, Report};
-use decant_api::{Migration, VmSpec, VmState};
+use decant_api::{Migration, Parameters, VmSpec, VmState};
+use serde_json::Value;
 
 use super::HostRecord;
+use super::names::uuid;
 
 /// The most VMs that a host may list, and that the registry keeps for it.
 pub(super) const MAX_VMS: usize = 1024;
@@ -15,9 +19,12 @@ const MAX_MIGRATIONS: usize = 2048;
 /// Small enough for any sum of sizes to fit in the planner's `i64`, and any size in bytes too.
 const MAX_MIB: u64 = u32::MAX as u64;
 const MAX_SPEC_BYTES: usize = 64 << 10;
+/// Reports nest settings, and no more than 128 levels are parsed.
+const MAX_SETTINGS_DEPTH: usize = 32;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_TEXT_CHARS: usize = 1000;
-/// For features, VMMs, milestones and rounds.
+const MAX_MILESTONES: usize = 16;
+/// For features, VMMs and rounds.
 const MAX_ITEMS: usize = 256;
 const MAX_STREAMS: usize = 1024;
 
@@ -34,6 +41,12 @@ pub(super) enum ReportError {
     LongSpec(String),
     #[error("it calls VM `{0}` unknown, which only a controller may")]
     UnknownState(String),
+    #[error("it lists VM `{0}` twice")]
+    Repeated(String),
+    #[error("the settings of VM `{0}` are nested more than {MAX_SETTINGS_DEPTH} deep")]
+    DeepSettings(String),
+    #[error("a migration needs 1 to {} streams, and a bandwidth above 0", Parameters::MAX_STREAMS)]
+    BadParameters,
     #[error("it lists a migration from `{0}` to `{1}`, and is not one of two hosts in it")]
     NoParty(String, String),
     #[error("its VMs and migrations change faster than any host's can; check its agent")]
@@ -65,8 +78,12 @@ pub(super) fn validate(
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
+    let mut names = HashSet::new();
     for vm in vms {
         check_spec(&vm.spec)?;
+        if !names.insert(vm.spec.name.clone()) {
+            return Err(ReportError::Repeated(vm.spec.name.clone()));
+        }
         if vm.state == VmState::Unknown {
             return Err(ReportError::UnknownState(vm.spec.name.clone()));
         }
@@ -75,8 +92,29 @@ pub(super) fn validate(
     migrations.iter_mut().try_for_each(|view| validate_migration(view, reporter))
 }
 
-/// Operators' VMs must pass this too, or their hosts could not report them.
-pub(super) fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
+/// Checks an operator's VM, which its host must be able to report, and a drain to move.
+pub(super) fn check_new_spec(spec: &VmSpec) -> Result<(), ReportError> {
+    if depth(&spec.settings) > MAX_SETTINGS_DEPTH {
+        return Err(ReportError::DeepSettings(spec.name.clone()));
+    }
+    check_parameters(&spec.parameters).and(check_spec(spec))
+}
+
+pub(super) fn check_parameters(it: &Parameters) -> Result<(), ReportError> {
+    let is_sound = (1..=Parameters::MAX_STREAMS).contains(&it.streams) && it.bandwidth != Some(0);
+    if is_sound { Ok(()) } else { Err(ReportError::BadParameters) }
+}
+
+fn depth(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
+    check_names(uuid(spec).map(String::from).as_ref())?;
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
     if spec.memory_mib > MAX_MIB {
         Err(ReportError::TooBig(spec.memory_mib))
@@ -121,7 +159,7 @@ fn validate_migration(view: &mut Migration, reporter: &String) -> Result<(), Rep
     let texts =
         message.into_iter().chain(&mut view.resume_error).chain(&mut view.stats.switchover_reason);
     texts.chain(&mut view.stats.throttle_refusal).for_each(make_printable);
-    view.timeline.truncate(MAX_ITEMS);
+    view.timeline.truncate(MAX_MILESTONES);
     view.stats.rounds.truncate(MAX_ITEMS);
     view.stream_addresses.truncate(MAX_STREAMS);
     Ok(())

@@ -1,14 +1,21 @@
 //! What operators are shown.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
 use decant_api::agent::{Report, Watermark};
 use decant_api::controller;
-use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmSpec, VmState};
 
 use super::moves::MoveRecord;
+use super::names::{is_alive, namesakes};
 use super::{Error, Fleet, HostRecord, Intent};
 use crate::planner::Service;
+
+/// How many of the moves that rest on one host's word are listed with all their details.
+const DOUBTFUL_IN_FULL: usize = 128;
+/// A list has about so much of one host's VMs' settings, since a client reads 64 MiB at most.
+const SETTINGS_BYTES: usize = 1 << 20;
 
 impl Fleet {
     /// Every host, by name.
@@ -21,22 +28,35 @@ impl Fleet {
         Ok(self.describe(name, self.known(name)?))
     }
 
-    /// The host of a VM's authoritative copy.
-    pub fn host_of(&self, vm: &str) -> Result<String, Error> {
-        let best = self.copies_of(vm).max_by_key(|copy| rank(copy));
-        best.map(|copy| copy.host.clone()).ok_or_else(|| Error::NoSuchVm(vm.into()))
+    /// A VM's name, and the host of its authoritative copy.
+    pub fn host_of(&self, vm: &str) -> Result<(String, String), Error> {
+        let (target, _) = self.select(vm, is_alive)?;
+        let best = self.copies_in(&target).max_by_key(|copy| rank(copy));
+        let best = best.ok_or_else(|| Error::NoSuchVm(vm.into()))?;
+        Ok((best.spec.name.clone(), best.host.clone()))
     }
 
-    /// The authoritative copy of every VM, sorted by name.
+    /// The authoritative copy of every VM, and any second copy that runs, sorted by name.
     pub fn vms(&self) -> Vec<Vm> {
-        let annotate = |vm: Cow<Vm>| {
-            let silent = !self.is_reachable(&vm.host) && vm.state != VmState::Failed;
-            let doubt = silent
-                .then(|| format!("host `{}` does not answer; this was its last word", vm.host));
-            let reason = vm.reason.clone().or(doubt);
-            Vm { reason, ..vm.into_owned() }
+        let best = self.best_copies(|_| true);
+        let annotate = |vm: &Cow<Vm>| {
+            let Vm { spec: VmSpec { name, .. }, host, .. } = vm.as_ref();
+            let silent = !self.is_reachable(host) && is_alive(vm);
+            let doubt =
+                silent.then(|| format!("host `{host}` does not answer; this was its last word"));
+            let clash = (namesakes(&best, name).len() > 1)
+                .then(|| format!("another VM has this name; call this one `{name}@{host}`"));
+            Vm { reason: vm.reason.clone().or(doubt).or(clash), ..vm.as_ref().clone() }
         };
-        let mut vms: Vec<_> = self.best_copies(|_| true).into_iter().map(annotate).collect();
+        let mut vms: Vec<_> = best.iter().map(annotate).collect();
+        let mut settings_bytes: HashMap<String, usize> = HashMap::new();
+        for vm in vms.iter_mut().filter(|vm| !vm.spec.settings.is_null()) {
+            let bytes = settings_bytes.entry(vm.host.clone()).or_default();
+            if *bytes > SETTINGS_BYTES {
+                vm.spec.settings = serde_json::Value::Null;
+            }
+            *bytes += vm.spec.settings.to_string().len();
+        }
         // A VM that is ordered takes its name before any host reports it.
         for (name, host) in &self.hosts {
             for spec in &host.expected {
@@ -52,7 +72,19 @@ impl Fleet {
 
     /// Migrations under way and lately ended, oldest first.
     pub fn migrations(&self) -> Vec<Migration> {
-        self.oldest_first(self.moves.all())
+        let mut all = self.oldest_first(self.moves.all());
+        // Anybody can invent moves. Only the latest are listed in full, so that the list stays within
+        // what a client reads.
+        let is_doubtful =
+            |it: &&mut Migration| self.moves.get(it.id).is_some_and(|it| !it.is_confirmed());
+        all.iter_mut().rev().filter(is_doubtful).skip(DOUBTFUL_IN_FULL).for_each(abridge);
+        all.extend(self.moves.inherited().iter().map(|(&id, outcome)| outcome.show(id)));
+        // An inherited move with no time is old, and any other is one that this controller ordered.
+        all.sort_by_cached_key(|it| match self.moves.get(it.id) {
+            Some(record) => started_us(record).unwrap_or(u64::MAX),
+            None => it.timeline.first().map_or(0, |mark| mark.at_us),
+        });
+        all
     }
 
     /// The migrations that a host's agent remembers, oldest first.
@@ -70,7 +102,9 @@ impl Fleet {
 
     /// One migration.
     pub fn migration(&self, id: MigrationId) -> Result<Migration, Error> {
-        self.moves.get(id).map(|record| self.merged(record)).ok_or(Error::NoSuchMigration(id))
+        let inherited = || Some(self.moves.inherited().get(&id)?.show(id));
+        let reported = self.moves.get(id).map(|record| self.merged(record));
+        reported.or_else(inherited).ok_or(Error::NoSuchMigration(id))
     }
 
     /// Whether one host says that a migration has completed, and the other answers but has yet to
@@ -136,6 +170,12 @@ pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
         VmState::Starting | VmState::Incoming => 0,
     };
     (copy.state != VmState::Incoming, copy.epoch, liveliness)
+}
+
+/// Drops the details of a move that can be long.
+fn abridge(Migration { stream_addresses, resume_error, stats, .. }: &mut Migration) {
+    (*stream_addresses, *resume_error) = Default::default();
+    (stats.rounds, stats.switchover_reason, stats.throttle_refusal) = Default::default();
 }
 
 /// When a move started. This is known only of moves that an earlier controller ordered.

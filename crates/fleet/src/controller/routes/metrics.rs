@@ -14,7 +14,7 @@ pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape
     scrape.count_by_kind("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
     scrape.gauges(
         "decant_vm_unhealthy",
-        "1 for each VM that is paused, held, failed or unknown.",
+        "1 for each VM that is paused, held, failed or unknown, or runs twice.",
         ["vm", "host", "state"],
         overview
             .unhealthy_vms

@@ -203,13 +203,22 @@ async fn destroy_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<(), ErrorResponse> {
-    let holders = leader.update(|fleet| fleet.destroy_vm(&name))?;
-    for host in holders {
-        // Killing one copy of a moving VM may end the other, so the outcome is judged by what is
-        // left.
-        let _ = leader.command(&host, async |agent| agent.destroy_vm(&name).await).await;
+    let target = leader.update(|fleet| fleet.destroy_vm(&name))?;
+    // Twice, since a move that no controller ordered may have made another copy meanwhile.
+    for _ in 0..2 {
+        for host in leader.read(|fleet| fleet.holders(&target)) {
+            // Killing one copy of a moving VM may end the other, so the outcome is judged by what is
+            // left.
+            let _ =
+                leader.command(&host, async |agent| agent.destroy_vm(target.name()).await).await;
+        }
+        if leader.read(|fleet| {
+            fleet.holders(&target).iter().any(|it| fleet.unreachable_reason(it).is_some())
+        }) {
+            break;
+        }
     }
-    leader.update(|fleet| fleet.confirm_stopped(&name))?;
+    leader.update(|fleet| fleet.confirm_destroyed(&target))?;
     leader.saved().await
 }
 
@@ -217,11 +226,14 @@ async fn destroy_failed_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<(), ErrorResponse> {
-    for (host, discard) in leader.update(|fleet| fleet.destroy_failed_vm(&name))? {
+    let (target, discards) = leader.update(|fleet| fleet.destroy_failed_vm(&name))?;
+    for (host, discard) in discards {
         // The outcome is judged by what is left, as above.
-        let _ = leader.command(&host, async |agent| agent.resolve_vm(&name, &discard).await).await;
+        let _ = leader
+            .command(&host, async |agent| agent.resolve_vm(target.name(), &discard).await)
+            .await;
     }
-    leader.update(|fleet| fleet.confirm_stopped(&name))?;
+    leader.update(|fleet| fleet.confirm_destroyed(&target))?;
     leader.saved().await
 }
 
@@ -230,10 +242,10 @@ async fn console(
     Path((name, from)): Path<(String, u64)>,
 ) -> Reply<Console> {
     loop {
-        let host = leader.read(|fleet| fleet.host_of(&name))?;
-        let answer = leader.command(&host, async |agent| agent.console(&name, from).await).await;
+        let (vm, host) = leader.read(|fleet| fleet.host_of(&name))?;
+        let answer = leader.command(&host, async |agent| agent.console(&vm, from).await).await;
         // Otherwise the VM has moved meanwhile, and its new host is asked.
-        if answer.is_ok() || leader.read(|fleet| fleet.host_of(&name))? == host {
+        if answer.is_ok() || leader.read(|fleet| fleet.host_of(&name))?.1 == host {
             return Ok(Json(answer?));
         }
     }
@@ -272,8 +284,8 @@ async fn resolve_vm(
     Path(name): Path<String>,
     Json(request): Json<ResolveVm>,
 ) -> Result<(), ErrorResponse> {
-    let (host, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
-    Ok(leader.command(&host, async |agent| agent.resolve_vm(&name, &release).await).await?)
+    let (Vm { spec, host, .. }, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
+    Ok(leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?)
 }
 
 async fn migrations(Leading(leader): Leading) -> Reply<Vec<Migration>> {

@@ -1,0 +1,103 @@
+//! Which VM a name means. libvirt keeps names unique only within a host, so domains are told apart
+//! by their UUIDs, and an operator chooses among namesakes with `NAME@HOST`.
+
+use std::borrow::Cow;
+
+use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
+
+use super::{Error, Fleet};
+
+/// The VM that a request is about.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Target {
+    spec: VmSpec,
+    /// Set if the VM runs twice: only this host's copy is meant.
+    only_on: Option<String>,
+}
+
+impl Target {
+    /// The VM's name, as its agents know it.
+    pub fn name(&self) -> &str {
+        &self.spec.name
+    }
+
+    pub(super) fn includes(&self, spec: &VmSpec, host: &str) -> bool {
+        is_same_vm(spec, &self.spec) && self.only_on.as_ref().is_none_or(|only| only == host)
+    }
+}
+
+pub(super) fn uuid(spec: &VmSpec) -> Option<&str> {
+    spec.settings.get("uuid").filter(|_| spec.vmm == LIBVIRT)?.as_str()
+}
+
+/// What all copies of one VM share.
+pub(super) fn identity(spec: &VmSpec) -> (&str, bool, Option<&str>) {
+    (&spec.name, spec.vmm == LIBVIRT, uuid(spec))
+}
+
+/// Earlier releases registered domains without their UUIDs. Such an entry goes by its name.
+pub(super) fn is_same_vm(a: &VmSpec, b: &VmSpec) -> bool {
+    a.name == b.name
+        && (a.vmm == LIBVIRT) == (b.vmm == LIBVIRT)
+        && uuid(a).zip(uuid(b)).is_none_or(|(a, b)| a == b)
+}
+
+pub(super) fn is_alive(vm: &Vm) -> bool {
+    vm.state != VmState::Failed
+}
+
+impl Fleet {
+    /// Finds the VM that `NAME` or `NAME@HOST` means, as it is listed. Of namesakes, those that do
+    /// not `suit` the request are passed over, unless that leaves none.
+    pub(super) fn select(
+        &self,
+        words: &str,
+        suits: impl Fn(&Vm) -> bool,
+    ) -> Result<(Target, Vm), Error> {
+        let (name, host) = match words.rsplit_once('@') {
+            Some((name, host)) if !self.is_listed(words) => (name, Some(host)),
+            _ => (words, None),
+        };
+        let listed = self.best_copies(|it| it == name);
+        let mut meant: Vec<&Vm> = listed.iter().map(Cow::as_ref).collect();
+        meant.retain(|vm| host.is_none_or(|host| vm.host == host));
+        if meant.iter().any(|vm| suits(vm)) {
+            meant.retain(|vm| suits(vm));
+        }
+        let vm = match meant[..] {
+            [] => return Err(Error::NoSuchVm(words.into())),
+            [vm] => vm,
+            // A host has one copy of a name, so any other there is dead.
+            _ if host.is_some() => {
+                meant.iter().max_by_key(|vm| is_alive(vm)).expect("there are some")
+            }
+            _ => {
+                let hosts = meant.iter().map(|vm| vm.host.clone()).collect();
+                return Err(Error::Ambiguous { vm: name.into(), hosts });
+            }
+        };
+        let only_on = runs_twice(&listed, vm).then(|| vm.host.clone());
+        Ok((Target { spec: vm.spec.clone(), only_on }, vm.clone()))
+    }
+
+    pub(super) fn is_listed(&self, name: &str) -> bool {
+        self.entries_of(name).next().is_some() || self.copies_of(name).next().is_some()
+    }
+
+    /// The copies that hosts report of a VM.
+    pub(super) fn copies_in<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = &'a Vm> {
+        self.copies().filter(|copy| target.includes(&copy.spec, &copy.host))
+    }
+}
+
+/// The VMs of one name in a `list` that is sorted by name.
+pub(super) fn namesakes<'a, 'b>(list: &'a [Cow<'b, Vm>], name: &str) -> &'a [Cow<'b, Vm>] {
+    let rest = &list[list.partition_point(|vm| *vm.spec.name < *name)..];
+    &rest[..rest.partition_point(|vm| vm.spec.name == name)]
+}
+
+/// Whether a sorted `list` has a VM more than once, as it does only if that runs on a second host.
+pub(super) fn runs_twice(list: &[Cow<Vm>], vm: &Vm) -> bool {
+    let same = |other: &&Cow<Vm>| identity(&other.spec) == identity(&vm.spec);
+    namesakes(list, &vm.spec.name).iter().filter(same).count() > 1
+}
