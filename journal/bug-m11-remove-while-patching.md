@@ -1,0 +1,11 @@
+# M11. `host remove` and `host add` ran a second hook beside the first
+
+**Showed.** A host was removed while its hook ran, and came back open and due.
+
+**Cause.** `remove_host` did not look at the rollout.
+
+**Fix.** A host that is being patched cannot be removed, and a removed host leaves the rollout's list.
+
+**Cost.** A host that dies in its patch can be removed only after its timeout.
+
+**Test.** `fleet/src/state/rollout_tests.rs`: `a_host_that_is_being_patched_is_not_removed_…`.
