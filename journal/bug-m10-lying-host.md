@@ -8,7 +8,7 @@
 
 A copy that runs is [always listed](bug-m3-destroy-kills-namesakes.md). A host that has called the store old is not believed again, by any leader, until `host confirm`. An incompatibility binds only its two hosts, until two others meet it too.
 
-**Cost.** A drain tries each incompatible host once, where it tried one of them. Lists may lack those settings and details.
+**Cost.** A drain tries each incompatible host once, where it tried one of them. Lists may lack those settings and details, and have only the latest 10,000 ended moves; any other is still found by its ID.
 
 **Test.** `fleet/src/state/lying_host_tests.rs`: the tests from `a_report_that_lists_a_name_twice_is_rejected` on. `fleet/tests/fake_agents.rs`: `a_host_whose_term_keeps_rising_ends_only_one_term`.
 

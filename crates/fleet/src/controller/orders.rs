@@ -102,10 +102,7 @@ impl Leader {
 
     /// Gives the destination of libvirt's own migration its source's offer. `None` for any other
     /// migration, and if either agent is of a release that has no such route.
-    async fn prepare_fallback(
-        &self,
-        outgoing: &Outgoing,
-    ) -> Result<Option<FallbackOrder>, Error> {
+    async fn prepare_fallback(&self, outgoing: &Outgoing) -> Result<Option<FallbackOrder>, Error> {
         let attempt @ Attempt { vm, source, destination, .. } = &outgoing.attempt;
         if vm.engine() != Some(MigrationEngine::Libvirt) {
             return Ok(None);

@@ -266,3 +266,21 @@ fn a_source_whose_report_lags_raises_no_alarm() {
     lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", engine, VmState::Running) }]);
     assert_eq!(script.fleet.overview(0).unhealthy_vms, []);
 }
+
+#[test]
+fn a_destroy_that_names_a_host_spares_the_other_copy_though_that_is_not_listed() {
+    let mut script = two_webs(["1", "1"]);
+    lists(&mut script, "a", vec![Vm { epoch: 0, ..domain("a", "1", None, VmState::Paused) }]);
+    let target = script.fleet.destroy_vm("web@b").unwrap();
+    assert_eq!(script.fleet.holders(&target), ["b"]);
+}
+
+#[test]
+fn a_domain_that_an_earlier_release_registered_is_not_taken_for_a_namesake() {
+    let mut script = with_a_domain(None).with_a_new_controller();
+    script.fleet.registry.get_mut("web").unwrap().spec.settings.take();
+    lists(&mut script, "a", Vec::new());
+    lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", None, VmState::Running) }]);
+    assert_eq!(states(&script), [VmState::Running]);
+    assert_eq!(Vec::from_iter(script.fleet.registry.values().map(|vm| &*vm.host)), ["b"]);
+}

@@ -47,11 +47,13 @@ pub(super) struct HostRecord {
     pub busy_ms: Option<u64>,
     /// Since when every move of the host's drain has failed.
     pub failing_ms: Option<u64>,
-    /// Set once the rollout has put the host back for that.
+    /// What the host's moves had sent when that last changed, and when that was.
+    pub progress: Option<(u64, u64)>,
+    /// Set once the rollout has put the host back for either.
     pub setback: Option<Setback>,
 }
 
-/// Keeps a host whose moves fail from taking the turn of those that can be emptied.
+/// Keeps a host whose moves fail, or stand still, from taking the turn of those that can be emptied.
 #[derive(Debug)]
 pub(super) struct Setback {
     pub count: u32,
@@ -80,8 +82,14 @@ impl HostRecord {
             silent_ms: None,
             busy_ms: None,
             failing_ms: None,
+            progress: None,
             setback: None,
         }
+    }
+
+    /// Whether a VM is booting, arriving or leaving.
+    pub fn is_in_motion(&self) -> bool {
+        self.occupants().any(|(_, it)| matches!(it, Mobility::Leaving | Mobility::Arriving))
     }
 
     pub fn note_time(&mut self, now_ms: u64) {
@@ -99,7 +107,8 @@ impl HostRecord {
                  hangs; that agent's log says why",
             );
         }
-        let has_failing_vm = || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
+        let has_failing_vm =
+            || self.is_in_motion() || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
         let setback = self.setback.as_ref().filter(|it| now_ms < it.until_ms && has_failing_vm());
         setback.map(|setback| &*setback.reason)
     }

@@ -10,8 +10,8 @@ use super::{Error, Fleet};
 /// The VM that a request is about.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
-    spec: VmSpec,
-    /// Set if the VM runs twice: only this host's copy is meant.
+    pub(super) spec: VmSpec,
+    /// Set if only this host's copy is meant. Any other may be the one that must live.
     only_on: Option<String>,
 }
 
@@ -22,7 +22,11 @@ impl Target {
     }
 
     pub(super) fn includes(&self, spec: &VmSpec, host: &str) -> bool {
-        is_same_vm(spec, &self.spec) && self.only_on.as_ref().is_none_or(|only| only == host)
+        is_same_vm(spec, &self.spec) && self.is_on(host)
+    }
+
+    pub(super) fn is_on(&self, host: &str) -> bool {
+        self.only_on.as_ref().is_none_or(|only| only == host)
     }
 }
 
@@ -35,11 +39,8 @@ pub(super) fn identity(spec: &VmSpec) -> (&str, bool, Option<&str>) {
     (&spec.name, spec.vmm == LIBVIRT, uuid(spec))
 }
 
-/// Earlier releases registered domains without their UUIDs. Such an entry goes by its name.
 pub(super) fn is_same_vm(a: &VmSpec, b: &VmSpec) -> bool {
-    a.name == b.name
-        && (a.vmm == LIBVIRT) == (b.vmm == LIBVIRT)
-        && uuid(a).zip(uuid(b)).is_none_or(|(a, b)| a == b)
+    identity(a) == identity(b)
 }
 
 pub(super) fn is_alive(vm: &Vm) -> bool {
@@ -76,7 +77,12 @@ impl Fleet {
                 return Err(Error::Ambiguous { vm: name.into(), hosts });
             }
         };
-        let only_on = runs_twice(&listed, vm).then(|| vm.host.clone());
+        // The two copies of a move are one VM, whichever host is named.
+        let is_moving = self.moves.open().any(|it| {
+            it.attempt.vm == name && it.involves(&vm.host) && !self.merged(it).phase.is_over()
+        });
+        let is_one_copy = runs_twice(&listed, vm) || host.is_some() && !is_moving;
+        let only_on = is_one_copy.then(|| vm.host.clone());
         Ok((Target { spec: vm.spec.clone(), only_on }, vm.clone()))
     }
 

@@ -63,7 +63,7 @@ impl Fleet {
     }
 
     pub(super) fn entry_of<'a>(&'a self, spec: &'a VmSpec) -> Option<(&'a String, &'a Vm)> {
-        self.entries_of(&spec.name).find(|(_, vm)| is_same_vm(&vm.spec, spec))
+        self.entries_of(&spec.name).find(|(_, vm)| is_entry_of(vm, spec))
     }
 
     /// Forgets the domains that were at rest on a host, and that its new `report` no longer lists.
@@ -88,7 +88,8 @@ impl Fleet {
 
     pub(super) fn deregister(&mut self, target: &Target) {
         let entries = self.entries_of(target.name());
-        let entries = entries.filter(|(_, vm)| target.includes(&vm.spec, &vm.host));
+        let entries =
+            entries.filter(|(_, vm)| is_entry_of(vm, &target.spec) && target.is_on(&vm.host));
         for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             self.remove_entry(key);
         }
@@ -106,7 +107,7 @@ impl Fleet {
     pub(super) fn missing(&self) -> Vec<Vm> {
         let is_in_place = |vm: &&Vm| {
             let copies = self.hosts.get(&vm.host).map_or(&[][..], HostRecord::copies);
-            copies.iter().any(|copy| is_same_vm(&copy.spec, &vm.spec))
+            copies.iter().any(|copy| is_entry_of(vm, &copy.spec))
                 || self.is_being_destroyed(&vm.spec, &vm.host)
         };
         let mut missing: Vec<_> = self.registry.values().filter(|vm| !is_in_place(vm)).collect();
@@ -116,11 +117,7 @@ impl Fleet {
             let mut elsewhere: HashMap<_, Vec<_>> = HashMap::new();
             specs.for_each(|spec| elsewhere.entry(&spec.name).or_default().push(spec));
             missing.retain(|vm| {
-                !elsewhere
-                    .get(&vm.spec.name)
-                    .into_iter()
-                    .flatten()
-                    .any(|it| is_same_vm(it, &vm.spec))
+                !elsewhere.get(&vm.spec.name).into_iter().flatten().any(|it| is_entry_of(vm, it))
             });
         }
         missing.into_iter().map(|vm| self.presume_state(vm.clone())).collect()
@@ -137,4 +134,10 @@ impl Fleet {
         };
         Vm { state: VmState::Failed, reason: Some(reason), ..vm }
     }
+}
+
+/// Earlier releases registered domains without their UUIDs. Such an entry goes by its name.
+fn is_entry_of(Vm { spec: entry, .. }: &Vm, spec: &VmSpec) -> bool {
+    is_same_vm(entry, spec)
+        || uuid(entry).is_none() && (&entry.name, &entry.vmm) == (&spec.name, &spec.vmm)
 }

@@ -280,7 +280,9 @@ impl Fleet {
             }
             _ => return Err(Error::NotFailed { vm, state: word(state), host }),
         }
-        let discard = |copy: &Vm| (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false, is_elsewhere: false });
+        let discard = |copy: &Vm| {
+            (copy.host.clone(), Resolve { epoch: copy.epoch, resume: false, is_elsewhere: false })
+        };
         let discards = self.copies_in(&target).map(discard).collect();
         Ok((self.begin_destroying(target)?, discards))
     }
@@ -346,7 +348,10 @@ impl Fleet {
             Some(host) => Err(Error::Serving { vm, host }),
             None => self.check_not_hidden(&vm),
         }?;
-        Ok((held.clone(), Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false }))
+        Ok((
+            held.clone(),
+            Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false },
+        ))
     }
 
     /// The copy that needs the pages of a VM's held copy, or will once the commit reaches it.

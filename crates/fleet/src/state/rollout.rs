@@ -8,6 +8,8 @@
 //!
 //! A host whose drain stays blocked, or whose moves keep failing, goes back to waiting, so that it holds up no other.
 
+use std::collections::HashMap;
+
 use decant_api::Migration;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 
@@ -22,6 +24,8 @@ const HOSTS_PER_FAILURE: usize = 20;
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
 /// How long a host waits after the first turn in which its moves kept failing.
 const SETBACK_MS: u64 = 60_000;
+/// A move may wait minutes for a link that others fill.
+const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
 
 /// How a run of the patch hook ended.
@@ -254,8 +258,10 @@ impl Fleet {
     pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
         for name in std::mem::take(&mut self.plan.admitted) {
             self.set_rollout_step(&name, Some(RolloutStep::Draining));
-            self.host_mut(&name).failing_ms = None;
+            let host = self.host_mut(&name);
+            (host.failing_ms, host.progress) = (None, None);
         }
+        self.set_back_stalled_hosts(now_ms);
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
             let blocked = self.plan.blocked.contains_key(&name);
@@ -286,17 +292,41 @@ impl Fleet {
         if let Some(failure) = failure
             && host.failing_ms.is_some_and(|since_ms| now_ms >= since_ms + BLOCKED_TIMEOUT_MS)
         {
-            // The wait doubles, so that any number of such hosts leave time for the others.
-            let count = host.setback.as_ref().map_or(0, |last| last.count);
-            let reason = format!(
-                "the moves of `{}` keep failing: {}; it will be tried again later, or at once by \
-                 `decant rollout resume`",
-                ended.vm, failure.message
-            );
-            let until_ms = now_ms + (SETBACK_MS << count.min(MAX_DOUBLINGS));
-            host.setback = Some(Setback { count: count + 1, until_ms, reason });
-            self.set_rollout_step(&ended.source, None);
+            let cause = format!("the moves of `{}` keep failing: {}", ended.vm, failure.message);
+            self.set_back(&ended.source, &cause, now_ms);
         }
+    }
+
+    /// Puts back the draining hosts where a VM is on its way, and nothing has been sent for too long.
+    fn set_back_stalled_hosts(&mut self, now_ms: u64) {
+        let mut sent: HashMap<String, u64> = HashMap::new();
+        for view in self.moves.open().filter_map(|record| record.source.as_ref()) {
+            for host in [&view.source, &view.destination] {
+                let sum = sent.entry(host.clone()).or_default();
+                *sum = sum.wrapping_add(view.stats.sent_bytes).wrapping_add(view.epoch);
+            }
+        }
+        for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
+        {
+            let (host, sent) = (self.host_mut(&name), sent.get(&name).copied().unwrap_or(0));
+            let last = host.progress.filter(|&(last, _)| last == sent && host.is_in_motion());
+            let (_, since_ms) = *host.progress.insert(last.unwrap_or((sent, now_ms)));
+            if now_ms >= since_ms + STALL_TIMEOUT_MS {
+                let cause = "a VM has long been starting, arriving or leaving, with no progress; see `decant vm list`";
+                self.set_back(&name, cause, now_ms);
+            }
+        }
+    }
+
+    /// The wait doubles each time, so that any number of such hosts leave time for the others.
+    fn set_back(&mut self, name: &str, cause: &str, now_ms: u64) {
+        let setback = &mut self.host_mut(name).setback;
+        let count = setback.as_ref().map_or(0, |last| last.count);
+        let reason =
+            format!("{cause}; it will be tried again later, or at once by `decant rollout resume`");
+        let until_ms = now_ms + (SETBACK_MS << count.min(MAX_DOUBLINGS));
+        *setback = Some(Setback { count: count + 1, until_ms, reason });
+        self.set_rollout_step(name, None);
     }
 
     pub(super) fn count_failure(&mut self) {

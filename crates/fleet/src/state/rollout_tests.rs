@@ -4,9 +4,9 @@ use decant_api::VmState::{Held, Running};
 use decant_api::controller::{AddHost, ResolveVm, StartVm};
 use decant_api::overview::Condition;
 use decant_api::rollout::{Policy, Stage, StartRollout};
-use decant_api::{Failure, FailureKind, VmSpec};
+use decant_api::{Failure, FailureKind, VmSpec, VmState};
 
-use super::script::{Script, spec};
+use super::script::{Script, going, spec};
 use super::*;
 
 fn start(script: &mut Script, host: &str) -> Result<(), Error> {
@@ -221,6 +221,25 @@ fn a_host_whose_moves_keep_failing_leaves_its_turn_to_another() {
         script.now_ms += 250;
     }
     assert!(blocker(&script).contains("its state does not load"));
+}
+
+#[test]
+fn a_host_whose_move_stands_still_leaves_its_turn_to_another_but_not_while_it_sends() {
+    let mut script = Script::new();
+    one_at_a_time(&mut script);
+    let attempt = script.expect_move();
+    for tick in 0.. {
+        let mut view = going(&attempt, Phase::Active);
+        view.stats.sent_bytes = tick.min(90);
+        script.says("a", Some((VmState::Leaving, 2)), Some(view));
+        script.now_ms += 20_000;
+        if handovers(&mut script) == ["b"] {
+            assert!(tick > 90);
+            break;
+        }
+        assert!(tick < 180, "`b` never had its turn");
+    }
+    assert!(blocker(&script).contains("no progress"));
 }
 
 #[test]

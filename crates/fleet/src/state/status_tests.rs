@@ -287,3 +287,22 @@ fn a_vm_that_could_not_be_reported_or_moved_is_not_booted() {
         assert!(matches!(boot, Err(Error::Invalid(_))));
     }
 }
+
+#[test]
+fn a_big_fleets_list_has_only_the_latest_moves_and_the_others_are_found_by_their_ids() {
+    let (mut script, attempt) = Script::draining();
+    for number in 1..=6 {
+        let source = format!("h{number}");
+        script.add(&source);
+        let view = |id| {
+            let attempt =
+                Attempt { id: MigrationId(id), source: source.clone(), ..attempt.clone() };
+            going(&attempt, Phase::Completed)
+        };
+        let migrations = (number * 2000..(number + 1) * 2000).map(view).collect();
+        script.fleet.handle_report(Report { migrations, ..script.report(&source, None, None) });
+    }
+    let listed = script.fleet.migrations();
+    assert_eq!((listed.len(), listed[0].id), (10_001, attempt.id));
+    script.fleet.migration(MigrationId(2000)).unwrap();
+}

@@ -14,6 +14,8 @@ use crate::planner::Service;
 
 /// How many of the moves that rest on one host's word are listed with all their details.
 const DOUBTFUL_IN_FULL: usize = 128;
+/// How many ended moves are listed. A big fleet's agents remember more than a client would read.
+const MAX_ENDED: usize = 10_000;
 /// A list has about so much of one host's VMs' settings, since a client reads 64 MiB at most.
 const SETTINGS_BYTES: usize = 1 << 20;
 
@@ -83,6 +85,13 @@ impl Fleet {
         all.sort_by_cached_key(|it| match self.moves.get(it.id) {
             Some(record) => started_us(record).unwrap_or(u64::MAX),
             None => it.timeline.first().map_or(0, |mark| mark.at_us),
+        });
+        let mut excess =
+            all.iter().filter(|it| it.phase.is_over()).count().saturating_sub(MAX_ENDED);
+        all.retain(|it| {
+            let is_dropped = excess > 0 && it.phase.is_over();
+            excess -= usize::from(is_dropped);
+            !is_dropped
         });
         all
     }
