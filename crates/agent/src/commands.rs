@@ -28,6 +28,7 @@ use crate::inventory::{CopyState, Entry, Inventory, RequestError, Resolution};
 use crate::metrics::Totals;
 use crate::moving::{Moving, from_engine, internal};
 use crate::sampler::{self, Sampler};
+use crate::strangers::{self, Doubt, Strangers};
 use crate::vm_locks::VmLocks;
 
 /// How long a request waits for space on the tmpfs that is being freed.
@@ -44,6 +45,7 @@ pub struct Agent {
     /// The latest offer of each domain, until its attempt begins. Lock it before the host.
     offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
     vm_locks: VmLocks,
+    strangers: Strangers,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
     pub gate: Arc<FenceGate>,
@@ -62,6 +64,7 @@ impl Agent {
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {
+            strangers: Strangers::new(config.vmm.libvirt.clone(), config.ignored_guests.clone()),
             config,
             host,
             engine,
@@ -126,13 +129,28 @@ impl Agent {
         }
     }
 
+    /// Looks for guests that have no entry, for as long as the agent exists.
+    pub fn keep_looking(this: &Weak<Self>) {
+        let mut connection = None;
+        while let Some(agent) = this.upgrade() {
+            agent.strangers.look(&mut connection);
+            drop(agent);
+            std::thread::sleep(strangers::INTERVAL);
+        }
+    }
+
     pub fn report(&self) -> Report {
         let mut watermark = self.gate.watermark();
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let host = self.fresh_host();
-        // A host that may have unlisted domains must not be taken for empty.
-        watermark.busy += usize::from(!host.knows_domains());
+        let is_listed = |name: &str| {
+            let entry = host.inventory.entries.get(name);
+            entry.is_some_and(|entry| entry.kind == Kind::Libvirt && !entry.has_failed())
+        };
+        let doubt = self.strangers.doubt(is_listed, Instant::now());
+        // A host that may have unlisted guests must not be taken for empty, by any release.
+        watermark.busy += usize::from(!host.knows_domains() || doubt.is_some());
         Report {
             host: self.config.name.clone(),
             boot_id: host.files.boot.clone(),
@@ -144,6 +162,7 @@ impl Agent {
             parameters_version: decant_api::Parameters::VERSION,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
+            unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             migrations,
             memory_stats: self.memory_stats.lock().clone(),
         }

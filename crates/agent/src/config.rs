@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use decant_api::{Bandwidth, LIBVIRT};
 use decant_engine::ZeroPages;
@@ -13,6 +14,7 @@ use decant_vmm::libvirt::Libvirt;
 use serde::Deserialize;
 
 use crate::Error;
+use crate::strangers::{Doubt, Strangers};
 
 /// A socket's path has at most 107 bytes, and the rest is needed for the part under `state_dir`.
 const MAX_STATE_DIR_BYTES: usize = 75;
@@ -49,6 +51,9 @@ pub struct Config {
     pub cpus: Vec<usize>,
     /// The cgroup limits on each VMM's memory, tasks and CPU.
     pub cgroup: Option<Cgroups>,
+    /// Guests that the agent does not list, and that a reboot may stop: the names of domains or processes.
+    #[serde(default)]
+    pub ignored_guests: Vec<String>,
     /// The VMMs that the agent may use.
     #[serde(default)]
     pub vmm: Vmms,
@@ -102,6 +107,15 @@ impl Config {
         cgroups.check().map(|()| cgroups).map_err(|causes| {
             format!("{RISK} ({causes}); set `cgroup.parent` to a cgroup that the agent may manage")
         })
+    }
+
+    /// Says which guests of this machine an agent would not list, and what to do about it.
+    pub fn check_guests(&self) -> Result<(), String> {
+        let strangers = Strangers::new(self.vmm.libvirt.clone(), self.ignored_guests.clone());
+        match strangers.doubt(|_| false, Instant::now()) {
+            Some(Doubt::Lasting(why)) => Err(why),
+            _ => Ok(()),
+        }
     }
 
     fn parse(text: &str) -> Result<Self, String> {

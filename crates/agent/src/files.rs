@@ -211,6 +211,12 @@ fn create_private(directory: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)
 }
 
+/// Whether a line of a process's memory map is of a RAM file that some agent made.
+pub fn names_ram_file(line: &str) -> bool {
+    let file = line.rsplit_once('/').and_then(|(_, file)| file.split_once(".ram"));
+    file.is_some_and(|(id, _)| is_random_name(id))
+}
+
 fn random_name() -> String {
     format!("{:016x}", rand::random::<u64>())
 }

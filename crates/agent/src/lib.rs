@@ -19,6 +19,7 @@ mod proxy_socket;
 mod recovery;
 mod routes;
 mod sampler;
+mod strangers;
 mod vm_locks;
 
 use std::io;
@@ -145,7 +146,9 @@ pub async fn run(config: &Path) -> Result<(), Error> {
 
     let agent = Arc::new(Agent::new(config, host, fallbacks, changes));
     tokio::spawn(agent.clone().keep_refreshing());
-    for task in [Agent::keep_sampling, Agent::keep_trimming, Agent::keep_surveying] {
+    for task in
+        [Agent::keep_sampling, Agent::keep_trimming, Agent::keep_surveying, Agent::keep_looking]
+    {
         let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
         std::thread::spawn(move || {
             let _in_runtime = runtime.enter();

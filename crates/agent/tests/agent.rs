@@ -180,6 +180,31 @@ async fn an_agent_that_may_not_lock_its_memory_warns_and_takes_a_vm() {
 }
 
 #[tokio::test]
+async fn an_agent_under_a_filter_that_refuses_mlock_and_munlock_takes_a_vm() {
+    let ([a, mut b], scratch) = hosts(["a", "b"]).await;
+    let filter = scratch.path().join("filter");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/no_mlock.c");
+    let built = std::process::Command::new("cc").arg(source).arg("-o").arg(&filter).status();
+    assert!(built.unwrap().success());
+    b.restart_under(&[filter.to_str().unwrap()]).await;
+
+    let outgoing = plan(1, &a.api.start_vm(&spec("vm", 8)).await.unwrap(), &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    b.report_when(|report| states(report) == [VmState::Running]).await;
+}
+
+#[tokio::test]
+async fn a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    let script = "mount -t tmpfs run /run; mkdir -p /run/libvirt/qemu
+        echo 1 >/run/libvirt/qemu/web.pid; exec \"$@\"";
+    host.restart_under(&["unshare", "--mount", "sh", "-ec", script, "sh"]).await;
+    let report = host.api.report().await.unwrap();
+    assert!(report.watermark.busy > 0 && report.unlisted.unwrap().contains("`web`"));
+}
+
+#[tokio::test]
 async fn only_the_end_of_a_vmms_log_is_kept() {
     let ([host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();

@@ -63,6 +63,9 @@ pub struct Report {
     pub highest_epoch: u64,
     /// The host's copies of VMs.
     pub vms: Vec<Vm>,
+    /// Why the host may have guests that `vms` does not list, and what to do. It cannot be drained.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlisted: Option<String>,
     /// The host's migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
     /// Sampled memory statistics of the running guests, by VM name.
@@ -93,6 +96,7 @@ impl Delta {
             features: new.features.clone(),
             vmms: new.vmms.clone(),
             vms,
+            unlisted: new.unlisted.clone(),
             migrations,
             memory_stats: new.memory_stats.clone(),
             ..*new

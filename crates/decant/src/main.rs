@@ -97,7 +97,7 @@ async fn main() -> ExitCode {
     match run(Cli::try_parse().unwrap_or_else(|error| with_noun(error).exit())).await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("decant: {error}");
+            show::note(format!("decant: {error}"));
             error.exit_code()
         }
     }
@@ -129,15 +129,15 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(&session).await,
         Command::Agent { config } => {
-            logs::start()?;
+            let _log = logs::start()?;
             Ok(decant_agent::run(&config).await?)
         }
         Command::Proxy { config } => {
-            logs::start()?;
+            let _log = logs::start()?;
             match decant_proxy::run(proxy_settings(&config)?)? {}
         }
         Command::Controller { config } => {
-            logs::start()?;
+            let _log = logs::start()?;
             match Controller::bind(Config::load(&config)?).await?.run().await? {}
         }
     }

@@ -28,6 +28,11 @@ pub fn lock_own_memory() -> io::Result<()> {
     Ok(locked?)
 }
 
+/// Whether [`lock_own_memory`] has succeeded.
+pub(crate) fn is_locked() -> bool {
+    IS_LOCKED.load(Ordering::Relaxed)
+}
+
 /// Replaces the C library's `madvise` for jemalloc, which returns free memory with `MADV_DONTNEED`.
 /// The kernel refuses that advice for locked pages, so a locked heap would never shrink.
 /// `MADV_DONTNEED_LOCKED` does the same and accepts them.
@@ -39,7 +44,7 @@ pub fn lock_own_memory() -> io::Result<()> {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn madvise(start: *mut c_void, len: usize, advice: c_int) -> c_int {
     let advice = match advice {
-        libc::MADV_DONTNEED if IS_LOCKED.load(Ordering::Relaxed) => libc::MADV_DONTNEED_LOCKED,
+        libc::MADV_DONTNEED if is_locked() => libc::MADV_DONTNEED_LOCKED,
         other => other,
     };
     // SAFETY: the caller vouches for the range, and either advice discards the same pages.

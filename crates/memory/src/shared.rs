@@ -174,6 +174,9 @@ impl SharedFile {
 /// A balloon's holes must not need huge pages just to be mapped.
 fn map(file: &File) -> io::Result<Mapping> {
     let mapping = Mapping::unreserved(file)?;
-    mapping.unlock()?;
+    // A system call filter that has refused the lock would refuse this too.
+    if crate::lock::is_locked() {
+        mapping.unlock()?;
+    }
     Ok(mapping)
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
@@ -100,6 +100,11 @@ impl Authority {
             .and_then(|mut file| file.write_all(pem.as_bytes()))
             .map_err(|cause| Error::Write { path, cause })?;
         Ok(principal)
+    }
+
+    /// Whom the certificate in a holder's directory names, whatever has become of its key.
+    pub fn holder(dir: &Path) -> Result<Principal, Error> {
+        Principal::of(&credentials::read(&dir.join(CERT))?)
     }
 
     /// Adds every recorded certificate of `holders` to the revocation list, and gives the list.
@@ -216,12 +221,21 @@ fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(|cause| Error::unusable(path, cause))
 }
 
+/// By `rename(2)`, so that an interrupted command leaves no half of a file.
 fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {
     let path = dir.join(name);
-    fs::create_dir_all(dir)
-        .and_then(|()| {
-            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&path)
-        })
-        .and_then(|mut file| file.write_all(text.as_bytes()))
-        .map_err(|cause| Error::Write { path, cause })
+    let draft = path.with_added_extension("new");
+    let replace = || {
+        fs::create_dir_all(dir)?;
+        _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        // A daemon that reads the file in place may have been given it.
+        if let Ok(old) = fs::metadata(&path) {
+            _ = fchown(&file, Some(old.uid()), Some(old.gid()));
+            file.set_permissions(old.permissions())?;
+        }
+        file.write_all(text.as_bytes())?;
+        fs::rename(&draft, &path)
+    };
+    replace().map_err(|cause| Error::Write { path, cause })
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use decant_trust::{Authority, Identity, Principal};
+use decant_trust::{Authority, Principal};
 
 use super::revoke::revoke_and_publish;
 use crate::session::SessionArgs;
@@ -118,12 +118,17 @@ struct OldFlags {
 impl OldFlags {
     fn into_command(self) -> Option<Command> {
         let (dir, validity) = (CaDir { dir: self.dir? }, Validity { valid_for: self.valid_for });
+        // A bare word is far more likely a mistyped command than the place for a new authority.
+        let is_path = dir.dir.exists() || dir.dir.to_string_lossy().contains('/');
+        let has_flag =
+            !self.host.is_empty() || !self.operator.is_empty() || validity.valid_for.is_some();
         Some(match self.revoke {
             paths if !paths.is_empty() => Command::Revoke { dir, paths, validity },
             _ if self.renew => Command::Renew { dir, validity },
             _ if self.publish_revocations => Command::PublishRevocations(dir),
             _ if self.new_authority => Command::RotateCa(dir),
             _ if self.retire_old_authority => Command::RetireOldCa(dir),
+            _ if !is_path && !has_flag => return None,
             _ => Command::Init(Issue { dir, hosts: self.host, operators: self.operator, validity }),
         })
     }
@@ -254,7 +259,7 @@ impl CaDir {
     /// Every subdirectory that has a certificate, and whose it is.
     fn holders(&self) -> Result<Holders, Error> {
         self.require_authority()?;
-        let holder = |dir: PathBuf| Ok((dir.clone(), Identity::load(dir)?.principal().clone()));
+        let holder = |dir: PathBuf| Ok((dir.clone(), Authority::holder(&dir)?));
         let dirs =
             entries(&self.dir).into_iter().flat_map(|dir| [entries(&dir), vec![dir]].concat());
         dirs.filter(|dir| has_certificate(dir)).map(holder).collect()

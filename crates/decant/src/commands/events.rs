@@ -53,7 +53,7 @@ async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
                 }
             }
         }
-        eprintln!("lost the controller; waiting for one to lead");
+        crate::show::note("lost the controller; waiting for one to lead");
         watch = loop {
             tokio::time::sleep(RETRY).await;
             if let Ok(watch) = controller.watch_events().await {

@@ -143,7 +143,7 @@ async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> 
                 let now = stage(&host.stage);
                 let before = shown.entry(host.name.clone()).or_insert_with(|| "waiting".to_owned());
                 if *before != now {
-                    eprintln!("{}: {now}", host.name);
+                    crate::show::note(format!("{}: {now}", host.name));
                     *before = now;
                 }
             }

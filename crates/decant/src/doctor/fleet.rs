@@ -66,6 +66,14 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         }
     };
     findings.push(summary.of("hosts"));
+    let is_loopback = |host: &&Host| host.address.ip().is_loopback();
+    if !all.iter().all(|host| is_loopback(&host)) {
+        findings.extend(all.iter().filter(is_loopback).map(|Host { name, address, .. }| {
+            let advice = "`decant host add` it again, by an address that they can";
+            failed(format!("other hosts cannot reach it at {address}; {advice}"))
+                .of(format!("host {name}"))
+        }));
+    }
     if let Some(odd) = well.iter().find(|it| it.features != well[0].features) {
         let [one, other] = [&well[0], odd].map(|it| format!("`{}` has {:?}", it.host, it.features));
         let advice = "they may refuse each other's VMs; give them one release and one `zero_pages`";
@@ -129,6 +137,12 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     let certificate = certificate.map_err(|error| not_from_here(&error))?;
     let report = AgentClient::new(&host.name, host.address, identity).report().await;
     let report = report.map_err(|error| not_from_here(&error))?;
+    if let Some(why) = &report.unlisted {
+        return Err(failed(format!(
+            "it cannot be drained: {}",
+            why.replace(char::is_control, " ")
+        )));
+    }
     let streams = SocketAddr::new(host.address.ip(), report.stream_port);
     probe_port(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))

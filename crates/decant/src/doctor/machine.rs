@@ -2,22 +2,25 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::net::SocketAddr;
+use std::io::{self, Read};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use decant_trust::Identity;
 use decant_vmm::{Installation, Launcher};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, geteuid, getpid, pidfd_getfd, pidfd_open};
 
-use super::{Finding, Outcome, check_expiry, failed, ok, probe_port, warning};
+use super::{CONNECT_TIMEOUT, Finding, Outcome, check_expiry, failed, ok, warning};
 use crate::units::{bytes, mib};
 
 const SHMEM_HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
-pub async fn agent(path: &Path) -> Vec<Finding> {
+pub fn agent(path: &Path) -> Vec<Finding> {
     let config = match decant_agent::Config::load(path) {
         Ok(config) => config,
         Err(error) => return vec![failed(error).of("agent's file")],
@@ -34,14 +37,15 @@ pub async fn agent(path: &Path) -> Vec<Finding> {
     findings
         .extend(config.vmm.launchers.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
     findings.extend(config.vmm.libvirt.iter().flat_map(super::libvirt::check));
+    findings.extend(config.check_guests().err().map(|why| failed(why).of("guests")));
     if config.vmm.names().is_empty() {
         findings.push(failed("no VM can run here; add a `[vmm.NAME]` table").of("vmm"));
     }
-    findings.push(service("decant-agent", config.listen).await);
+    findings.push(service("decant-agent", config.listen));
     findings
 }
 
-pub async fn controller(path: &Path) -> Vec<Finding> {
+pub fn controller(path: &Path) -> Vec<Finding> {
     let config = match decant_fleet::controller::Config::load(path) {
         Ok(config) => config,
         Err(error) => return vec![failed(error).of("controller's file")],
@@ -51,7 +55,7 @@ pub async fn controller(path: &Path) -> Vec<Finding> {
         certificate(config.identity(), config.certs.as_deref()).of("controller's certs"),
     ];
     findings.extend(config.patch_hook.first().map(|hook| program(hook).of("patch_hook")));
-    findings.push(service("decant-controller", config.listen).await);
+    findings.push(service("decant-controller", config.listen));
     findings
 }
 
@@ -93,7 +97,7 @@ fn memory_dir(dir: &Path, capacity_mib: u64) -> Outcome {
     if capacity_mib >= room >> 20 {
         return warning(format!(
             "`capacity_mib` promises {capacity}, but {dir} and the RAM hold {}; \
-             lower it, or enlarge the mount",
+             lower it, or enlarge the mount by `mount -o remount,size=SIZE {dir}`",
             bytes(room)
         ));
     }
@@ -192,9 +196,19 @@ fn mode(file: &Path) -> u32 {
     file.metadata().map_or(0, |it| it.permissions().mode())
 }
 
-async fn service(unit: &str, address: SocketAddr) -> Finding {
-    let outcome = match probe_port(address).await {
-        Ok(()) => ok(format!("{address} takes connections")),
+fn service(unit: &str, address: SocketAddr) -> Finding {
+    // The kernel accepts connections for a daemon that is frozen. Only one that runs hangs up in turn.
+    let greet = || {
+        let mut connection = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+        connection.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+        connection.shutdown(Shutdown::Write)?;
+        io::Result::Ok(connection.read(&mut [0]))
+    };
+    let outcome = match greet() {
+        Ok(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => failed(format!(
+            "{address} takes connections, and does not answer; run `systemctl restart {unit}`"
+        )),
+        Ok(_) => ok(format!("{address} answers")),
         Err(error) => failed(format!(
             "{address}: {error}; run `systemctl start {unit}`, and see `journalctl -u {unit}`"
         )),

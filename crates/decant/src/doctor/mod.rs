@@ -64,10 +64,10 @@ impl Args {
         let installed = |path: &str| Path::new(path).exists().then(|| path.into());
         let mut findings = Vec::new();
         if let Some(config) = self.agent_config.or(installed(AGENT_CONFIG)) {
-            findings.extend(machine::agent(&config).await);
+            findings.extend(machine::agent(&config));
         }
         if let Some(config) = self.controller_config.or(installed(CONTROLLER_CONFIG)) {
-            findings.extend(machine::controller(&config).await);
+            findings.extend(machine::controller(&config));
         }
         findings.extend(fleet::check_all(session).await);
         if findings.is_empty() {

@@ -1,6 +1,7 @@
 //! The daemons' logs, which go to standard error.
 
 mod limit;
+mod queue;
 
 use std::io::{IsTerminal, stderr};
 
@@ -8,14 +9,25 @@ use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 use tracing_subscriber::{layer::SubscriberExt, util::SubscriberInitExt};
 
 use self::limit::RateLimit;
+use self::queue::Queue;
 use crate::Error;
 
+/// Dropping it writes out what is queued.
+pub struct Log(Queue);
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.0.flush();
+    }
+}
+
 /// `DECANT_LOG` sets the level, but never silences the audit trail. `DECANT_LOG_FORMAT` sets the form.
-pub fn start() -> Result<(), Error> {
+pub fn start() -> Result<Log, Error> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let audit = format!("{}=info", decant_http::AUDIT).parse().expect("it is a directive");
     let filter = filter.with_env_var("DECANT_LOG").from_env_lossy().add_directive(audit);
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let queue = Queue::start(stderr());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone());
     let limit = RateLimit::default();
     tokio::spawn(limit.clone().report_drops());
     match std::env::var("DECANT_LOG_FORMAT").as_deref().unwrap_or("text") {
@@ -25,5 +37,5 @@ pub fn start() -> Result<(), Error> {
         "json" => logs.json().flatten_event(true).with_span_list(false).finish().with(limit).init(),
         _ => return Err(Error::Usage("DECANT_LOG_FORMAT must be `text` or `json`")),
     }
-    Ok(())
+    Ok(Log(queue))
 }

@@ -28,13 +28,23 @@ impl Output {
             text(value)
         };
         // A reader that has seen enough, such as `head`, is no error.
-        let _ = writeln!(std::io::stdout(), "{text}");
+        if let Err(error) = writeln!(std::io::stdout(), "{text}")
+            && error.kind() != std::io::ErrorKind::BrokenPipe
+        {
+            note(format!("decant: cannot print the result: {error}"));
+            std::process::exit(1);
+        }
     }
 
     /// Prints the result of a command that has nothing to tell but that it worked.
     pub fn done(self, text: String) {
         self.result(&serde_json::Map::new(), |_| text);
     }
+}
+
+/// Prints a line on standard error. `eprintln!` would panic if nobody can read it.
+pub fn note(line: impl std::fmt::Display) {
+    _ = writeln!(std::io::stderr(), "{line}");
 }
 
 pub fn table<const N: usize>(

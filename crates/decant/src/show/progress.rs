@@ -28,7 +28,7 @@ struct Shown {
 impl Progress {
     /// Prints a line above the bars.
     pub fn say(&self, line: &str) {
-        self.screen.suspend(|| eprintln!("{line}"));
+        self.screen.suspend(|| super::note(line));
     }
 
     pub fn update(&mut self, migration: &Migration) {

@@ -77,6 +77,13 @@ impl Site {
         std::thread::spawn(|| log.for_each(drop));
     }
 
+    /// Starts a daemon whose log goes to `log`, and gives its pid.
+    pub fn launch_with_log(&mut self, daemon: &'static str, log: impl Into<Stdio>) -> u32 {
+        let mut command = self.command(&format!("{daemon} --config {daemon}.toml"));
+        self.daemons.push((daemon, command.stderr(log).spawn().unwrap()));
+        self.daemons.last().unwrap().1.id()
+    }
+
     pub fn kill(&mut self, daemon: &str) {
         for (_, mut child) in self.daemons.extract_if(.., |(name, _)| *name == daemon) {
             child.kill().and(child.wait()).unwrap();

@@ -82,6 +82,7 @@ impl Script {
         let vm =
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
+            unlisted: None,
             host: host.into(),
             boot_id: "first".into(),
             watermark: Watermark::default(),

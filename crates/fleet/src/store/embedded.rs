@@ -1,5 +1,7 @@
 //! The default store: one redb file. Its file lock is the leader election.
 
+use std::fs::File;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,6 +16,11 @@ pub(super) struct Embedded(Arc<Database>);
 
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self, Error> {
+        // Whoever can open the file can take its lock, and so keep every controller from leading.
+        let file = File::options().create(true).append(true).mode(0o600).open(path)?;
+        let mode = file.metadata()?.permissions().mode();
+        // Only its owner may change an older store's mode, and anyone else was let in on purpose.
+        _ = file.set_permissions(PermissionsExt::from_mode(mode & !0o007));
         let database = Database::create(path)?;
         commit(&database, Vec::new())?;
         Ok(Self(Arc::new(database)))

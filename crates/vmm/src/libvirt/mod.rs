@@ -50,7 +50,7 @@ pub use self::survey::{Activity, Found, Survey};
 use crate::{Error, Process, Vmm, is_tested_qemu};
 
 /// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
-const STATUS_DIR: &str = "/run/libvirt/qemu";
+pub const STATUS_DIR: &str = "/run/libvirt/qemu";
 /// Holds a directory for each QEMU, and is where a QEMU may make a socket.
 const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
 /// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.

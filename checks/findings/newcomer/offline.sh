@@ -1,0 +1,55 @@
+#!/bin/bash
+# usage: offline.sh n1|n4|n5|n7|n9
+# `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
+# and apt are stand-ins. The scripts beside this one use real machines.
+. "$(dirname "$0")/../host/lib.sh"
+mkdir -p "$W/bin" "$W/home" "$W/etc/decant" "$W/work"; export HOME=$W/home PATH=$W/bin:$PATH
+cp -r packaging docs "$W"; cp "$NEW" "$W/bin/real-decant"; cd "$HOME"; touch decant_1.deb
+mount -t overlay -o "lowerdir=/etc,upperdir=$W/etc,workdir=$W/work" etc /etc && mount -t tmpfs share /usr/share && mount -t tmpfs lib /var/lib ||
+    setup_failed "cannot mount"
+ram=/var/lib/libvirt/qemu/ram config=/etc/decant/agent.toml
+mkdir -p $ram /usr/share/decant; cp "$W"/packaging/*.toml /usr/share/decant
+rm -rf /etc/decant/*; touch /etc/decant/controller.toml; echo "192.0.2.10 a $HOSTNAME" >"$W/hosts"; mount --bind "$W/hosts" /etc/hosts
+stand_in() { printf '#!/bin/bash\n%s\n' "$2" >"$W/bin/$1"; chmod +x "$W/bin/$1"; }
+stand_in ssh '[ "$1" != -n ] || shift; shift; cd; SESSION=$$ bash -c "$*" <&0 & trap "exit 255" TERM; wait $!'
+stand_in scp 'to=${!#}; to=${to#*:}; [ "$1" != -qr ] || shift; [[ $to = /tmp* ]] || cp -r "$1" "${to:-$HOME/copy}"'
+stand_in apt-get 'echo "$*" >>~/apt'
+stand_in decant '[ "$1" = host ] || exec real-decant "$@"'
+stand_in systemd-run 'echo "$*" >>~/later'
+# A reboot ends the session before its exit code is sent.
+stand_in systemctl "echo \"\$*\" >>~/systemctl
+case \$* in *reboot) kill \$SESSION; sleep 1;; *ram.mount*) mountpoint -q $ram || mount -t tmpfs ram $ram;; esac"
+enroll() { "$W/packaging/enroll" --package decant_1.deb --storage /srv/vms --inject "$@" a; }
+# The commands in a document's first block after a heading.
+block() { sed -n "/^$2/,/^\`\`\`\$/p" "$W/docs/$1" | sed -n '/^```sh$/,/^```$/{/^```/!p}'; }
+libvirt_has() { python3 -c 'import sys, tomllib; sys.exit(sys.argv[2] not in tomllib.load(open(sys.argv[1], "rb"))["vmm"]["libvirt"])' $config "$1"; }
+
+case $1 in
+n1)
+    cp /usr/share/decant/agent.toml $config
+    enroll || setup_failed "enroll failed"
+    libvirt_has inject && grep -q '^\[vmm.qemu\]' $config && grep -q 'restart decant-agent' ~/systemctl || bug "the agent does not see libvirt" ;;
+n4)
+    block install.md '\*\*1\. ' | bash -e && [ "$(wc -l <~/apt)" = 3 ] || setup_failed "step 1 failed"
+    ! grep -v '^install -y \./decant_1.deb$' ~/apt || bug "a package is installed from outside root's home" ;;
+n5)
+    echo "127.0.1.1 a $HOSTNAME" >"$W/hosts"
+    ! enroll 2>said || bug "a host was enrolled by a loopback address"
+    grep loopback said || setup_failed "$(cat said)" ;;
+n7)
+    block runbook.md '## The whole fleet' | sed -n '/^#!/,/^END/{/^END/!p}' >hook
+    DECANT_HOST=a sh hook; status=$?
+    grep -qs reboot ~/later ~/systemctl || setup_failed "the hook did not reboot"
+    [ $status = 0 ] || bug "the hook ended with $status on a host that it patched" ;;
+n9)
+    mkdir -p /etc/decant/host $ram/1-web; echo mine >/etc/decant/host/key.pem; echo pages >$ram/1-web/pc.ram
+    enroll || setup_failed "enroll failed"
+    grep -q mine /etc/decant/host/key.pem || found+=" key"
+    echo pages >$ram/arrived
+    enroll --fallback-uri 'qemu+ssh://{host}/system' && libvirt_has fallback_uri || found+=" flags"
+    enroll --fallback-uri 'qemu+ssh://{host}/system' && ! enroll --fallback-uri 'qemu+tls://{host}/system' || found+=" conflict"
+    [ -e $ram/arrived ] && umount $ram && [ ! -e $ram/1-web/pc.ram ] || found+=" hidden"
+    [ -z "$found" ] || bug "$found" ;;
+*) setup_failed "name a case" ;;
+esac
+fixed "$1"

@@ -1,0 +1,207 @@
+//! Guests that the inventory does not list. A reboot would stop them, so a host that has one is not empty.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use decant_vmm::libvirt::{Libvirt, STATUS_DIR};
+use parking_lot::Mutex;
+
+/// How often libvirtd is asked whether it is there.
+pub const INTERVAL: Duration = Duration::from_secs(1);
+
+/// For how long libvirtd's answer counts.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
+
+/// A libvirtd that is silent for longer than this is not merely being restarted.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Looking at every process takes too long to be done for each report.
+const PROCESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why the inventory may not list every guest.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// It should pass by itself.
+    Brief,
+    /// The cause and the remedy.
+    Lasting(String),
+}
+
+/// Looks for guests without asking any VMM.
+pub struct Strangers {
+    libvirt: Option<Libvirt>,
+    ignored: Vec<String>,
+    status_dir: PathBuf,
+    proc: PathBuf,
+    /// When the last question was put that libvirtd has answered.
+    answered: Mutex<Instant>,
+    /// When the processes were last looked at, and the names of those that run a guest under KVM.
+    processes: Mutex<(Instant, Vec<String>)>,
+}
+
+impl Strangers {
+    pub fn new(libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
+        Self::under(Path::new("/"), libvirt, ignored)
+    }
+
+    fn under(root: &Path, libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
+        let (status_dir, proc) = (root.join(STATUS_DIR.trim_start_matches('/')), root.join("proc"));
+        let (answered, processes) = (Instant::now().into(), (Instant::now(), Vec::new()).into());
+        let this = Self { libvirt, ignored, status_dir, proc, answered, processes };
+        this.look_at_processes();
+        this
+    }
+
+    /// Call it every [`INTERVAL`]. It waits while libvirtd hangs.
+    pub fn look(&self, connection: &mut Option<decant_libvirt::Connection>) {
+        if self.processes.lock().0.elapsed() > PROCESS_INTERVAL {
+            self.look_at_processes();
+        }
+        let (Some(libvirt), asked) = (&self.libvirt, Instant::now()) else { return };
+        // Unlike a survey, this call waits for no QEMU.
+        let open = connection.take().filter(|it| !it.is_closed());
+        if let Ok(mut open) = open.map_or_else(|| libvirt.connect(), Ok)
+            && open.active_domains().is_ok()
+        {
+            (*self.answered.lock(), *connection) = (asked, Some(open));
+        }
+    }
+
+    /// `is_listed` says whether the inventory has a live domain of some name.
+    pub fn doubt(&self, is_listed: impl Fn(&str) -> bool, now: Instant) -> Option<Doubt> {
+        let domains = self.domains().into_iter().map(|(name, _)| name);
+        let domains: Vec<_> =
+            domains.filter(|name| !is_listed(name) && !self.ignored.contains(name)).collect();
+        let processes = self.processes.lock().1.clone();
+        let silence = self.libvirt.as_ref().map(|_| now - *self.answered.lock());
+        match silence {
+            Some(silence) if silence > SILENCE_TIMEOUT => Some(Doubt::Lasting(
+                "its libvirtd does not answer, so its domains are unknown; start or restart it"
+                    .into(),
+            )),
+            None if !domains.is_empty() => Some(Doubt::Lasting(format!(
+                "libvirt runs {} there, which its agent does not see; add a `[vmm.libvirt]` table, \
+                 or name under `ignored_guests` what a reboot may stop",
+                quoted(&domains)
+            ))),
+            _ if !processes.is_empty() => Some(Doubt::Lasting(format!(
+                "decant cannot move the guest of the process {}; stop it, or name it under \
+                 `ignored_guests` if a reboot may",
+                quoted(&processes)
+            ))),
+            Some(silence) if silence > ANSWER_LIFETIME || !domains.is_empty() => Some(Doubt::Brief),
+            _ => None,
+        }
+    }
+
+    /// The name and the pid of each domain that has a QEMU. libvirt writes the file before QEMU runs.
+    fn domains(&self) -> Vec<(String, String)> {
+        let files = fs::read_dir(&self.status_dir).into_iter().flatten().flatten();
+        let domain = |file: fs::DirEntry| {
+            let name = file.file_name().to_str()?.strip_suffix(".pid")?.to_owned();
+            let pid = fs::read_to_string(file.path()).ok()?.trim().parse::<u32>().ok()?.to_string();
+            let stat = fs::read(self.proc.join(&pid).join("stat")).ok()?;
+            let is_zombie = String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.starts_with('Z');
+            // `driver.pid` is libvirtd's own.
+            (name != "driver" && !is_zombie).then_some((name, pid))
+        };
+        let mut domains: Vec<_> = files.filter_map(domain).collect();
+        domains.sort();
+        domains
+    }
+
+    /// Finds the processes that have a KVM VM open, but for libvirt's and decant's. One in another
+    /// network namespace is taken for another host's, since several hosts may share a kernel.
+    fn look_at_processes(&self) {
+        let network = |process: &Path| fs::read_link(process.join("ns/net")).ok();
+        let own = network(&self.proc.join("self"));
+        let has_vm = |process: &Path| {
+            let mut descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+            descriptors
+                .any(|it| fs::read_link(it.path()).is_ok_and(|to| to == *"anon_inode:kvm-vm"))
+        };
+        let stranger = |process: fs::DirEntry| {
+            let (pid, process) = (process.file_name(), process.path());
+            if network(&process) != own || !has_vm(&process) {
+                return None;
+            }
+            // A process that is exiting maps nothing.
+            let maps = fs::read(process.join("maps")).ok().filter(|maps| !maps.is_empty())?;
+            let is_ours = String::from_utf8_lossy(&maps).lines().any(crate::files::names_ram_file);
+            let is_libvirts = self.domains().iter().any(|(_, its)| pid == **its);
+            let name = fs::read_to_string(process.join("comm")).ok()?.trim_end().to_owned();
+            (!is_ours && !is_libvirts && !self.ignored.contains(&name)).then_some(name)
+        };
+        let processes = fs::read_dir(&self.proc).into_iter().flatten().flatten();
+        let mut names: Vec<_> = processes.filter_map(stranger).collect();
+        names.sort();
+        names.dedup();
+        *self.processes.lock() = (Instant::now(), names);
+    }
+}
+
+fn quoted(names: &[String]) -> String {
+    names.iter().map(|name| format!("`{name}`")).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// A root whose `/proc` has the process 7, with that memory map and a KVM VM.
+    fn root_with_guest(maps: &str) -> tempfile::TempDir {
+        let root = tempfile::tempdir().unwrap();
+        let process = root.path().join("proc/7");
+        fs::create_dir_all(process.join("fd")).unwrap();
+        symlink("anon_inode:kvm-vm", process.join("fd/9")).unwrap();
+        for (file, text) in [("stat", "7 (vmm) S 1"), ("comm", "vmm\n"), ("maps", maps)] {
+            fs::write(process.join(file), text).unwrap();
+        }
+        root
+    }
+
+    fn root_with_domain(name: &str) -> tempfile::TempDir {
+        let root = root_with_guest("[heap]");
+        let status_dir = root.path().join("run/libvirt/qemu");
+        fs::create_dir_all(&status_dir).unwrap();
+        fs::write(status_dir.join(format!("{name}.pid")), "7").unwrap();
+        fs::write(status_dir.join("driver.pid"), "7").unwrap();
+        fs::write(status_dir.join("stale.pid"), "8").unwrap();
+        root
+    }
+
+    #[track_caller]
+    fn assert_lasting(doubt: Option<Doubt>, words: &str) {
+        assert!(matches!(&doubt, Some(Doubt::Lasting(why)) if why.contains(words)), "{doubt:?}");
+    }
+
+    #[test]
+    fn a_guest_that_is_nobodys_counts_until_an_operator_vouches_for_it() {
+        let doubt = |root: &tempfile::TempDir, ignored: &str| {
+            Strangers::under(root.path(), None, vec![ignored.into()])
+                .doubt(|_| false, Instant::now())
+        };
+        let (process, domain) = (root_with_guest("[heap]"), root_with_domain("web"));
+        assert_lasting(doubt(&process, "other"), "`vmm`");
+        assert_lasting(doubt(&domain, "other"), "runs `web` there");
+        assert_eq!([doubt(&process, "vmm"), doubt(&domain, "web")], [None, None]);
+        for maps in ["", "7f00-7f80 rw-s 0 0:9 5 /run/decant/memory/0123456789abcdef.ram (deleted)"]
+        {
+            assert_eq!(doubt(&root_with_guest(maps), "other"), None);
+        }
+    }
+
+    #[test]
+    fn a_host_is_in_doubt_while_a_domain_is_unlisted_or_libvirtd_is_silent() {
+        let root = root_with_domain("web");
+        let strangers = Strangers::under(root.path(), Some(Libvirt::default()), Vec::new());
+        let after = |seconds| *strangers.answered.lock() + Duration::from_secs(seconds);
+        assert_eq!(strangers.doubt(|name| name == "web", after(0)), None);
+        assert_eq!(strangers.doubt(|_| false, after(0)), Some(Doubt::Brief));
+        assert_eq!(strangers.doubt(|_| true, after(4)), Some(Doubt::Brief));
+        assert_lasting(strangers.doubt(|_| true, after(11)), "libvirtd does not answer");
+    }
+}

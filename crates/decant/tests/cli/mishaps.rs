@@ -1,0 +1,90 @@
+//! Logs and outputs that cannot be written, frozen daemons, and commands that were cut short.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::site::Site;
+
+fn full() -> File {
+    File::options().write(true).open("/dev/full").unwrap()
+}
+
+fn serves_with_log(log: impl Into<Stdio>) {
+    let mut site = Site::start();
+    site.launch_with_log("agent", log);
+    site.run("host add a IP:7401");
+    site.expect_soon("host list --json", r#""reachable": true"#);
+}
+
+#[test]
+fn a_log_that_cannot_be_written_stops_no_daemon() {
+    serves_with_log(full());
+}
+
+#[test]
+fn a_log_that_blocks_stops_no_daemon() {
+    let (_unread, mut log) = std::io::pipe().unwrap();
+    fcntl_setfl(&log, OFlags::NONBLOCK).unwrap();
+    while log.write(&[0]).is_ok() {}
+    fcntl_setfl(&log, OFlags::empty()).unwrap();
+    serves_with_log(log);
+}
+
+#[test]
+fn an_error_that_cannot_be_printed_keeps_its_exit_code() {
+    let status = Site::start().command("vm destroy ghost --if-failed").stderr(full()).status();
+    assert_eq!(status.unwrap().code(), Some(2));
+}
+
+#[test]
+fn a_result_that_cannot_be_printed_is_a_failure() {
+    let status = Site::start().command("vm list --json").stdout(full()).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_mistyped_command_makes_no_authority() {
+    let site = Site::start();
+    site.expect("certs rotate", 2, "give a command");
+    assert!(!site.path("rotate").exists());
+    site.expect("certs ./rotate", 0, "made");
+}
+
+#[test]
+fn a_renewal_that_was_interrupted_can_be_repeated() {
+    let site = Site::start();
+    site.copy("certs/hosts/b/key.pem", "certs/hosts/a/key.pem");
+    site.expect("certs renew --dir certs", 0, "made certs/hosts/a");
+}
+
+#[test]
+fn the_doctor_fails_a_frozen_agent() {
+    let mut site = Site::start();
+    let agent = site.launch_with_log("agent", Stdio::null());
+    site.run("host add a IP:7401");
+    site.expect_soon("host list --json", r#""reachable": true"#);
+    site.expect("host remove a", 0, "removed");
+    kill_process(Pid::from_raw(agent.try_into().unwrap()).unwrap(), Signal::STOP).unwrap();
+    site.expect("doctor --agent-config agent.toml", 1, "does not answer");
+}
+
+#[test]
+fn only_the_controller_can_lock_its_store() {
+    let site = Site::start();
+    site.expect("host list", 0, "");
+    assert_eq!(fs::metadata(site.path("store")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn the_doctor_fails_a_host_that_others_would_look_for_on_loopback() {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    site.expect("host add b 0.0.0.0:1", 4, "was added");
+    site.expect("doctor", 1, "other hosts cannot reach it");
+}

@@ -1,0 +1,14 @@
+# N1. "Drained", while libvirt's domains ran
+
+**Showed.** On a host whose `agent.toml` had no `[vmm.libvirt]`, the README's commands all succeeded, and `host drain` said "it may be rebooted" with a domain running.
+
+**Cause.** `enroll` skipped a host that had any configuration. The agent and the doctor looked only at the VMMs in it.
+
+**Fix.** The agent looks for guests that it does not list (`agent/src/strangers.rs`): libvirt's pid files, and other processes that have a KVM VM open. It then reports itself busy, which no release of the controller takes for empty, and says why in `unlisted`.
+The drain is blocked with their names, and the doctor fails. `ignored_guests` lets an operator vouch for one. `enroll` adds the table.
+
+**Cost.** A new field in the report, and a new key. The agent reads each process's descriptors every 5 s. A host with such a guest cannot be drained until it is dealt with.
+
+**Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
+
+**Still open.** A guest in another network namespace is taken for another host's, and an emulated one that libvirt did not start cannot be told from any process. docs/agent.md says so.

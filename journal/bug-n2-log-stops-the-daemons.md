@@ -1,0 +1,12 @@
+# N2. A log that could not be written aborted the daemons, and one that blocked hung them
+
+**Showed.** With its log's disk full, the source's agent aborted at every start, and a guest in postcopy died. With its log's reader stopped, the destination's agent answered nobody.
+
+**Cause.** Each thread wrote its own lines, and the logging library reports a failed write with `eprintln!`, which panics.
+
+**Fix.** One thread writes, from a queue of 4 MiB (`decant/src/logs/queue.rs`). Lines that do not fit, or cannot be written, are counted, and the count is logged once the log works.
+A request still waits for its line in the audit trail, but not once a write has taken a second. To refuse commands instead would keep a host with a full disk from being drained.
+
+**Cost.** While the log is broken, commands are carried out with no record. A daemon that is killed may lose its last few lines, but none of the audit trail.
+
+**Test.** `mishaps::a_log_that_cannot_be_written_stops_no_daemon` and `a_log_that_blocks_stops_no_daemon`, in the command's tests. `n2-log-full.sh` and `n2-log-blocks.sh` first showed it.

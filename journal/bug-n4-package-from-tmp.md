@@ -1,0 +1,11 @@
+# N4. install.md gave root to any local user
+
+**Showed.** The user `nobody` left `/tmp/decant_x.deb` on a host, and the first step ran its `postinst` as root.
+
+**Cause.** The step installed `/tmp/decant_*.deb`.
+
+**Fix.** The package goes to root's home.
+
+**Cost.** None.
+
+**Test.** `checks/findings/newcomer/offline.sh n4`, which runs the step as written. `n4-tmp-package.sh` first showed it.
