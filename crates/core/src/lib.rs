@@ -25,3 +25,7 @@ pub mod timeout;
 
 pub use cause::Cause;
 pub use status::{LocalState, Stall, Status, TooLate};
+
+/// The most connections that either side keeps in a session: the control and urgent ones, and twice the
+/// most streams, since a replacement comes before the connection that it replaces has gone.
+pub const MAX_CONNECTIONS: usize = 2 + 2 * decant_api::Parameters::MAX_STREAMS as usize;

@@ -1,5 +1,8 @@
 //! The idle timeout: how long a migration may go without progress. Pings alone are not progress while
 //! pages are due, since small packets can pass on a path that drops large ones.
+//!
+//! After the commit, giving up cannot be undone and waiting harms nobody. So the postcopy timeout is the
+//! silence that is *survived*, and the time that it takes to recover comes on top of it.
 
 use std::time::{Duration, Instant};
 
@@ -20,26 +23,45 @@ pub const CONNECTION: Duration = Duration::from_secs(3);
 /// The idle timeout before the commit, unless the postcopy timeout is shorter.
 pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 
-/// The idle timeout of a migration. `None` is for ever.
-pub(crate) fn idle_timeout(parameters: &Parameters, is_committed: bool) -> Option<Duration> {
+/// When a silence ends, a live peer is heard within this: after an RTO, or after two pings have timed out
+/// and a connection has been dialled. So a silence is waited out for this much past the postcopy timeout.
+pub const TIME_TO_BE_HEARD: Duration = Duration::from_millis(2700);
+
+/// A source that is heard has this much past the postcopy timeout to find a connection that carries pages.
+pub const SEARCH: Duration = Duration::from_secs(20);
+
+/// Frames that keep trickling in have this much past the postcopy timeout. On a link that has turned slow,
+/// the large frames of 64 streams can take minutes.
+pub const TRICKLE: Duration = Duration::from_secs(300);
+
+/// The idle timeout before the commit.
+pub(crate) fn before_commit(parameters: &Parameters) -> Duration {
     let postcopy = parameters.postcopy_timeout_ms.map(Duration::from_millis);
-    match is_committed {
-        true => postcopy,
-        false => Some(postcopy.unwrap_or(BEFORE_COMMIT).clamp(CONNECTION, BEFORE_COMMIT)),
-    }
+    postcopy.unwrap_or(BEFORE_COMMIT).clamp(CONNECTION, BEFORE_COMMIT)
+}
+
+/// The postcopy timeout, with what TCP's backoff adds to it. `None` is for ever.
+///
+/// Unless both kernels cap the RTO, a connection may stay silent after a cut for as long again as the cut.
+pub(crate) fn after_commit(parameters: &Parameters, is_rto_capped: bool) -> Option<Duration> {
+    let timeout = Duration::from_millis(parameters.postcopy_timeout_ms?);
+    Some(if is_rto_capped { timeout } else { 2 * timeout })
 }
 
 /// Measures for how long this host has been awake without seeing progress.
 pub(crate) struct IdleTimer {
     ticked_at: Instant,
     idle: Duration,
+    /// The part of `idle` since the peer was last heard.
+    silence: Duration,
     has_progress: bool,
     heard_at: Option<Instant>,
 }
 
 impl IdleTimer {
     pub fn new(now: Instant) -> Self {
-        Self { ticked_at: now, idle: Duration::ZERO, has_progress: false, heard_at: None }
+        let (idle, silence) = Default::default();
+        Self { ticked_at: now, idle, silence, has_progress: false, heard_at: None }
     }
 
     pub fn on_progress(&mut self) {
@@ -48,7 +70,7 @@ impl IdleTimer {
 
     /// The peer is alive, which need not be progress.
     pub fn on_heard(&mut self, now: Instant) {
-        self.heard_at = Some(now);
+        (self.heard_at, self.silence) = (Some(now), Duration::ZERO);
     }
 
     /// Gives the time since the previous tick.
@@ -58,7 +80,13 @@ impl IdleTimer {
             true => Duration::ZERO,
             false => self.idle + gap.min(MAX_TICK_GAP),
         };
+        self.silence = self.idle.min(self.silence + gap.min(MAX_TICK_GAP));
         gap
+    }
+
+    /// Whether the peer has been silent, or without progress, for too long after the commit.
+    pub fn has_outlasted(&self, timeout: Duration) -> bool {
+        self.silence > timeout + TIME_TO_BE_HEARD || self.idle > timeout + TRICKLE
     }
 
     /// The time without progress, as of the last tick.

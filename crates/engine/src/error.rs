@@ -71,6 +71,12 @@ pub enum Error {
         /// The part of that downtime which does not depend on the guest's writes.
         fixed: Duration,
     },
+    /// The forecast met the downtime goal, but acknowledgements did not.
+    #[error(
+        "after {0} rounds, pages still take longer to be acknowledged than the downtime allows; \
+         check the path and the destination's load, or allow postcopy"
+    )]
+    Straggling(u8),
 }
 
 impl Error {
@@ -90,7 +96,9 @@ impl From<Error> for Cause {
             }
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
-            Error::NotConverging { .. } => Self::NotConverging(error.to_string()),
+            Error::NotConverging { .. } | Error::Straggling(_) => {
+                Self::NotConverging(error.to_string())
+            }
             _ => Self::Host(error.to_string()),
         }
     }

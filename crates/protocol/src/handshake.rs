@@ -40,6 +40,9 @@ pub struct Format {
     pub requires: BTreeSet<String>,
     /// Optional features that the host can use.
     pub offers: BTreeSet<String>,
+    /// Whether the host's kernel caps TCP's backoff. It is no feature, since hosts need not agree on it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub caps_rto: bool,
 }
 
 impl Format {
@@ -64,6 +67,7 @@ impl Format {
             .chain(Codec::ALL.map(Codec::feature))
             .map(String::from)
             .collect(),
+            caps_rto: false,
         }
     }
 
@@ -96,7 +100,7 @@ impl Format {
 
 impl fmt::Display for Format {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { versions, page_bytes, requires, offers } = self;
+        let Self { versions, page_bytes, requires, offers, .. } = self;
         write!(f, "versions {versions:?} with {page_bytes}-byte pages, ")?;
         write!(f, "requiring {requires:?} and offering {offers:?}")
     }
@@ -198,7 +202,7 @@ pub enum Refusal {
         #[serde(deserialize_with = "crate::text::deserialize")]
         theirs: String,
     },
-    /// The connection's session has ended, or is at its limit of connections.
+    /// The connection's session has ended. Earlier releases also say this at their limit of connections.
     #[error("the destination has no place for this connection in its session")]
     Session,
 }

@@ -3,6 +3,8 @@
 //! A failure needs an excuse. The usual one is that pages had no way through until recently: an agent
 //! was down or frozen, a VMM or disk hung, or no connection worked and none could be made. Once there has
 //! been a way for [`RECOVERY`] with no new fault, nothing may fail for lack of one.
+//!
+//! That excuses no death. Only a silence as long as the whole postcopy timeout does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +20,9 @@ use crate::scenario::Scenario;
 /// The longest that finding a working connection may take: an RTO, the timeouts of a ping and of a batch,
 /// and a dial.
 pub const RECOVERY: Duration = ms(8_000);
+
+/// Two silences count as one if pages had a way between them for less than this.
+pub const SILENCE_GAP: Duration = ms(3_000);
 
 /// A promise that was broken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -48,6 +53,11 @@ pub struct Checker {
 
     /// When a fault last struck, or pages last had no way through.
     pub disturbed_at: Time,
+    /// The latest silence: a time in which an agent was away, or no connection could carry pages.
+    silence: Option<(Time, Time)>,
+    /// The longest since a page last became final.
+    longest_silence: Duration,
+    can_fail_over: bool,
     /// Whether a side has lost its guest or its records to a fault.
     pub has_lost_data: [bool; 2],
     /// Whether a fault has killed its guest.
@@ -62,6 +72,8 @@ pub struct Checker {
     /// unless a replacement was opened for it.
     pub usable: BTreeSet<Socket>,
     replacements: u32,
+    /// The replacements on which no page has arrived. A full session may close one for a newer one.
+    pub unproven: BTreeSet<Socket>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,6 +81,7 @@ struct End {
     was_disturbed: bool,
     /// The time since a page last became final.
     idle: Duration,
+    silence: Duration,
 }
 
 impl Checker {
@@ -77,6 +90,7 @@ impl Checker {
             truth: vec![1; scenario.pages as usize],
             allows_postcopy: scenario.parameters.postcopy != Postcopy::Never,
             postcopy_timeout: scenario.parameters.postcopy_timeout_ms.map(ms),
+            can_fail_over: scenario.can_fail_over,
             may_stay: !scenario.formats_match,
             ..Self::default()
         }
@@ -88,6 +102,7 @@ impl Checker {
 
     pub fn on_joined(&mut self, socket: Socket, is_open: bool, is_replacement: bool) {
         self.usable.extend(is_open.then_some(socket));
+        self.unproven.extend(is_replacement.then_some(socket));
         self.replacements += u32::from(is_replacement);
     }
 
@@ -96,6 +111,16 @@ impl Checker {
             self.replacements -= 1;
             self.usable.remove(&socket);
         }
+    }
+
+    pub fn on_silence(&mut self, now: Time) {
+        let began = self.silence.filter(|it| now - it.1 < SILENCE_GAP).map_or(now, |it| it.0);
+        self.silence = Some((began, now));
+        self.longest_silence = self.longest_silence.max(now - began);
+    }
+
+    pub fn on_page_placed(&mut self, now: Time) {
+        (self.page_placed_at, self.longest_silence) = (now, Duration::ZERO);
     }
 
     pub fn on_cancel(&mut self, is_accepted: bool) {
@@ -112,7 +137,8 @@ impl Checker {
 
     pub fn on_end(&mut self, side: Side, now: Time) {
         let (was_disturbed, idle) = (now - self.disturbed_at < RECOVERY, now - self.page_placed_at);
-        self.ends[side as usize].get_or_insert(End { was_disturbed, idle });
+        let silence = self.longest_silence;
+        self.ends[side as usize].get_or_insert(End { was_disturbed, idle, silence });
     }
 
     pub fn on_status(&mut self, side: Side, status: &Status) {
@@ -132,7 +158,7 @@ impl Checker {
     }
 
     fn is_excused(&self, side: Side, outcome: VmOutcome, cause: &Cause) -> bool {
-        let End { was_disturbed, idle } = self.ends[side as usize].unwrap_or_default();
+        let End { was_disturbed, idle, silence } = self.ends[side as usize].unwrap_or_default();
         let has_peer_failed = self.outcomes[side.other() as usize].flatten().is_some();
         // An agent that dies between recording the end and showing it takes the cause with it.
         // So does one that dies between killing the guest and recording that.
@@ -150,7 +176,14 @@ impl Checker {
             // An idle timer starts at a tick, which may come just before the last page.
             (Side::Destination, VmOutcome::Lost) => {
                 let has_waited = |timeout| idle + ms(250) >= timeout;
-                may_be_timeout && was_disturbed && self.postcopy_timeout.is_some_and(has_waited)
+                // Promise 4: a shorter silence costs only time. It is sampled every 100 ms.
+                let was_silent = |timeout| !silence.is_zero() && silence + ms(200) >= timeout;
+                may_be_timeout
+                    && self.postcopy_timeout.is_some_and(has_waited)
+                    && match self.can_fail_over {
+                        true => self.postcopy_timeout.is_some_and(was_silent),
+                        false => was_disturbed,
+                    }
             }
         }
     }

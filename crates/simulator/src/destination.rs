@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use decant_core::Cause;
 use decant_core::destination::{Action, ConnectionId, Destination, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
+use decant_core::{Cause, MAX_CONNECTIONS};
 use decant_protocol::handover::destination::{Found as Probed, Step as DestinationStep};
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{ToDestination, ToSource};
@@ -113,6 +113,11 @@ impl DestinationHost {
                 if !self.host.is_alive() {
                     agent.machine.handle(Input::Failed(Cause::GuestExited), now);
                 }
+                if agent.machine.is_waiting() {
+                    for (&socket, &id) in &agent.sockets {
+                        agent.machine.on_bytes(id, env.network.read_bytes(socket, env.now), now);
+                    }
+                }
                 agent.machine.on_tick(now);
                 if !agent.machine.is_finished() {
                     self.host.wake(env, TICK, Wakeup::Timer);
@@ -125,14 +130,20 @@ impl DestinationHost {
             Wakeup::DialTimeout(_) | Wakeup::Dequeued | Wakeup::ForcePostcopy => {}
         }
         let agent = self.agent.as_mut().expect("it is awake");
+        let is_full = agent.sockets.len() > MAX_CONNECTIONS;
         for id in agent.machine.take_closed() {
             if let Some(socket) = agent.socket(id) {
                 // A destination that has told its outcome need not keep connections for ever.
-                if self.host.status.as_ref().is_some_and(|status| status.phase.is_over()) {
+                if self.host.status.as_ref().is_some_and(|status| status.phase.is_over())
+                    || (is_full && env.checker.unproven.contains(&socket))
+                {
                     env.checker.usable.remove(&socket);
                 }
                 agent.close(env, socket);
             }
+        }
+        if agent.sockets.len() > MAX_CONNECTIONS {
+            env.checker.violate(8, "the destination keeps too many connections");
         }
     }
 
@@ -169,7 +180,10 @@ impl DestinationHost {
                     reply(env, socket, ToSource::Pong { has_arrivals: false });
                 }
             }
-            (Packet::Pages(frame), Some(id)) => self.place(env, id, &frame),
+            (Packet::Pages(frame), Some(id)) => {
+                env.checker.unproven.remove(&socket);
+                self.place(env, id, &frame)
+            }
             // A connection that only asked for the outcome ends with its first message.
             _ => agent.close(env, socket),
         }
@@ -196,6 +210,9 @@ impl DestinationHost {
             greeting
         });
         if let Some(id) = joined {
+            if !env.scenario.is_rto_capped {
+                agent.machine.on_uncapped_rto();
+            }
             agent.sockets.insert(socket, id);
             agent.machine.on_greeted(id, greeting.as_ref());
         }
@@ -204,6 +221,7 @@ impl DestinationHost {
     fn place(&mut self, env: &mut Environment, id: ConnectionId, frame: &Frame) {
         let agent = self.agent.as_mut().expect("it is awake");
         let Some(versions) = &mut agent.versions else { return };
+        agent.machine.on_delivered(id);
         let missing_before = self.finals.bounds().len() - self.finals.len();
         for (run, contents) in &frame.runs {
             let claims = versions.claim(*run, frame.round).expect("the source is honest");
@@ -218,7 +236,7 @@ impl DestinationHost {
         }
         let missing = self.finals.bounds().len() - self.finals.len();
         if missing < missing_before {
-            env.checker.page_placed_at = env.now;
+            env.checker.on_page_placed(env.now);
         }
         agent.machine.on_pages(frame.runs[0].0.span.start, missing, env.instant());
         if frame.batch == BatchId::default() {

@@ -35,7 +35,7 @@ impl Environment {
         let mut rng = Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
         Self {
-            network: Network::new(scenario.latency, scenario.frame_time),
+            network: Network::new(scenario.latency, scenario.frame_time, scenario.is_rto_capped),
             checker: Checker::new(&scenario),
             trace: is_traced.then(|| vec![format!("{scenario:#?}")]),
             scenario,

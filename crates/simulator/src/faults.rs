@@ -39,6 +39,8 @@ pub enum Kind {
         only_large: bool,
     },
     Reset(Targets),
+    /// Every connection, old or new, takes this long for a page.
+    Slow(Duration),
     /// No new connection can be made.
     NoConnect,
     FreezeAgent(Side),
@@ -72,7 +74,7 @@ pub enum Records {
     Lost,
 }
 
-pub fn draw(rng: &mut impl Rng) -> Vec<Fault> {
+pub fn draw(rng: &mut impl Rng, timeout: Option<Duration>) -> Vec<Fault> {
     // As in swarm testing, each run has a mix and a moment of its own. Faults that are spread evenly
     // seldom meet, and most of them end a move before its commit.
     let host_share = pick(rng, &[0.0, 0.3, 0.3, 0.5, 1.0]);
@@ -83,6 +85,10 @@ pub fn draw(rng: &mut impl Rng) -> Vec<Fault> {
         let kind = if is_of_host { draw_host_fault(rng) } else { draw_network_fault(rng) };
         let mut length = pick(rng, &[ms(50), ms(1000), ms(4000), ms(15_000), ms(45_000)])
             .mul_f64(rng.random_range(0.1..1.0));
+        // The last second before the timeout, which even lengths seldom hit.
+        if let Some(timeout) = timeout.filter(|_| rng.random_bool(0.15)) {
+            length = timeout.saturating_sub(ms(rng.random_range(0..1000))).max(ms(5));
+        }
         if !is_of_host && rng.random_bool(0.4) {
             length = FOR_EVER;
         }
@@ -108,6 +114,9 @@ fn draw_network_fault(rng: &mut impl Rng) -> Kind {
     };
     let towards = pick(rng, &[None, Some(Side::Source), Some(Side::Destination)]);
     match rng.random_range(0..5) {
+        _ if rng.random_bool(0.05) => {
+            Kind::Slow(pick(rng, &[ms(800), ms(4000)]).mul_f64(rng.random_range(0.1..1.0)))
+        }
         0 => Kind::NoConnect,
         1 => Kind::Reset(targets),
         _ => Kind::Lose { targets, later, towards, only_large: rng.random() },

@@ -13,6 +13,9 @@ const MIN_RTO: Duration = ms(200);
 /// The engine sets `TCP_RTO_MAX_MS` to this.
 const MAX_RTO: Duration = ms(1000);
 
+/// Before Linux 6.15 it cannot.
+const UNCAPPED_RTO: Duration = ms(120_000);
+
 /// So many packets still arrive while their TCP acknowledgements are lost.
 const WINDOW: u32 = 3;
 
@@ -66,6 +69,8 @@ struct Pipe {
     is_busy: bool,
     rto: Duration,
     unacknowledged: u32,
+    /// Rises while a frame is partly through.
+    bytes: u64,
 }
 
 pub struct Network {
@@ -73,6 +78,9 @@ pub struct Network {
     /// How long a large packet takes to send.
     pub frame_time: Duration,
     pub losses: Vec<Loss>,
+    /// Until the time given, each page takes this long on any connection. Nothing is lost.
+    pub slow: (Duration, Time),
+    pub is_rto_capped: bool,
     /// Until then no SYN gets through.
     pub no_connect_until: Time,
     connections: Vec<Connection>,
@@ -81,9 +89,18 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(latency: Duration, frame_time: Duration) -> Self {
-        let (losses, connections, due) = Default::default();
-        Self { latency, frame_time, losses, no_connect_until: Time::ZERO, connections, due }
+    pub fn new(latency: Duration, frame_time: Duration, is_rto_capped: bool) -> Self {
+        let (losses, connections, due, slow, no_connect_until) = Default::default();
+        Self {
+            latency,
+            frame_time,
+            losses,
+            slow,
+            is_rto_capped,
+            no_connect_until,
+            connections,
+            due,
+        }
     }
 
     /// Opens a socket. If its SYN does not get through, nothing that is sent on it arrives.
@@ -135,7 +152,11 @@ impl Network {
     fn enqueue(&mut self, socket: Socket, to: Side, packet: Packet, is_large: bool, now: Time) {
         let pipe = &mut self.connections[socket.0].pipes[to as usize];
         let earliest = pipe.queue.back().map_or(now, |last| last.2).max(now + self.latency);
-        let at = earliest + if is_large { self.frame_time } else { Duration::ZERO };
+        let mut at = earliest + if is_large { self.frame_time } else { Duration::ZERO };
+        if let Packet::Pages(frame) = &packet {
+            let pages = frame.runs.iter().map(|(_, contents)| contents.len() as u32).sum::<u32>();
+            at = at.max((at + pages * self.slow.0).min(self.slow.1));
+        }
         pipe.queue.push_back((packet, is_large, at));
         if !std::mem::replace(&mut pipe.is_busy, true) {
             self.due.push((at, socket, to));
@@ -155,7 +176,8 @@ impl Network {
             pipe.unacknowledged = 0;
         }
         if !pipe.queue.is_empty() && (!passes || pipe.unacknowledged >= WINDOW) {
-            pipe.rto = (2 * pipe.rto).clamp(MIN_RTO, MAX_RTO);
+            let most = if self.is_rto_capped { MAX_RTO } else { UNCAPPED_RTO };
+            pipe.rto = (2 * pipe.rto).clamp(MIN_RTO, most);
             self.due.push((now + pipe.rto, socket, to));
             return None;
         }
@@ -205,6 +227,29 @@ impl Network {
     pub fn could_carry_pages(&self, socket: Socket, now: Time) -> bool {
         self.passes(socket, Side::Destination, true, now)
             && self.head_passes(socket, Side::Source, now)
+    }
+
+    /// Whether TCP is delivering a frame of pages, which a slow path has yet to finish.
+    pub fn is_trickling(&self, socket: Socket, now: Time) -> bool {
+        let head = self.connections[socket.0].pipes[Side::Destination as usize].queue.front();
+        now < self.slow.1
+            && head.is_some_and(|&(_, is_large, at)| is_large && now < at)
+            && self.passes(socket, Side::Destination, true, now)
+            && self.passes(socket, Side::Source, false, now)
+    }
+
+    /// A count that rises as the destination's kernel gets the bytes of such a frame.
+    pub fn read_bytes(&mut self, socket: Socket, now: Time) -> u64 {
+        let more = u64::from(self.is_trickling(socket, now));
+        let bytes = &mut self.connections[socket.0].pipes[Side::Destination as usize].bytes;
+        *bytes += more;
+        *bytes
+    }
+
+    /// Whether a packet waits for a longer RTO than the engine's cap allows.
+    pub fn is_backed_off(&self) -> bool {
+        let open = self.connections.iter().filter(|it| it.is_open != [false; 2]);
+        !self.is_rto_capped && open.flat_map(|it| &it.pipes).any(|pipe| pipe.rto > MAX_RTO)
     }
 
     pub fn is_flawless(&self, now: Time) -> bool {

@@ -31,20 +31,23 @@ pub struct Scenario {
     pub can_fail_over: bool,
     pub formats_match: bool,
     /// As under libvirt: a VMM that has yet to run its guest dies with the agent, and can prove that it
-    /// never ran.
+    /// never ran. And the source's RAM dies with its VMM.
     pub is_domain: bool,
+    /// Whether the kernel has `TCP_RTO_MAX_MS`.
+    pub is_rto_capped: bool,
     pub faults: Vec<Fault>,
 }
 
 impl Scenario {
     pub fn draw(rng: &mut impl Rng) -> Self {
-        let postcopy_timeouts = [Some(2_000), Some(12_000), Some(12_000), Some(30_000), None];
-        Self {
+        let postcopy_timeouts =
+            [Some(0), Some(2_000), Some(5_000), Some(12_000), Some(30_000), Some(30_000), None];
+        let mut this = Self {
             parameters: Parameters {
                 postcopy: pick(rng, &[Postcopy::Auto, Postcopy::Auto, Postcopy::Never]),
                 max_downtime_ms: pick(rng, &[50, 50, 2000]),
                 postcopy_timeout_ms: pick(rng, &postcopy_timeouts),
-                streams: pick(rng, &[1, 1, 2, 3, 6, 16]),
+                streams: if rng.random_bool(0.03) { 64 } else { pick(rng, &[1, 1, 2, 3, 6, 16]) },
                 ..Parameters::default()
             },
             pages: rng.random_range(4..=48),
@@ -62,7 +65,10 @@ impl Scenario {
             can_fail_over: rng.random_bool(0.93),
             formats_match: rng.random_bool(0.99),
             is_domain: rng.random_bool(0.3),
-            faults: faults::draw(rng),
-        }
+            is_rto_capped: rng.random_bool(0.8),
+            faults: Vec::new(),
+        };
+        this.faults = faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms));
+        this
     }
 }

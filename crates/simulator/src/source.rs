@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use decant_api::Phase;
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, PageEvent, Readings, Source};
 use decant_core::timeout::{CONNECTION, TICK};
@@ -35,7 +34,6 @@ pub struct Agent {
     next_session: u64,
     sockets: BTreeMap<StreamId, Socket>,
     dials: BTreeMap<Socket, Dial>,
-    state_socket: Option<Socket>,
     has_workers: bool,
     has_converged: bool,
     is_postcopy_forced: bool,
@@ -97,9 +95,8 @@ impl SourceHost {
             next_session: env.now.as_micros() as u64,
             sockets: BTreeMap::new(),
             dials: BTreeMap::new(),
-            state_socket: None,
             has_workers: false,
-            has_converged: false,
+            has_converged: !has_throttle,
             is_postcopy_forced: false,
             is_throttling: has_throttle,
             has_throttle,
@@ -110,12 +107,6 @@ impl SourceHost {
 
     pub fn is_finished(&self) -> bool {
         self.agent.as_ref().is_none_or(|it| it.machine.is_finished() && it.dials.is_empty())
-    }
-
-    /// The connection on which a paused guest's device state has gone, until the commit.
-    pub fn state_socket(&self) -> Option<Socket> {
-        let agent = self.agent.as_ref()?;
-        agent.state_socket.filter(|_| agent.machine.status().phase == Phase::Handover)
     }
 
     /// The controller has learnt that the guest never ran on the destination, and resumes this copy.
@@ -174,14 +165,24 @@ impl SourceHost {
             agent.machine.handle(Input::Failed(Cause::GuestExited), env.instant());
         }
         let outbox = agent.outbox.as_ref().filter(|outbox| !outbox.is_closed());
+        if outbox.is_some() && !can_read(env, &self.host) {
+            agent.machine.handle(Input::PagesLost(Cause::GuestExited), env.instant());
+        }
         let awaits_disks = env.now < self.disks_hung.1 && outbox.is_some_and(Outbox::is_scanning);
         let readings = Readings {
             has_unacknowledged: outbox.is_some_and(|outbox| outbox.backlog.has_unacknowledged()),
             is_preempted: env.now < self.preempted_until && !agent.has_converged,
             min_rtt: 2 * env.scenario.latency,
             disk_wait: if awaits_disks { env.now - self.disks_hung.0 } else { Duration::ZERO },
+            max_downtime_ms: None,
             stop_reason: None,
         };
+        for (&id, &socket) in agent.sockets.iter().filter(|_| env.now < env.network.slow.1) {
+            let is_stalled = agent.machine.pool().is_some_and(|pool| pool.is_stalled(id));
+            if is_stalled && env.network.is_trickling(socket, env.now) {
+                agent.machine.on_draining(id, env.instant());
+            }
+        }
         agent.machine.on_readings(&readings, env.instant());
     }
 
@@ -191,7 +192,7 @@ impl SourceHost {
         let Some(action) = agent.machine.poll_action(env.instant()) else {
             self.host.publish(env, agent.machine.status());
             let is_preempted = env.now < self.preempted_until && !agent.has_converged;
-            if agent.has_workers && !is_preempted {
+            if agent.has_workers && !is_preempted && can_read(env, &self.host) {
                 agent.send_pages(
                     env,
                     &self.host.ram,
@@ -264,9 +265,6 @@ impl SourceHost {
             (Action::CloseSession, _) => agent.close_session(env),
             (Action::Send(id, message), _) => {
                 if let Some(&socket) = agent.sockets.get(&id) {
-                    if matches!(message, ToDestination::State(_)) {
-                        agent.state_socket = Some(socket);
-                    }
                     env.send(socket, Side::Source, Packet::ToDestination(message));
                 }
             }
@@ -281,6 +279,11 @@ impl SourceHost {
             }
         }
     }
+}
+
+/// A RAM file outlives its VMM, and a domain's anonymous memory does not.
+fn can_read(env: &Environment, host: &Host) -> bool {
+    host.is_alive() || !env.scenario.is_domain
 }
 
 impl Agent {
@@ -325,13 +328,13 @@ impl Agent {
             (Packet::ToSource(ToSource::Step(peer, reason)), &Dial::Session(session, began)) => {
                 self.dials.remove(&socket);
                 let can_fail_over = env.scenario.can_fail_over;
-                let opened = Opened { peer, reason, can_fail_over, setup: env.now - began };
+                let (is_rto_capped, setup) = (env.scenario.is_rto_capped, env.now - began);
+                let opened = Opened { peer, reason, can_fail_over, is_rto_capped, setup };
                 let Some(id) = self.machine.on_session(Ok(opened), env.instant()) else {
                     return env.close(socket, Side::Source);
                 };
                 self.close_session(env);
                 self.session = session;
-                env.checker.usable.clear();
                 env.checker.on_joined(socket, env.network.is_open(socket), false);
                 self.sockets.insert(id, socket);
             }
@@ -362,7 +365,8 @@ impl Agent {
                 }
             }
             Some(PageEvent::Fetch(page)) => {
-                if let Some(answer) = outbox.fetch(page, &host.ram) {
+                if let Some(answer) = outbox.fetch(page, &host.ram).filter(|_| can_read(env, host))
+                {
                     env.send(socket, Side::Source, Packet::Pages(answer));
                 }
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_api::VmOutcome;
 use decant_core::LocalState;
-use decant_core::timeout::BEFORE_COMMIT;
+use decant_core::timeout::{BEFORE_COMMIT, SEARCH};
 use decant_protocol::handshake::Lane;
 use decant_protocol::{Span, StreamId};
 use rand::RngExt;
@@ -21,6 +21,9 @@ use crate::source::SourceHost;
 
 const WATCH_INTERVAL: Duration = ms(100);
 
+/// A guest whose source is silent may outlive the postcopy timeout by this much.
+const KILLING: Duration = ms(3000);
+
 /// With a way for its pages and no new fault, a move must end within this.
 const COMPLETION: Duration = ms(20_000);
 
@@ -35,6 +38,8 @@ pub struct World {
     faults_end: Time,
     /// Since when the guest has waited for its page.
     waiting_since: Time,
+    /// When the destination's agent last got any bytes.
+    destination_heard_at: Time,
     is_over: bool,
 }
 
@@ -58,6 +63,7 @@ impl World {
             away_until,
             faults_end,
             waiting_since,
+            destination_heard_at: Time::ZERO,
             is_over: false,
         }
     }
@@ -134,6 +140,9 @@ impl World {
         }
         if let Wakeup::Packet(socket, packet) = &wakeup {
             self.env.log(format_args!("{side:?} gets on {}: {packet:?}", socket.0));
+            if side == Side::Destination {
+                self.destination_heard_at = self.env.now;
+            }
         }
         match side {
             Side::Source => self.source.on_wakeup(&mut self.env, wakeup),
@@ -212,10 +221,18 @@ impl World {
                     self.env.network.reset(socket, now);
                 }
             }
+            Kind::Slow(page_time) => {
+                let slow = &mut self.env.network.slow;
+                *slow = (page_time.max(slow.0), until.max(slow.1));
+            }
             Kind::NoConnect => {
                 self.env.network.no_connect_until = until.max(self.env.network.no_connect_until)
             }
-            Kind::FreezeAgent(side) if now >= self.away_until[side as usize] => {
+            // Not at the instant of a restart, which it would cancel.
+            Kind::FreezeAgent(side)
+                if now > self.away_until[side as usize]
+                    || now.is_zero() && self.away_until[side as usize].is_zero() =>
+            {
                 self.host(side).is_frozen = true;
                 self.away_until[side as usize] = until;
                 self.env.at(until, Event::Thaw(side));
@@ -327,24 +344,27 @@ impl World {
 
     /// Whether pages could get through now, if the agents did everything right.
     fn has_way(&self) -> bool {
-        let (Environment { network, checker, scenario, now, .. }, source) =
-            (&self.env, &self.source);
+        let (Environment { network, scenario, now, .. }, source) = (&self.env, &self.source);
         let slack = scenario.vmm_time;
         let are_hosts_well = self.away_until.iter().all(|until| now >= until)
             && [&source.host, &self.destination.host]
                 .iter()
                 .all(|it| *now + slack >= it.vmm_busy_until)
             && *now >= source.disks_hung.1.max(source.preempted_until);
+        // A slow path, and TCP's backoff, excuse slowness. Neither excuses the loss of a guest.
+        let is_quick = *now >= network.slow.1 && !network.is_backed_off();
+        are_hosts_well && is_quick && !self.is_silent()
+    }
+
+    /// Whether an agent is away, or no connection could carry pages.
+    fn is_silent(&self) -> bool {
+        let Environment { network, checker, scenario, now, .. } = &self.env;
         // A real path cannot tell lanes apart, so one that lets only some be dialled is no way.
         let can_start_afresh = [Lane::Control, Lane::Bulk(StreamId(0))]
             .into_iter()
             .all(|lane| network.can_connect(lane, true, *now));
-        // A paused guest does not wait for a failover: if its device state is stuck, it stays.
-        let can_state_pass = !scenario.is_state_large
-            || source.state_socket().is_none_or(|it| network.could_carry_pages(it, *now));
-        are_hosts_well
-            && can_state_pass
-            && match scenario.can_fail_over {
+        self.away_until.iter().any(|until| now < until)
+            || !match scenario.can_fail_over {
                 true => {
                     can_start_afresh
                         || checker.usable.iter().any(|&it| network.could_carry_pages(it, *now))
@@ -360,10 +380,14 @@ impl World {
         if !self.has_way() {
             self.env.checker.disturbed_at = now;
         }
+        if self.is_silent() {
+            self.env.checker.on_silence(now);
+        }
         let are_awake = self.away_until.iter().all(|&until| now > until + WATCH_INTERVAL);
         if are_awake {
             self.resolve_held_copy();
         }
+        self.check_lingering();
         let (env, is_running) = (&mut self.env, self.destination.host.process == Process::Running);
         let undisturbed = now - env.checker.disturbed_at;
         let has_source = !env.checker.has_lost_data[Side::Source as usize];
@@ -374,6 +398,9 @@ impl World {
         {
             env.checker.violate(8, "the guest waits for a page that could get through");
         }
+        // An agent that outlives its guest's RAM must say so, even if there is no timeout.
+        let has_source = has_source
+            || !(env.checker.was_restarted[Side::Source as usize] || self.source.is_finished());
         let silence =
             now - env.checker.source_heard_at.max(self.away_until[Side::Source as usize].min(now));
         if silence > ms(1000) && self.source.agent.as_ref().is_some_and(|agent| agent.is_throttling)
@@ -383,8 +410,15 @@ impl World {
         // Even with no way for pages, every timeout has run out by then. Faults that come after a move
         // has ended get their turn too.
         let timeout = env.scenario.parameters.postcopy_timeout_ms.map(ms);
-        let deadline =
-            self.faults_end + 2 * timeout.unwrap_or_default() + BEFORE_COMMIT + COMPLETION;
+        // On a slow path, every page may go four times over on a single connection, in each round.
+        let crawl = 16 * env.scenario.pages * env.network.slow.0;
+        let deadline = self.faults_end
+            + 4 * timeout.unwrap_or_default()
+            + SEARCH
+            + BEFORE_COMMIT
+            + COMPLETION
+            + crawl
+            + if env.scenario.is_rto_capped { Duration::ZERO } else { ms(120_000) };
         let has_ended = self.source.is_finished() && self.destination.is_finished();
         let is_calm = are_awake
             && now
@@ -409,6 +443,23 @@ impl World {
                 env.checker.violate(8, "the move has not ended");
             }
             self.is_over = true;
+        }
+    }
+
+    /// A guest that has lost its source must not wait for much longer than the postcopy timeout.
+    fn check_lingering(&mut self) {
+        let Environment { network, checker, scenario, now, .. } = &mut self.env;
+        if *now < network.slow.1 && network.sockets().any(|it| network.is_trickling(it, *now)) {
+            self.destination_heard_at = *now;
+        }
+        let since = self.destination_heard_at.max(self.away_until[Side::Destination as usize]);
+        let backoff = if scenario.is_rto_capped { 1 } else { 2 };
+        let limit = scenario.parameters.postcopy_timeout_ms.map(|it| backoff * ms(it) + KILLING);
+        if self.destination.host.process == Process::Running
+            && !self.destination.is_whole()
+            && limit.is_some_and(|limit| *now > since + limit)
+        {
+            checker.violate(4, "the guest has outlived its postcopy timeout");
         }
     }
 

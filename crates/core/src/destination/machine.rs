@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use decant_api::{Parameters, Phase};
 use decant_protocol::Page;
 use decant_protocol::handover::destination::Step;
+use decant_protocol::handover::source::Step as Peer;
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{Demand, ToDestination, ToSource};
 use decant_sabotage::Sabotage;
@@ -51,6 +52,10 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
+    /// The part of the idle time in which frames were on their way in.
+    trickled: Duration,
+    /// Whether both kernels cap TCP's backoff. It does not matter until there is a connection.
+    is_rto_capped: bool,
     /// How many pages were missing after the last frame.
     missing: u32,
     /// The first page of each frame that has come since one last made a page final.
@@ -77,6 +82,8 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
+            trickled: Duration::ZERO,
+            is_rto_capped: true,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
             resumed_at: None,
@@ -106,7 +113,12 @@ impl Destination {
         if input == Input::Resumed {
             self.resumed_at = Some(now);
         }
+        let step = self.handover.step();
         self.handover.handle(input);
+        // The wait for the commit is not charged to the postcopy timeout.
+        if (step, self.handover.step()) == (Step::Loaded, Step::Running) {
+            self.idle.on_progress();
+        }
         if self.handover.is_concluded() {
             self.ended_at.get_or_insert(now);
         }
@@ -119,9 +131,9 @@ impl Destination {
 
     /// A page has `waited` this long for memory, and fails with `cause` if it may wait no longer.
     pub fn on_out_of_memory(&mut self, waited: Duration, cause: Cause, now: Instant) {
-        // After the commit giving up kills the VM, so memory is waited for like a silent source.
+        // After the commit giving up kills the VM, so memory is waited for like a source that is heard.
         let may_wait = self.handover.step() == Step::Running
-            && timeout::idle_timeout(&self.parameters, true).is_none_or(|limit| waited < limit);
+            && self.postcopy_timeout().is_none_or(|limit| waited < limit + timeout::SEARCH);
         if !may_wait {
             self.handle(Input::Failed(cause), now);
         }
@@ -143,16 +155,19 @@ impl Destination {
         if lane == Lane::Control && !age.is_some_and(|age| (1..SAME_AGENT).contains(&age)) {
             self.repeated.clear();
             self.close_session();
-            self.session = Some(Session::new(session, can_fail_over));
+            self.session = Some(Session::new(session, self.parameters.streams, can_fail_over));
         }
         let id = self.next_id;
         self.next_id.0 += 1;
         let current = self.session.as_mut().filter(|current| current.id == session);
-        if !current.is_some_and(|current| current.add(id, lane)) {
-            return Err(Refusal::Session);
-        }
+        self.closed.extend(current.ok_or(Refusal::Session)?.add(id, lane));
         self.was_heard = true;
         Ok(id)
+    }
+
+    /// A connection has a kernel at one end that cannot cap TCP's backoff.
+    pub fn on_uncapped_rto(&mut self) {
+        self.is_rto_capped = false;
     }
 
     /// The first message of a control connection, and whether the bitmap of final pages must follow.
@@ -171,11 +186,14 @@ impl Destination {
     /// A message has come on a connection. The runner answers a `Ping` itself, on that connection.
     pub fn on_message(&mut self, id: ConnectionId, message: ToDestination, now: Instant) {
         self.was_heard = true;
+        self.session.iter_mut().for_each(|session| session.on_frame(id, false));
         let session = self.session.as_mut().filter(|session| session.lane(id).is_some());
         match (message, session) {
             (ToDestination::State(state), _) => self.handle(Input::State(state), now),
             (ToDestination::Step(peer, reason), session) => {
-                if peer.is_over() && session.is_some() {
+                // A source that has lost its pages stays to hear what became of the guest.
+                let is_asking = peer == Peer::Lost && !self.handover.is_concluded();
+                if peer.is_over() && !is_asking && session.is_some() {
                     self.close_session();
                 }
                 self.handle(Input::Heard(peer, reason), now);
@@ -225,6 +243,17 @@ impl Destination {
         Some(FetchRoute { connection: session.route_fetch(now)?, is_bare: !session.can_fail_over })
     }
 
+    /// The kernel has had so many bytes on a connection. Say so before each tick while
+    /// [`is_waiting`](Self::is_waiting), since one frame can take longer than any timeout.
+    pub fn on_bytes(&mut self, id: ConnectionId, total: u64, now: Instant) {
+        self.was_heard |= self.session.as_mut().is_some_and(|it| it.on_bytes(id, total, now));
+    }
+
+    /// A frame of pages has come on a connection.
+    pub fn on_delivered(&mut self, id: ConnectionId) {
+        self.session.iter_mut().for_each(|session| session.on_frame(id, true));
+    }
+
     /// A frame that begins with page `first` has been placed, and so many pages are still `missing`.
     pub fn on_pages(&mut self, first: Page, missing: u32, now: Instant) {
         if missing < self.missing || self.handover.step() == Step::Receiving {
@@ -265,11 +294,17 @@ impl Destination {
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
         }
-        self.idle.on_tick(now);
+        let gap = self.idle.on_tick(now);
         let (step, idle) = (self.handover.step(), self.idle.idle());
-        if timeout::idle_timeout(&self.parameters, step == Step::Running)
-            .is_some_and(|it| idle > it)
-        {
+        let is_trickling = self.session.as_ref().is_some_and(|it| it.is_trickling(now));
+        self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
+        let is_overdue = match step {
+            Step::Running => self.postcopy_timeout().is_some_and(|limit| {
+                self.idle.has_outlasted(limit) || idle - self.trickled > limit + timeout::SEARCH
+            }),
+            _ => idle > timeout::before_commit(&self.parameters),
+        };
+        if is_overdue {
             let cause = match self.idle.is_peer_alive(now) {
                 true if step == Step::Loaded => Cause::NotCommitted(idle),
                 true => Cause::Stalled(idle),
@@ -277,6 +312,10 @@ impl Destination {
             };
             self.handle(Input::Failed(cause), now);
         }
+    }
+
+    fn postcopy_timeout(&self) -> Option<Duration> {
+        timeout::after_commit(&self.parameters, self.is_rto_capped)
     }
 
     fn are_pings_progress(&self) -> bool {
@@ -377,6 +416,11 @@ impl Destination {
             && self.session.as_ref().is_none_or(|session| session.connections().next().is_none())
     }
 
+    /// Whether the guest runs here, and no page has come for a while.
+    pub fn is_waiting(&self) -> bool {
+        self.handover.step() == Step::Running && self.idle.idle() > timeout::MAX_TICK_GAP
+    }
+
     /// What the source wants of this host's link, if it has said.
     pub fn demand(&self) -> Option<Demand> {
         self.session.as_ref()?.demand
@@ -390,20 +434,4 @@ impl Destination {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellation() {
-        let now = Instant::now();
-        let mut destination = Destination::new(Parameters::default(), now);
-        let [first, second] =
-            [Lane::Control, Lane::Urgent].map(|lane| destination.on_hello(1, lane, true).unwrap());
-        destination.cancel().unwrap();
-        let actions = [first, second].map(|id| {
-            destination.on_message(id, ToDestination::MoveControl, now);
-            destination.poll_action()
-        });
-        assert_eq!(actions, [Action::Record(Step::Renounced), Action::KillGuest].map(Some));
-    }
-}
+mod tests;

@@ -15,14 +15,13 @@ use decant_sabotage::Sabotage;
 
 use super::action::ConnectionId;
 use super::fetch_timer::FetchTimer;
-use crate::timeout;
+use crate::{MAX_CONNECTIONS, timeout};
 
 /// Above TCP's minimum RTO, so that one lost packet replaces nothing.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Twice the most streams, since a replacement may come before the connection that it replaces has
-/// gone, and the control and urgent connections.
-const MAX_CONNECTIONS: usize = 2 + 2 * decant_api::Parameters::MAX_STREAMS as usize;
+/// A frame is still on its way in if its latest bytes came within this, which is the capped RTO.
+const TRICKLE_GAP: Duration = Duration::from_secs(1);
 
 pub struct Session {
     pub id: u64,
@@ -30,9 +29,25 @@ pub struct Session {
     /// What the source wants of the link, if it has said.
     pub demand: Option<Demand>,
     /// A new urgent connection closes no older one, which may be the only one that carries pages.
-    open: BTreeMap<ConnectionId, Lane>,
+    open: BTreeMap<ConnectionId, Member>,
+    /// How many of the session's first connections have yet to come. All after them are replacements.
+    first_to_come: usize,
+    /// Counts the connections that have joined, and the frames that have come.
+    events: u64,
     control: Option<ConnectionId>,
     urgent: Urgent,
+}
+
+struct Member {
+    lane: Lane,
+    /// It is a replacement, and no page has come on it.
+    is_unproven: bool,
+    /// The session's `events` when it joined, or when a frame last came on it.
+    heard: u64,
+    /// The kernel's count of its bytes, unless a whole frame has come since that was read.
+    bytes: Option<u64>,
+    /// When that count last rose, with no whole frame since.
+    trickled_at: Option<Instant>,
 }
 
 enum Urgent {
@@ -43,25 +58,64 @@ enum Urgent {
 }
 
 impl Session {
-    pub fn new(id: u64, can_fail_over: bool) -> Self {
+    pub fn new(id: u64, streams: u8, can_fail_over: bool) -> Self {
         Self {
             id,
             can_fail_over,
             demand: None,
             open: BTreeMap::new(),
+            first_to_come: 2 + usize::from(streams),
+            events: 0,
             control: None,
             urgent: Urgent::Missing,
         }
     }
 
-    /// Says whether there was room for the connection.
-    pub fn add(&mut self, id: ConnectionId, lane: Lane) -> bool {
-        self.open.len() < MAX_CONNECTIONS && self.open.insert(id, lane).is_none()
+    /// Gives the connection that must close to make room, if one must. A refusal would tell the source
+    /// that the session is lost, and a new session closes the connection that may be the last that works.
+    pub fn add(&mut self, id: ConnectionId, lane: Lane) -> Option<ConnectionId> {
+        let evicted = (self.open.len() >= MAX_CONNECTIONS).then(|| self.least_useful()).flatten();
+        evicted.inspect(|&evicted| _ = self.remove(evicted));
+        let is_unproven = self.first_to_come == 0;
+        self.first_to_come = self.first_to_come.saturating_sub(1);
+        self.events += 1;
+        let heard = self.events;
+        self.open.insert(id, Member { lane, is_unproven, heard, bytes: None, trickled_at: None });
+        evicted
+    }
+
+    /// Failed replacements pile up, since their FINs and `Retire`s are stuck too.
+    fn least_useful(&self) -> Option<ConnectionId> {
+        let others = self.open.iter().filter(|&(&id, _)| Some(id) != self.control);
+        let least = others.min_by_key(|(_, it)| (!it.is_unproven, it.trickled_at, it.heard));
+        least.map(|(&id, _)| id)
+    }
+
+    /// A whole frame has come on a connection.
+    pub fn on_frame(&mut self, id: ConnectionId, has_pages: bool) {
+        if let Some(member) = self.open.get_mut(&id) {
+            self.events += 1;
+            (member.heard, member.bytes, member.trickled_at) = (self.events, None, None);
+            member.is_unproven &= !has_pages;
+        }
+    }
+
+    /// Takes the kernel's count of a connection's bytes, and says whether part of a frame has come.
+    pub fn on_bytes(&mut self, id: ConnectionId, total: u64, now: Instant) -> bool {
+        let Some(member) = self.open.get_mut(&id) else { return false };
+        let has_risen = member.bytes.replace(total).is_some_and(|before| before != total);
+        member.trickled_at = has_risen.then_some(now).or(member.trickled_at);
+        has_risen
+    }
+
+    /// Whether a frame is on its way in, however slowly.
+    pub fn is_trickling(&self, now: Instant) -> bool {
+        self.open.values().any(|it| it.trickled_at.is_some_and(|at| now - at < TRICKLE_GAP))
     }
 
     /// A connection has been through its greetings, and may carry messages.
     pub fn on_greeted(&mut self, id: ConnectionId) {
-        match self.open.get(&id) {
+        match self.lane(id) {
             // If the greeting got stuck, the source has named another control connection by now.
             Some(Lane::Control) => _ = self.control.get_or_insert(id),
             Some(Lane::Urgent) => self.urgent = Urgent::Open(id, FetchTimer::default()),
@@ -75,7 +129,7 @@ impl Session {
         {
             self.urgent = Urgent::Missing;
         }
-        self.open.remove(&id)
+        self.open.remove(&id).map(|member| member.lane)
     }
 
     /// Says whether that is a change. The source repeats itself at each stall.
@@ -133,7 +187,7 @@ impl Session {
     }
 
     pub fn lane(&self, id: ConnectionId) -> Option<Lane> {
-        self.open.get(&id).copied()
+        self.open.get(&id).map(|member| member.lane)
     }
 
     pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
@@ -141,6 +195,6 @@ impl Session {
     }
 
     pub fn connections_of(&self, stream: StreamId) -> impl Iterator<Item = ConnectionId> {
-        self.connections().filter(move |id| self.open[id] == Lane::Bulk(stream))
+        self.connections().filter(move |id| self.open[id].lane == Lane::Bulk(stream))
     }
 }

@@ -47,7 +47,7 @@ pub enum Input {
 
     /// The idle timeout has expired.
     IdleTimeout(Cause),
-    /// The guest has been paused for as long as the downtime goal.
+    /// The guest has been paused for as long as the downtime goal, and no failover is to be hoped for.
     DowntimeGoalPassed,
     /// The attempt is over, and the VMM is slow to resume the guest.
     ResumeOverdue,

@@ -7,13 +7,13 @@ use decant_api::{Milestone, Parameters, Phase, Postcopy, StallCause};
 use decant_protocol::frame::Malformed;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
-use decant_protocol::message::{Advice, Reason, ToSource};
+use decant_protocol::message::{Advice, Reason, ToDestination, ToSource};
 use decant_protocol::{BatchId, Page, PageSet, StreamId};
 use decant_sabotage::Sabotage;
 
 use super::action::Action;
 use super::handover::{self, Handover, Input};
-use super::pool::Pool;
+use super::pool::{Guest, Pool};
 use super::sessions::{self, Restart, Sessions};
 use crate::status::final_phase;
 use crate::timeout::{self, IdleTimer, STALL, TICK};
@@ -23,7 +23,14 @@ use crate::{Cause, Stall, Status, TooLate, recovery};
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A guest that is not committed resumes after this much downtime, however well the destination answers.
+/// Or after twice its downtime goal, if that is longer.
 const MAX_DOWNTIME: Duration = Duration::from_secs(10);
+
+/// A paused guest waits this long for another connection to take over from its control connection.
+const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
+
+/// The device state is given time to go at 10 MB/s, before a ping that is behind it counts as late.
+const STATE_BYTES_PER_MS: u64 = 10_000;
 
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +56,8 @@ pub struct Readings {
     pub min_rtt: Duration,
     /// How long the drain of the guest's disks that is under way has taken.
     pub disk_wait: Duration,
+    /// The downtime goal, if it may have changed since the migration began.
+    pub max_downtime_ms: Option<u64>,
     /// Why the VMM has stopped by itself, if it has.
     pub stop_reason: Option<String>,
 }
@@ -62,6 +71,8 @@ pub struct Opened {
     pub reason: Option<Reason>,
     /// Whether both hosts have the `failover` feature.
     pub can_fail_over: bool,
+    /// Whether both kernels cap TCP's backoff.
+    pub is_rto_capped: bool,
     /// How long the handshake took.
     pub setup: Duration,
 }
@@ -92,6 +103,13 @@ enum Precopy {
     Converged,
 }
 
+/// The device state, until the destination is known to have it.
+struct SentState {
+    state: Vec<u8>,
+    connection: StreamId,
+    at: Instant,
+}
+
 /// See the [module](super).
 pub struct Source {
     parameters: Parameters,
@@ -103,6 +121,7 @@ pub struct Source {
     /// The phase until the switchover. It stays as it is while no control connection works.
     early_phase: Phase,
     idle: IdleTimer,
+    is_rto_capped: bool,
     /// A pong has come since the last readings, while some connection could have carried pages.
     has_pong: bool,
     /// Why there is no control connection.
@@ -110,6 +129,11 @@ pub struct Source {
     stall: Option<Stall>,
     /// When the VMM was asked to pause the guest. The downtime is measured from here.
     paused_at: Option<Instant>,
+    sent_state: Option<SentState>,
+    /// When the control connection first failed in the pause.
+    interrupted_at: Option<Instant>,
+    /// It has failed since one was last known to have carried the device state.
+    is_interrupted: bool,
     /// When the destination said that the guest runs. The downtime ends here.
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
@@ -158,10 +182,14 @@ impl Source {
             precopy: Precopy::Unstarted,
             early_phase: Phase::Setup,
             idle: IdleTimer::new(now),
+            is_rto_capped: true,
             has_pong: false,
             connection_error: None,
             stall: None,
             paused_at: None,
+            sent_state: None,
+            interrupted_at: None,
+            is_interrupted: false,
             resumed_at: None,
             ended_at: None,
             preempted: Duration::ZERO,
@@ -175,7 +203,12 @@ impl Source {
     pub fn handle(&mut self, input: Input, now: Instant) {
         match &input {
             Input::Connected => self.connection_error = None,
-            Input::Disconnected(cause) => self.connection_error = Some(cause.clone()),
+            Input::Disconnected(cause) => {
+                self.connection_error = Some(cause.clone());
+                self.interrupted_at = self.interrupted_at.or(self.paused_at.and(Some(now)));
+                self.is_interrupted = true;
+            }
+            Input::Heard(Peer::Loaded, _) => self.sent_state = None,
             Input::Heard(Peer::Running | Peer::Completed, _) => {
                 self.resumed_at.get_or_insert(now);
             }
@@ -208,7 +241,7 @@ impl Source {
         if !self.sessions.on_open_ended(now) {
             return None;
         }
-        let Opened { peer, reason, can_fail_over, setup } = match result {
+        let Opened { peer, reason, can_fail_over, is_rto_capped, setup } = match result {
             Ok(opened) => opened,
             Err(cause) => {
                 if self.sessions.pool().is_none_or(|pool| !pool.is_control_up()) {
@@ -218,6 +251,7 @@ impl Source {
             }
         };
         self.idle.on_heard(now);
+        self.is_rto_capped = is_rto_capped;
         self.handle(Input::Heard(peer, reason), now);
         if peer.is_over() {
             return None;
@@ -251,6 +285,12 @@ impl Source {
     /// A batch is being written to a connection. Says whether that is still open.
     pub fn on_sent(&mut self, id: StreamId, batch: BatchId, bytes: usize, now: Instant) -> bool {
         self.sessions.pool_mut().is_some_and(|pool| pool.on_sent(id, batch, bytes, now))
+    }
+
+    /// TCP has delivered more of the frames that wait in a connection's socket.
+    pub fn on_draining(&mut self, id: StreamId, now: Instant) {
+        self.idle.on_heard(now);
+        self.sessions.pool_mut().into_iter().for_each(|pool| pool.on_draining(id, now));
     }
 
     /// A message has come on a connection. If it is malformed, that connection must be closed.
@@ -300,11 +340,22 @@ impl Source {
         // With no connection that could carry pages, none is ever unacknowledged.
         self.has_pong = self.has_pong || !pool.carriers(false, now).is_empty();
         self.idle.on_heard(now);
+        // The control connection's ping was queued behind the device state, if it went later.
+        if rtt.is_some_and(|rtt| self.sent_state.as_ref().is_none_or(|sent| sent.at + rtt < now)) {
+            (self.sent_state, self.is_interrupted) = (None, false);
+        }
         rtt.map(|rtt| PageEvent::Rtt(rtt, advice))
     }
 
     /// Runs the short timers. Gives the longest time until the next call.
     pub fn on_timer(&mut self, ping_interval: Duration, now: Instant) -> Duration {
+        let state_bytes = self.sent_state.as_ref().map_or(0, |sent| sent.state.len() as u64);
+        let guest = match self.handover.step() {
+            Step::Precopy => Guest::Running,
+            Step::Pausing => Guest::Paused(Duration::from_millis(state_bytes / STATE_BYTES_PER_MS)),
+            _ => Guest::Committed,
+        };
+        self.sessions.pool_mut().into_iter().for_each(|pool| pool.set_guest(guest));
         self.sessions.on_tick(self.handover.needs_session(), ping_interval, now);
         self.advance(now);
         if self.paused_at.is_some() && self.is_throttle_lifted.is_some() {
@@ -326,6 +377,12 @@ impl Source {
         }
         let gap = self.idle.on_tick(now);
         let is_precopy = self.handover.step() == Step::Precopy;
+        if let Some(goal) = readings.max_downtime_ms.filter(|_| is_precopy) {
+            // Precopy may have decided by the earlier goal.
+            let decided = self.precopy == Precopy::Converged;
+            let least = if decided { self.parameters.max_downtime_ms } else { 0 };
+            self.parameters.max_downtime_ms = goal.max(least);
+        }
         let disk_wait = if is_precopy { readings.disk_wait } else { Duration::ZERO };
         self.stall = self.find_stall(disk_wait, readings.stop_reason.is_some(), now);
         self.lift_throttle_if_blocked(readings, self.idle.idle().max(disk_wait), gap);
@@ -335,14 +392,18 @@ impl Source {
             self.handle(Input::Failed(hung.unwrap_or(Cause::DiskHung(disk_wait))), now);
         }
         let downtime = self.paused_at.map(|at| now - at);
-        if downtime.is_some_and(|it| it >= self.downtime_goal()) {
+        let has_no_way = self.interrupted_at.filter(|_| self.is_interrupted).is_some_and(|at| {
+            now - at > FAILOVER_IN_PAUSE || !self.pool().is_some_and(Pool::may_fail_over)
+        });
+        if has_no_way && downtime.is_some_and(|it| it >= self.downtime_goal()) {
             self.handle(Input::DowntimeGoalPassed, now);
         }
         if let Some(cause) = self.idle_timeout(now) {
             self.handle(Input::IdleTimeout(cause), now);
         }
-        if downtime.is_some_and(|it| it > MAX_DOWNTIME) {
-            self.handle(Input::Failed(Cause::PauseTooLong(MAX_DOWNTIME)), now);
+        let max_downtime = MAX_DOWNTIME.max(2 * self.downtime_goal());
+        if downtime.is_some_and(|it| it > max_downtime) {
+            self.handle(Input::Failed(Cause::PauseTooLong(max_downtime)), now);
         }
         if self.ended_at.is_some_and(|at| now - at >= STALL) {
             self.handle(Input::ResumeOverdue, now);
@@ -354,12 +415,17 @@ impl Source {
     }
 
     fn idle_timeout(&self, now: Instant) -> Option<Cause> {
-        let limit = match self.handover.step() {
-            Step::Pausing => self.downtime_goal(),
-            step => timeout::idle_timeout(&self.parameters, step == Step::Committed)?,
-        };
         let idle = self.idle.idle();
-        (idle > limit.max(MIN_PAUSE_TIMEOUT)).then(|| match self.idle.is_peer_alive(now) {
+        let is_overdue = match self.handover.step() {
+            Step::Pausing => idle > self.downtime_goal().max(MIN_PAUSE_TIMEOUT),
+            // A destination that is heard ends the search for a connection itself, and says so.
+            Step::Committed => {
+                let limit = timeout::after_commit(&self.parameters, self.is_rto_capped)?;
+                self.idle.has_outlasted(limit)
+            }
+            _ => idle > timeout::before_commit(&self.parameters),
+        };
+        is_overdue.then(|| match self.idle.is_peer_alive(now) {
             true => Cause::Stalled(idle),
             false => Cause::Silent(idle, self.connection_error.clone().map(Box::new)),
         })
@@ -432,21 +498,40 @@ impl Source {
         }
     }
 
+    fn send(&mut self, message: ToDestination, now: Instant) -> Option<Action> {
+        let connection = self.pool()?.control();
+        if let ToDestination::State(state) = &message {
+            self.sent_state = Some(SentState { state: state.clone(), connection, at: now });
+        }
+        Some(Action::Send(connection, message))
+    }
+
     /// The next thing for the runner to do.
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
         loop {
             // The sessions come first, so that the handover's messages follow a `MoveControl`.
             match self.sessions.poll_output() {
                 Some(sessions::Output::Act(action)) => return Some(action),
-                Some(sessions::Output::Connected) => self.handle(Input::Connected, now),
+                Some(sessions::Output::Connected) => {
+                    self.handle(Input::Connected, now);
+                    // The destination ignores a repeat.
+                    let control = self.pool().map(Pool::control);
+                    let is_astray = |sent: &mut SentState| Some(sent.connection) != control;
+                    if let Some(sent) = self.sent_state.take_if(is_astray)
+                        && self.handover.step() == Step::Pausing
+                        && let Some(action) = self.send(ToDestination::State(sent.state), now)
+                    {
+                        return Some(action);
+                    }
+                }
                 Some(sessions::Output::Disconnected(cause)) => {
                     self.handle(Input::Disconnected(cause), now)
                 }
                 None => match self.handover.poll_output() {
                     Some(handover::Output::Act(action)) => return Some(action),
                     Some(handover::Output::Send(message)) => {
-                        if let Some(pool) = self.pool() {
-                            return Some(Action::Send(pool.control(), message));
+                        if let Some(action) = self.send(message, now) {
+                            return Some(action);
                         }
                     }
                     Some(handover::Output::Finish(outcome)) => self.sessions.finish(outcome, now),
@@ -500,3 +585,6 @@ impl Source {
         self.sessions.pool()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -152,6 +152,7 @@ impl Incoming {
     /// one that has to tell the source why.
     fn place(&self, header: Header, body: &[u8]) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
+        self.machine.with(|destination| destination.on_delivered(self.id));
         match self.place_in(&arrival, header, body) {
             Ok(()) => {}
             Err(stage::Error::Frame(malformed)) => return Err(malformed),

@@ -12,7 +12,7 @@ use decant_protocol::message::{FAILOVER, Fetch, ToSource};
 use parking_lot::Mutex;
 
 use crate::moves::Cancel;
-use crate::net::Sender;
+use crate::net::{CAN_CAP_RTO, Sender};
 
 /// Any thread may pass it events. Only the runner carries out its actions.
 pub struct Machine {
@@ -55,6 +55,9 @@ impl Machine {
         self.update(|state| {
             let id = state.destination.on_hello(hello.session, hello.lane, can_fail_over)?;
             state.senders.insert(id, sender.clone());
+            if !(hello.format.caps_rto && *CAN_CAP_RTO) {
+                state.destination.on_uncapped_rto();
+            }
             Ok(id)
         })
     }
@@ -84,6 +87,16 @@ impl Machine {
 
     pub fn end_large_message(&self, id: ConnectionId) {
         self.state.lock().reads_large_message.take_if(|it| *it == id);
+    }
+
+    /// Tells the machine of frames that are only partly here, for which no thread wakes.
+    pub fn read_traffic(&self) {
+        let State { destination, senders, .. } = &mut *self.state.lock();
+        if destination.is_waiting() {
+            for (&id, sender) in senders {
+                destination.on_bytes(id, sender.traffic().received, Instant::now());
+            }
+        }
     }
 
     pub fn send(&self, id: ConnectionId, message: &ToSource) {

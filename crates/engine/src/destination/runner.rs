@@ -148,6 +148,7 @@ impl Runner {
     fn take_readings(&self) {
         let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
         self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
+        self.machine.read_traffic();
         self.machine.with(|destination| {
             if !is_alive {
                 destination.handle(Input::Failed(Cause::GuestExited), Instant::now());

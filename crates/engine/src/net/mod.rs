@@ -23,8 +23,8 @@ use serde::de::DeserializeOwned;
 
 pub use self::poller::Poller;
 use self::reader::SocketReader;
-pub use self::socket::listen;
-use self::socket::{Socket, Wait};
+pub use self::socket::{CAN_CAP_RTO, listen};
+use self::socket::{Socket, Traffic, Wait};
 use self::writer::Writer;
 use crate::link::SocketQueues;
 use decant_core::timeout;
@@ -278,6 +278,10 @@ impl Sender {
 
     pub fn queues(&self) -> SocketQueues {
         self.socket.queues()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.socket.traffic()
     }
 
     /// Sends a [`Hello`] or a [`Reply`].

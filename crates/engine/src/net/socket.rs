@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
 sockopt_impl!(MaxRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u64; 17]);
 
 /// The socket option that caps TCP's retransmission timeout. It is new in Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -45,6 +47,14 @@ pub enum Wait {
     Eagerly,
 }
 
+/// TCP's counts of a connection's bytes, which rise while a frame is only partly through.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// Those that the peer's kernel has acknowledged.
+    pub delivered: u64,
+    pub received: u64,
+}
+
 /// A TCP socket. One thread may read it while another writes.
 pub struct Socket {
     stream: TcpStream,
@@ -63,6 +73,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     rustix::net::listen(&socket, 4096)?;
     Ok(socket.into())
 }
+
+/// Whether this kernel has `TCP_RTO_MAX_MS`.
+pub static CAN_CAP_RTO: LazyLock<bool> = LazyLock::new(|| {
+    let sockets = [([0; 4], 0).into(), ([0_u16; 8], 0).into()].map(create);
+    sockets.iter().flatten().any(|socket| setsockopt(socket, MaxRto, &MAX_RTO_MS).is_ok())
+});
 
 fn create(address: SocketAddr) -> io::Result<OwnedFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
@@ -164,6 +180,12 @@ impl Socket {
         }
     }
 
+    pub fn traffic(&self) -> Traffic {
+        // `struct tcp_info` as far as `tcpi_bytes_acked` and `tcpi_bytes_received`.
+        let [.., delivered, received] = getsockopt(&self.stream, TcpInfo).unwrap_or_default();
+        Traffic { delivered, received }
+    }
+
     /// Writes at least a byte.
     pub fn write(&self, parts: &[IoSlice], wait: Wait) -> io::Result<usize> {
         self.retry(PollFlags::OUT, wait, || (&self.stream).write_vectored(parts))
@@ -249,6 +271,20 @@ mod tests {
             peer.write_all(b"a").unwrap();
             assert_eq!(read.join().unwrap().unwrap(), 1);
         });
+    }
+
+    #[test]
+    fn bytes_are_counted_before_they_are_read() {
+        let (socket, mut peer) = pair();
+        let before = socket.traffic();
+        socket.write(&[IoSlice::new(&[0; 700])], Wait::Each(None)).unwrap();
+        peer.read_exact(&mut [0; 700]).unwrap();
+        // This also acknowledges what it has read.
+        peer.write_all(&[0; 300]).unwrap();
+        socket.read(&mut [0], 1, Wait::Each(None)).unwrap();
+        let after = socket.traffic();
+        assert_eq!(after.delivered - before.delivered, 700);
+        assert_eq!(after.received - before.received, 300);
     }
 
     #[test]

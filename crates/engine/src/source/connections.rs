@@ -36,6 +36,8 @@ struct Socket {
     /// sets it.
     has_room: bool,
     is_leased: bool,
+    /// How many bytes TCP had delivered when that was last read.
+    delivered: Option<u64>,
 }
 
 /// A stream that one worker may write one frame to.
@@ -94,7 +96,8 @@ impl Cancel for Machine {
 
 impl Connections {
     pub fn add(&mut self, id: StreamId, sender: Sender) {
-        self.sockets.insert(id, Socket { sender, has_room: true, is_leased: false });
+        self.sockets
+            .insert(id, Socket { sender, has_room: true, is_leased: false, delivered: None });
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<Sender> {
@@ -147,6 +150,19 @@ impl Connections {
         if let Some(socket) = self.sockets.get_mut(&lease.stream) {
             socket.is_leased = false;
             socket.has_room |= has_room;
+        }
+    }
+
+    /// Tells the machine which of the stalled connections are only slow.
+    pub fn read_traffic(&mut self, now: Instant) {
+        for (&id, socket) in &mut self.sockets {
+            let is_stalled = self.source.pool().is_some_and(|pool| pool.is_stalled(id));
+            let delivered = is_stalled.then(|| socket.sender.traffic().delivered);
+            let before = std::mem::replace(&mut socket.delivered, delivered);
+            // The kernel of an agent that is frozen takes bytes too, but only until its buffer is full.
+            if before.zip(delivered).is_some_and(|(before, after)| after > before) {
+                self.source.on_draining(id, now);
+            }
         }
     }
 

@@ -34,6 +34,8 @@ pub struct Opening {
     pub session: u64,
     pub control: Connection,
     pub features: BTreeSet<String>,
+    /// Whether both kernels cap TCP's backoff.
+    pub is_rto_capped: bool,
     pub peer: Peer,
     pub reason: Option<Reason>,
     /// How long the handshake took.
@@ -69,7 +71,7 @@ impl Dialer {
     pub fn open_session(&self) -> Result<Opening, Error> {
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let began = Instant::now();
-        let (control, features) = self.dial(session, Lane::Control)?;
+        let (control, features, is_rto_capped) = self.dial(session, Lane::Control)?;
         let mut control = control.with_deadline(Instant::now() + timeout::CONNECTION);
         let unexpected =
             || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
@@ -77,7 +79,15 @@ impl Dialer {
             return Err(unexpected().into());
         };
         control.receiver.allow_messages_of(message::max_finals_bytes(self.this.pages()));
-        Ok(Opening { session, control, features, peer, reason, setup: began.elapsed() })
+        Ok(Opening {
+            session,
+            control,
+            features,
+            is_rto_capped,
+            peer,
+            reason,
+            setup: began.elapsed(),
+        })
     }
 
     /// Tells the destination the outcome, if it can be reached at the first try. Gives the step
@@ -92,8 +102,12 @@ impl Dialer {
         Ok(peer)
     }
 
-    /// Also gives the features agreed.
-    pub fn dial(&self, session: u64, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
+    /// Also gives the features agreed, and whether both kernels cap TCP's backoff.
+    pub fn dial(
+        &self,
+        session: u64,
+        lane: Lane,
+    ) -> Result<(Connection, BTreeSet<String>, bool), Error> {
         let (attempt, format) = (self.this.attempt(), &self.host.format);
         let hello = Hello {
             format: format.clone(),
@@ -113,12 +127,13 @@ impl Dialer {
             &hello,
         )?;
         self.host.close_if_revoked(&connection, &self.this);
-        let features = format.agree(&reply?)?;
+        let theirs = reply?;
+        let features = format.agree(&theirs)?;
         if features.contains(TLS_INTEGRITY) {
             connection.rely_on_tls();
         }
         let local = connection.sender.local_address().map_err(net::Error::from)?;
         self.this.add_connection(lane, local);
-        Ok((connection, features))
+        Ok((connection, features, format.caps_rto && theirs.caps_rto))
     }
 }

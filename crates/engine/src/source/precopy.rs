@@ -34,6 +34,10 @@ const PEEKS_PER_PASS: u64 = 32;
 /// On a slow link there is a peek at least this often, to keep the reported statistics fresh.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// An acknowledgement that comes within the downtime goal is no straggler, up to this. A batch that
+/// takes longer is retransmitted.
+const MAX_ACK_WAIT: Duration = Duration::from_secs(3);
+
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
@@ -117,7 +121,7 @@ pub fn run(
     flow.begin_handover(precopy.policy.is_brief());
     // Do not pause the guest until the batches in flight are acknowledged, which shows that the
     // link works.
-    while !outbox.await_acks() {}
+    while !outbox.await_acks(Duration::ZERO) {}
     flow.await_drained_link();
     Ok(reason)
 }
@@ -167,7 +171,9 @@ impl Precopy<'_> {
         let parameters = self.this.parameters();
         let postcopy = parameters.postcopy;
         let is_promised = postcopy == Postcopy::Never;
-        let straggling = round_over && is_promised && !self.outbox.await_acks();
+        let goal = Duration::from_millis(parameters.max_downtime_ms);
+        let patience = 2 * self.flow.min_rtt() + goal.min(MAX_ACK_WAIT);
+        let straggling = round_over && is_promised && !self.outbox.await_acks(patience);
         let (elapsed, round) = (self.began.elapsed(), self.round);
         let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;
@@ -230,6 +236,9 @@ impl Precopy<'_> {
         });
         match decision {
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
+            Decision::GiveUp { downtime, .. } if straggling && downtime <= goal => {
+                return Err(Error::Straggling(round.0));
+            }
             Decision::GiveUp { downtime, fixed } => {
                 return Err(Error::NotConverging { rounds: round.0, downtime, fixed });
             }

@@ -217,6 +217,7 @@ impl Runner {
             peer: opening.peer,
             reason: opening.reason.clone(),
             can_fail_over: opening.features.contains(FAILOVER),
+            is_rto_capped: opening.is_rto_capped,
             setup: opening.setup,
         };
         let control = self.machine.lock().source.on_session(Ok(opened), Instant::now());
@@ -299,6 +300,7 @@ impl Runner {
             is_preempted: flow.is_held(),
             min_rtt: flow.min_rtt(),
             disk_wait: outbox.and_then(Outbox::disk_waits).unwrap_or_default().current,
+            max_downtime_ms: Some(this.parameters().max_downtime_ms),
             stop_reason: self.guest.as_ref().and_then(|guest| guest.vmm.stop_reason()),
         };
         let failure = outbox.and_then(|outbox| outbox.check().err());
@@ -313,6 +315,7 @@ impl Runner {
         ];
         let (mut locked, now) = (self.machine.lock(), Instant::now());
         inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));
+        locked.read_traffic(now);
         locked.source.on_readings(&readings, now);
         drop(locked);
         self.publisher.update(self.outbox.as_deref());

@@ -215,6 +215,26 @@ fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
     until("the source gives up", || moves.out.migration().phase.is_over());
 }
 
+/// The guest writes all the time, so every round ends with a batch on its way.
+#[test]
+fn a_slow_acknowledgement_that_is_far_within_the_goal_does_not_keep_a_move_from_pausing() {
+    let pair = Pair::with_pages(Postcopy::Never, 512);
+    pair.old.write(0, 1);
+    let moves = pair.start(|frame| {
+        if frame.header.round != Round::FINAL && !frame.copies().is_empty() {
+            std::thread::sleep(Duration::from_millis(280));
+        }
+        Fate::Pass
+    });
+    until("the guest is paused, or the move ends", || {
+        pair.old.poke(0, 0, 1);
+        !pair.old.is_running() || moves.out.migration().phase.is_over()
+    });
+    let (out, _) = pair.moved(&moves);
+    assert!(out.stats.rounds.len() < 20, "{:?}", out.stats.rounds);
+    pair.assert_differs_in(&[]);
+}
+
 fn held_while_the_guest_waits(pair: &mut Pair, healed: &Flag) -> Moves {
     let healed = healed.clone();
     let cut = in_postcopy(pair, move |_| if healed.is_raised() { Fate::Pass } else { Fate::Reset });

@@ -314,6 +314,6 @@ pub fn is_transient(error: &decant_http::Error) -> bool {
 }
 
 /// Whether this kernel has `TCP_RTO_MAX_MS`, as Linux does from 6.15 on.
-pub fn can_cap_rto() -> bool {
+fn can_cap_rto() -> bool {
     std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists()
 }

@@ -9,14 +9,20 @@ use std::ops::Range;
 use decant_api::{FailureKind, VmOutcome};
 
 use super::Violation;
-use super::silence::{SILENCE_SLACK, gaps, outages, silences};
+use super::silence::{gaps, outages, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
 use crate::workload::Fleet;
 
-/// How long after the postcopy timeout a guest may take to be killed and found gone.
-pub(super) const KILLING: Seconds = 5.0;
+/// How long after the postcopy timeout a guest may take to be killed and found gone. Of that, 3 s are for
+/// a source that is on its way back.
+const KILLING: Seconds = 8.0;
+
+/// How long a guest may outlive its source. An old kernel's backoff doubles the postcopy timeout.
+pub(super) fn longest_silence(fleet: &Fleet, history: &History) -> Seconds {
+    fleet.postcopy_timeout() * if history.is_rto_uncapped { 2.0 } else { 1.0 } + KILLING
+}
 
 /// How long a guest that has had a fatal signal may take to be found gone.
 const DYING: Seconds = 0.5;
@@ -57,7 +63,7 @@ pub fn loss(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
         return Some(Violation::new(3, name, detail));
     }
     let [arrival, departure] = &handovers;
-    let outlasts_grace = |silence: Seconds| silence > fleet.postcopy_timeout() - SILENCE_SLACK;
+    let outlasts_grace = |silence: Seconds| silence >= fleet.postcopy_timeout();
     if struck
         || starved(fleet, history, vm, last)
         || arrival.iter().any(|it| outlasts_grace(silence_at_destination(fleet, history, it)))
@@ -132,7 +138,7 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     let since = asleep
         .filter(|it| it.from < handover.span.end)
         .fold(crash.from, |since, it| since.max(it.until));
-    let limit = since + fleet.postcopy_timeout() + KILLING;
+    let limit = since + longest_silence(fleet, history);
     (since.is_finite() && handover.span.end > limit).then(|| {
         Violation::new(
             4,

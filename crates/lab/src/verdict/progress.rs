@@ -8,14 +8,17 @@ use std::ops::Range;
 use decant_api::{Migration, Milestone};
 
 use super::Violation;
-use super::loss::KILLING;
-use super::silence::{gaps, outages, silences};
+use super::loss::longest_silence;
+use super::silence::{backoffs, gaps, outages, silences};
 use crate::clock::Seconds;
 use crate::history::{Attempt, Harm, History};
 use crate::workload::Fleet;
 
 /// Enough for two connections to time out one after the other, and to be dialled again.
 const RECOVERY: Seconds = 10.0;
+
+/// How long past the postcopy timeout a source that is heard may look for a connection that carries pages.
+const SEARCH: Seconds = 20.0;
 
 /// The most that a fetched page should find queued ahead of it, however large the guest.
 const QUEUED_MIB: u64 = 16;
@@ -27,9 +30,8 @@ const SUSTAINED_GBIT: f64 = 1.0;
 ///
 /// Silence is no excuse, since it ends a move after the postcopy timeout.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
-    let limit = fleet.postcopy_timeout()
-        + KILLING
-        + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
+    let limit =
+        longest_silence(fleet, history) + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
     let violations = attempts.filter_map(|attempt| {
         let Migration { id, vm, source, destination, .. } = attempt.view();
@@ -41,7 +43,9 @@ pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation>
         let mut excuses = outages(history, &[source, destination], &[Harm::Slowed, Harm::Full]);
         excuses.extend(outages(history, &[host], &[Harm::AgentDown, Harm::Frozen]));
         let span = attempt.at(Milestone::Started)?..now;
-        (longest_gap(span, excuses) > limit)
+        let may_search = attempt.at(Milestone::Postcopy).is_some()
+            && !outages(history, &[source, destination], &[Harm::DropLarge]).is_empty();
+        (longest_gap(span, excuses) > limit + if may_search { SEARCH } else { 0.0 })
             .then(|| Violation::new(8, vm, format!("migration {id} does not end on {host}")))
     });
     violations.collect()
@@ -85,7 +89,9 @@ pub fn crawled(fleet: &Fleet, history: &History, name: &str) -> Option<Violation
 fn resume_errors(fleet: &Fleet, history: &History, attempt: &Attempt) -> Vec<Range<Seconds>> {
     let hosts = [&*attempt.view().source, &*attempt.view().destination];
     let mut spans = outages(history, &hosts, &[Harm::Crashed, Harm::Slowed, Harm::Full]);
-    spans.extend(silences(history, hosts, fleet.postcopy_timeout()));
+    let silences = silences(history, hosts, fleet.postcopy_timeout());
+    spans.extend(backoffs(history, &hosts, &silences));
+    spans.extend(silences);
     spans
 }
 

@@ -7,16 +7,15 @@ use std::ops::Range;
 use crate::clock::Seconds;
 use crate::history::{Harm, History, Outage};
 
-/// How much shorter than the postcopy timeout a silence may be and still seem as long to a host: it had last
-/// heard from its peer a little before, and takes a little while to reach it again.
-pub const SILENCE_SLACK: Seconds = 1.0;
+/// Two silences count as one if they are closer than this, which is TCP's capped RTO: no packet need
+/// have been sent in between.
+const GAP: Seconds = 1.0;
 
 /// The silences between a source and a destination, in order. Those that nearly touch are one.
 ///
 /// A fault that spares a connection is no silence, and nor is the loss of large packets to the
 /// source. A block on new connections is one only while there are no old ones: after a reset of a
-/// host, the death of an agent, or a silence that outlasted the postcopy timeout. Before Linux 6.15 it also
-/// makes a silence count twice over, for TCP's backoff, as promise 4 says.
+/// host, the death of an agent, or a silence that outlasted the postcopy timeout.
 pub fn silences(
     history: &History,
     [source, destination]: [&str; 2],
@@ -28,27 +27,34 @@ pub fn silences(
     };
     let passes_nothing =
         |it: &Outage| matches!(it.harm, Harm::AgentDown | Harm::Frozen | Harm::Cut);
-    let mut silent = merge(spans(&|it| {
+    let silent = merge(spans(&|it| {
         passes_nothing(it) || (it.harm == Harm::DropLarge && it.host == destination)
     }));
     let undialable = merge(spans(&|it| passes_nothing(it) || it.harm == Harm::NoConnect));
-    if history.is_rto_uncapped {
-        for silence in &mut silent {
-            let block = undialable.iter().find(|it| it.contains(&silence.end));
-            let redialled = block.map_or(silence.end, |block| block.end);
-            silence.end = redialled.min(2.0 * silence.end - silence.start);
-        }
-    }
 
-    let past_the_grace =
-        silent.iter().filter(|it| it.end - it.start > postcopy_timeout - SILENCE_SLACK);
+    let past_the_grace = silent.iter().filter(|it| it.end - it.start >= postcopy_timeout);
     let mut closings = spans(&|it| matches!(it.harm, Harm::AgentDown | Harm::Reset));
     closings.extend(past_the_grace.cloned());
     let disconnected = closings.iter().filter_map(|closed| {
-        let is_next = |it: &&Range<_>| it.start < closed.end + SILENCE_SLACK && it.end > closed.end;
+        let is_next = |it: &&Range<_>| it.start < closed.end + GAP && it.end > closed.end;
         undialable.iter().find(is_next).map(|block| closed.start..block.end)
     });
     merge(disconnected.chain(silent).collect())
+}
+
+/// When TCP may have been waiting to retransmit after those `silences`. Before Linux 6.15 that takes up to
+/// as long again, if no new connection can be made. It explains a wait, and never a loss.
+pub fn backoffs(
+    history: &History,
+    hosts: &[&str],
+    silences: &[Range<Seconds>],
+) -> Vec<Range<Seconds>> {
+    let blocks = outages(history, hosts, &[Harm::NoConnect]);
+    let backoffs = silences.iter().filter(|_| history.is_rto_uncapped).filter_map(|silence| {
+        let block = blocks.iter().find(|it| it.contains(&silence.end))?;
+        Some(silence.end..block.end.min(2.0 * silence.end - silence.start))
+    });
+    backoffs.collect()
 }
 
 /// Sorts spans, and joins those that overlap or nearly touch.
@@ -57,9 +63,7 @@ fn merge(mut spans: Vec<Range<Seconds>>) -> Vec<Range<Seconds>> {
     let mut merged: Vec<Range<Seconds>> = Vec::new();
     for span in spans {
         match merged.last_mut() {
-            Some(last) if span.start < last.end + SILENCE_SLACK => {
-                last.end = last.end.max(span.end)
-            }
+            Some(last) if span.start < last.end + GAP => last.end = last.end.max(span.end),
             _ => merged.push(span),
         }
     }

@@ -219,13 +219,15 @@ fn faults_that_leave_a_working_path_within_the_grace_are_no_excuse_together() {
 }
 
 #[test]
-fn on_an_old_kernel_a_cut_counts_twice_over_but_only_while_new_connections_are_blocked() {
+fn neither_an_old_kernel_nor_the_last_second_makes_a_shorter_cut_an_excuse() {
     let cut = |until| {
         let mut story = Story::until(25.0).dies(DESTINATION, 56.0);
         story.history.is_rto_uncapped = true;
         story.harmed("b", Harm::Cut, 25.0, until)
     };
-    assert!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken().is_empty());
+    assert!(cut(55.0).broken().is_empty());
+    assert_eq!(cut(54.9).broken(), [4]);
+    assert_eq!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
     assert_eq!(cut(38.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
     assert_eq!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 50.0).broken(), [4]);
     assert_eq!(cut(47.0).broken(), [4]);

@@ -101,7 +101,7 @@ fn moves_when_the_sources_agent_dies_after_the_commit() {
 
 #[test]
 fn moves_when_the_destinations_agent_comes_back_after_the_grace() {
-    strike((AgentCrash, Destination, Trigger::Postcopy), Some(11.0), MOVED);
+    strike((AgentCrash, Destination, Trigger::Postcopy), Some(14.0), MOVED);
 }
 
 /// The source's new agent finds a copy that is held already.
@@ -120,7 +120,7 @@ fn moves_when_both_agents_come_back_after_the_grace() {
                 for_s: Some(for_s),
             }
         };
-        let faults = vec![crash(Destination, 0.0, 13.0), crash(Source, 10.0, 1.0)];
+        let faults = vec![crash(Destination, 0.0, 16.0), crash(Source, 13.0, 1.0)];
         let report = run_ok(Fleet { faults, ..slow_fleet() });
         assert_eq!((report.vms[0].outcome, report.vms[0].moves), MOVED, "{report}");
     });

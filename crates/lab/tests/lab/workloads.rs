@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
-use decant_lab::testbed::can_cap_rto;
 use decant_lab::verdict::Report;
 use decant_lab::workload::{Fleet, Outcome};
 
@@ -68,7 +67,6 @@ fn memory_mib(file: &Path) -> u64 {
 }
 
 /// A VM is on two hosts while it moves. A machine with too little memory for that gets smaller VMs.
-/// A kernel that cannot cap TCP's backoff gets the cut that promise 4 allows there.
 fn shrunk_to_fit(file: &Path) -> tempfile::NamedTempFile {
     let meminfo = fs::read_to_string("/proc/meminfo").unwrap();
     let available_mib = decant_lab::testbed::kib(&meminfo, "MemAvailable").unwrap() >> 10;
@@ -82,11 +80,6 @@ fn shrunk_to_fit(file: &Path) -> tempfile::NamedTempFile {
             let size = &mut vm["guest"]["memory_mib"];
             *size = (size.as_integer().unwrap() / divisor as i64).into();
         }
-    }
-    if file.ends_with("fault-cut-within-grace.toml") && !can_cap_rto() {
-        let note = format!("{}: before Linux 6.15, so with a cut of 13 s\n", file.display());
-        std::io::stderr().write_all(note.as_bytes()).unwrap();
-        table["fault"][1]["for_s"] = 13.into();
     }
     let shrunk = tempfile::NamedTempFile::new().unwrap();
     fs::write(&shrunk, table.to_string()).unwrap();
@@ -119,9 +112,7 @@ fn check(file: &Path, report: &Report) {
         "fault-drop-large" => vm.host.as_deref() == Some("c"),
         "fault-straggler" => vm.rounds > Some(1),
         "fault-postcopy-blip" => vm.fault_max_us > Some(7_000_000),
-        "fault-cut-within-grace" => {
-            all_acted && vm.postcopy_s > Some(if can_cap_rto() { 22.6 } else { 13.6 })
-        }
+        "fault-cut-within-grace" => all_acted && vm.postcopy_s > Some(22.6),
         "fault-mtu-and-cut" => all_acted && vm.postcopy_s > Some(8.0),
         "fault-mtu-on-channels" | "fault-mtu-on-streams" => vm.streams_replaced > Some(0),
         "fault-urgent-alone" => vm.postcopy_s > Some(3.6) && vm.streams_replaced > Some(0),

@@ -8,6 +8,8 @@
 //!   batch of its own is acknowledged. Only then is a stalled connection closed.
 //! - If nothing at all was acknowledged meanwhile, the batch is *hedged*: it goes on each idle connection
 //!   in turn, 20 ms apart, so that their timeouts run side by side.
+//! - If every stream crawls while a guest waits, the control connection takes batches too, for as long as
+//!   it is much quicker.
 //! - When the control connection fails, every other is pinged, and one that answers takes its place.
 //!
 //! So a timeout never costs a connection, which matters when no new one can be made.
@@ -19,6 +21,7 @@ use decant_protocol::handshake::Lane;
 use decant_protocol::{BatchId, StreamId};
 use decant_sabotage::Sabotage;
 
+use crate::MAX_CONNECTIONS;
 use crate::timeout::MAX_TICK_GAP;
 
 /// The least is above TCP's minimum RTO, so that one lost packet stalls nothing.
@@ -32,6 +35,9 @@ const FAILOVER_PING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// No batch that is acknowledged sooner than this is a straggler.
 const MIN_STRAGGLER: Duration = Duration::from_millis(20);
+
+/// If every bulk stream takes longer than this for a batch, the control connection is tried too.
+const CRAWL: Duration = Duration::from_millis(100);
 
 const MIN_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(800);
@@ -54,11 +60,23 @@ pub enum Action {
     ControlUp,
 }
 
+/// What the guest is doing, which says how long a failing connection is borne.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Guest {
+    /// It runs on the source.
+    Running,
+    /// It is paused and not committed. A ping may be queued behind its device state for this long.
+    Paused(Duration),
+    /// It has been handed over.
+    Committed,
+}
+
 /// The connections of one session.
 pub struct Pool {
     /// How many bulk streams the move should have.
     streams: usize,
     can_fail_over: bool,
+    guest: Guest,
     open: BTreeMap<StreamId, Member>,
     dialing: BTreeMap<StreamId, Lane>,
     /// The connections with lower numbers are the session's first, which start out trusted.
@@ -111,6 +129,14 @@ struct Member {
     is_ping_stale: bool,
     /// It was a straggler, so until then it gets work only if most others are slow too.
     resting_until: Instant,
+    /// Answers to fetches may be in its socket. They have no timeout here.
+    may_hold_answers: bool,
+    /// How long its latest acknowledgement took.
+    latency: Duration,
+    /// When a batch of its own was last acknowledged, or else when it opened.
+    delivered_at: Instant,
+    /// When TCP last delivered part of what waits in its socket.
+    drained_at: Option<Instant>,
 }
 
 /// Exponential backoff between dials.
@@ -146,7 +172,16 @@ impl Member {
             is_pong_due: false,
             is_ping_stale: false,
             resting_until: now,
+            may_hold_answers: !matches!(lane, Lane::Bulk(_)),
+            latency: Duration::ZERO,
+            delivered_at: now,
+            drained_at: None,
         }
+    }
+
+    /// Whether its frames are getting through, however slowly.
+    fn is_draining(&self, now: Instant) -> bool {
+        self.drained_at.is_some_and(|at| now - at < MAX_BATCH_TIMEOUT)
     }
 
     fn is_trusted(&self) -> bool {
@@ -168,6 +203,7 @@ impl Pool {
         Self {
             streams: streams.into(),
             can_fail_over,
+            guest: Guest::Running,
             open: [(control, Member::new(Lane::Control, false, now))].into(),
             dialing: BTreeMap::new(),
             first_replacement: StreamId(control.0 + 2 + u32::from(streams)),
@@ -196,6 +232,10 @@ impl Pool {
         self.actions.pop_front()
     }
 
+    pub(super) fn set_guest(&mut self, guest: Guest) {
+        self.guest = guest;
+    }
+
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
     pub(super) fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
         if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
@@ -212,8 +252,17 @@ impl Pool {
                 !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
             let is_batch_late = is_batch_late
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
+            let ping_timeout = match self.guest {
+                // The pause itself times out after a second, which must leave time for a failover.
+                Guest::Paused(queued) if id == self.control && self.can_fail_over => {
+                    PING_TIMEOUT.min(batch_timeout + queued)
+                }
+                _ => PING_TIMEOUT,
+            };
             let is_pong_late =
-                member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > PING_TIMEOUT);
+                member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > ping_timeout);
+            // Stuck answers would leave it trusted, with no room for the batches that wait for it.
+            let needs_ping = member.may_hold_answers && Some(id) != self.urgent;
             if is_pong_late && id == self.control {
                 self.lose_control(now);
             }
@@ -224,6 +273,8 @@ impl Pool {
                 self.ping(id, ping_interval, now);
             } else if self.control_down_since.is_some() && self.can_fail_over {
                 self.ping(id, FAILOVER_PING_INTERVAL, now);
+            } else if needs_ping && self.can_fail_over {
+                self.ping(id, PING_TIMEOUT, now);
             }
         }
         if self.is_searching {
@@ -250,13 +301,15 @@ impl Pool {
     pub(super) fn on_dialed(&mut self, id: StreamId, now: Instant) {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = false;
-        // A stalled connection that never delivered is worth no more than this new one.
+        // A stalled connection that never delivered is worth no more than this new one, unless it is
+        // only slow: the new one would be no quicker, and be closed in its turn.
         let failed = self.open.iter().find(|&(&other, it)| {
             let is_same_kind = (it.lane == Lane::Urgent) == (lane == Lane::Urgent);
-            is_same_kind && it.is_on_probation && it.is_stalled && other != self.control
+            let has_failed = it.is_on_probation && it.is_stalled && !it.is_draining(now);
+            is_same_kind && has_failed && other != self.control
         });
-        if let Some((&failed, _)) = failed {
-            self.close(failed, now);
+        if let Some(id) = failed.map(|(&id, _)| id).or_else(|| self.least_useful_if_full(now)) {
+            self.close(id, now);
         }
         if lane == Lane::Urgent {
             self.urgent = Some(id);
@@ -264,7 +317,22 @@ impl Pool {
         self.open.insert(id, Member::new(lane, id >= self.first_replacement, now));
     }
 
-    /// `is_refused` says that the destination answered, and has no place for the connection.
+    /// No destination may make this host keep connections, and their threads, without limit.
+    fn least_useful_if_full(&self, now: Instant) -> Option<StreamId> {
+        let others = self.open.iter().filter(|&(&id, _)| id != self.control);
+        let worth = |it: &Member| {
+            let is_at_work = it.is_trusted() && it.lane != Lane::Urgent;
+            (is_at_work, !it.is_on_probation, it.is_draining(now), it.delivered_at)
+        };
+        let least = others.min_by_key(|(_, it)| worth(it)).map(|(&id, _)| id);
+        least.filter(|_| self.open.len() >= MAX_CONNECTIONS)
+    }
+
+    pub(super) fn on_draining(&mut self, id: StreamId, now: Instant) {
+        self.open.entry(id).and_modify(|member| member.drained_at = Some(now));
+    }
+
+    /// `is_refused` says that the destination answered, and does not have this session.
     pub(super) fn on_dial_failed(&mut self, id: StreamId, is_refused: bool, now: Instant) {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = is_refused;
@@ -317,7 +385,8 @@ impl Pool {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
         (self.acked_at, self.is_searching) = (now, false);
-        let is_straggler = latency > self.straggler_latency();
+        let is_no_help = stream == self.control && self.crawl().is_some_and(|it| 4 * latency > it);
+        let is_straggler = latency > self.straggler_latency() || is_no_help;
         // Steps of one size up and down find the median, whatever the stragglers take.
         let step = if latency > self.median_latency { 1.1 } else { 1.0 / 1.1 };
         (self.latest_latency, self.median_latency) = (latency, self.median_latency.mul_f64(step));
@@ -328,6 +397,7 @@ impl Pool {
             member.waiting_since = now;
         }
         member.batches.retain(|&batch| batch != id);
+        (member.latency, member.delivered_at) = (latency, now);
         if is_straggler {
             // A slow stream that kept getting work would hold up the end of every round.
             member.resting_until = member.resting_until.max(now + 20 * latency);
@@ -354,6 +424,7 @@ impl Pool {
         // A new connection may pass small packets only, so one that has carried pages is preferred.
         if id != self.control && (is_trusted || !self.open.values().any(Member::is_trusted)) {
             (self.control, self.has_control_moved) = (id, true);
+            self.open.entry(id).and_modify(|member| member.may_hold_answers = true);
             self.actions.push_back(Action::MoveControl(id));
         }
         if id == self.control {
@@ -486,6 +557,11 @@ impl Pool {
         id != self.control && self.open.get(&id).is_some_and(|it| it.lane != Lane::Urgent)
     }
 
+    /// Whether a connection's oldest batch or its ping has timed out.
+    pub fn is_stalled(&self, id: StreamId) -> bool {
+        self.open.get(&id).is_some_and(|member| member.is_stalled)
+    }
+
     /// Whether a connection replaces one that failed.
     pub fn is_replacement(&self, id: StreamId) -> bool {
         id >= self.first_replacement
@@ -495,6 +571,11 @@ impl Pool {
     pub(super) fn is_opening(&self) -> bool {
         self.next_id < self.first_replacement
             || self.dialing.keys().any(|&id| !self.is_replacement(id))
+    }
+
+    /// Whether another connection could take the control connection's place.
+    pub(super) fn may_fail_over(&self) -> bool {
+        self.can_fail_over && !self.open.is_empty()
     }
 
     /// Whether no connection is open, and none is being dialled.
@@ -539,6 +620,15 @@ impl Pool {
         let quick = best().filter(|(_, member)| are_most_slow || !is_slow(member));
         let mut carriers: Vec<_> = quick.map(|(&id, _)| id).collect();
 
+        // One batch at a time, since pings queue behind it. The urgent connection stays free for faults.
+        let is_spare = |it: &Member| it.is_trusted() && it.batches.is_empty() && !is_slow(it);
+        if self.crawl().is_some()
+            && self.is_control_up()
+            && self.open.get(&self.control).is_some_and(is_spare)
+        {
+            carriers.push(self.control);
+        }
+
         // A batch that is late already is not risked on a connection that has yet to prove itself.
         // Nor is any while the control connection is down: a `MoveControl` would be stuck behind it.
         if (!is_retransmission || carriers.is_empty()) && self.is_control_up() {
@@ -550,6 +640,16 @@ impl Pool {
             carriers.splice(..0, untried.map(|(&id, _)| id));
         }
         carriers
+    }
+
+    /// The latency of the quickest bulk stream, if even that one crawls while a guest waits. Precopy can
+    /// bear it, and must: frames on the control connection are not held to the bandwidth limit.
+    fn crawl(&self) -> Option<Duration> {
+        if self.guest == Guest::Running || !self.can_fail_over {
+            return None;
+        }
+        let trusted = self.bulk_streams().filter(|(_, it)| it.is_trusted());
+        trusted.map(|(_, it)| it.latency).min().filter(|&latency| latency > CRAWL)
     }
 
     fn straggler_latency(&self) -> Duration {

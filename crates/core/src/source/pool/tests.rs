@@ -157,3 +157,57 @@ fn sixteen_dead_streams_are_all_tried_within_a_second() {
     }
     assert!((2..18).all(|id| tried.contains(&StreamId(id))), "{tried:?}");
 }
+
+#[test]
+fn a_replacement_is_not_closed_while_tcp_is_still_delivering_its_first_batch() {
+    let (mut rig, slow) = (Rig::new(), StreamId(3));
+    rig.send(STREAM);
+    rig.run(400);
+    rig.send(slow);
+    for _ in 0..100 {
+        rig.pool.on_draining(slow, rig.now);
+        rig.run(100);
+    }
+    assert_eq!(rig.closed(), []);
+}
+
+/// Stuck answers to fetches may have filled its socket, so that it would never take one.
+#[test]
+fn a_former_urgent_connection_that_has_gone_silent_is_not_waited_for_by_retransmissions() {
+    let mut rig = Rig::new();
+    rig.pool.on_urgent_stalled();
+    rig.run(20);
+    assert!(rig.pool.urgent != Some(URGENT) && !rig.pool.is_stalled(URGENT));
+    rig.answering = vec![CONTROL];
+    rig.send(STREAM);
+    rig.run(2200);
+    assert_eq!(rig.carriers(true), [CONTROL]);
+}
+
+#[test]
+fn a_destination_that_keeps_asking_for_urgent_connections_cannot_pile_them_up() {
+    let mut rig = Rig::new();
+    rig.answering = vec![CONTROL];
+    for _ in 0..3 * MAX_CONNECTIONS {
+        rig.deliver(rig.pool.urgent.unwrap(), 0);
+        rig.pool.on_urgent_stalled();
+        rig.run(10);
+        assert!(rig.pool.open.len() <= MAX_CONNECTIONS);
+    }
+    assert!(rig.closed().len() > MAX_CONNECTIONS);
+    assert!(!rig.closed().iter().any(|id| [CONTROL, STREAM].contains(id)));
+}
+
+#[test]
+fn after_the_pause_the_control_connection_helps_streams_that_crawl_while_it_is_much_quicker() {
+    let mut rig = Rig::new();
+    rig.deliver(STREAM, 250);
+    assert_eq!(rig.carriers(false), [STREAM]);
+    rig.pool.set_guest(Guest::Committed);
+    assert_eq!(rig.carriers(false), [STREAM, CONTROL]);
+    rig.deliver(CONTROL, 10);
+    assert_eq!(rig.carriers(false), [STREAM, CONTROL]);
+    (0..30).for_each(|_| rig.deliver(STREAM, 250));
+    rig.deliver(CONTROL, 70);
+    assert!(!rig.carriers(false).contains(&CONTROL));
+}

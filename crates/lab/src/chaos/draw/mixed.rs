@@ -16,7 +16,8 @@ use crate::workload::{
 /// Short, so that outlasting it is cheap, but long enough that a busy machine is not taken for a
 /// dead one.
 const POSTCOPY_TIMEOUT: Seconds = 4.0;
-const PAST_THE_TIMEOUT: Seconds = POSTCOPY_TIMEOUT + 2.0;
+/// Also past the 3 s that a source then has to be heard.
+const PAST_THE_TIMEOUT: Seconds = POSTCOPY_TIMEOUT + 5.0;
 
 /// Several VMs, and faults of every kind.
 pub fn mixed_fleet(seed: u64, run: u64) -> Fleet {

@@ -31,9 +31,10 @@ impl Evidence<'_> {
         self.facts.iter().any(|(when, fact)| erases(fact) && overlap(when, span))
     }
 
-    /// How long a guest may have been frozen, or waiting for a page, before its end.
+    /// How long a guest may have been frozen, or waiting for a page, before its end. A source has
+    /// 3 s past the postcopy timeout to be heard, and the kill may take as long again.
     pub fn slack(&self) -> Seconds {
-        self.postcopy_timeout + 3.0
+        self.postcopy_timeout + 6.0
     }
 }
 

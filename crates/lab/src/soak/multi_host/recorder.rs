@@ -104,7 +104,7 @@ impl<'a> Recorder<'a> {
             self.record.note(since, Fact::Crashed(host.into()));
         } else if silence > MIN_SILENCE {
             self.record.note(since, Fact::Fault(format!("Silent {host}")));
-            // As in the other checker, a silence within 1 s of the postcopy timeout counts as past it.
+            // The recorder only samples a silence, so one within 1 s of the postcopy timeout may be past it.
             if silence > self.postcopy_timeout - 1.0 {
                 self.record.note(since, Fact::Absent(host.into()));
             }

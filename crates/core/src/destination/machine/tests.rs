@@ -1,0 +1,110 @@
+use decant_protocol::StreamId;
+
+use super::*;
+use crate::MAX_CONNECTIONS;
+use crate::timeout::TICK;
+
+/// A destination in postcopy, on a fake clock.
+struct Rig {
+    destination: Destination,
+    control: ConnectionId,
+    now: Instant,
+}
+
+impl Rig {
+    fn new(timeout_s: u64) -> Self {
+        let parameters = Parameters {
+            postcopy_timeout_ms: Some(1000 * timeout_s),
+            streams: 64,
+            ..Parameters::default()
+        };
+        let now = Instant::now();
+        let mut destination = Destination::new(parameters, now);
+        let control = destination.on_hello(1, Lane::Control, true).unwrap();
+        destination.on_greeted(control, None);
+        let commit = Input::Heard(Peer::Committed, None);
+        for input in [Input::State(Vec::new()), Input::Loaded, commit, Input::Resumed] {
+            destination.handle(input, now);
+        }
+        Self { destination, control, now }
+    }
+
+    fn dial(&mut self, stream: usize) -> ConnectionId {
+        self.destination.on_hello(1, Lane::Bulk(StreamId(stream as u32)), true).unwrap()
+    }
+
+    fn ping(&mut self) {
+        self.destination.on_message(self.control, ToDestination::Ping, self.now);
+    }
+
+    /// For how many seconds the guest lives, if `source` is all that happens at each tick.
+    fn lifetime(mut self, mut source: impl FnMut(&mut Self)) -> f64 {
+        let began = self.now;
+        while !std::iter::from_fn(|| self.destination.poll_action())
+            .any(|it| it == Action::KillGuest)
+        {
+            assert!(self.now - began < Duration::from_secs(1000), "the guest waits for ever");
+            self.now += TICK;
+            source(&mut self);
+            self.destination.on_tick(self.now);
+        }
+        (self.now - began).as_secs_f64()
+    }
+}
+
+#[test]
+fn a_silent_source_has_the_whole_timeout_and_then_time_to_be_heard() {
+    for timeout in [0, 1, 30] {
+        let past_it = Rig::new(timeout).lifetime(|_| {}) - timeout as f64;
+        assert!((2.5..3.0).contains(&past_it), "{past_it}");
+    }
+}
+
+#[test]
+fn a_kernel_that_cannot_cap_its_backoff_has_the_timeout_twice() {
+    let mut rig = Rig::new(30);
+    rig.destination.on_uncapped_rto();
+    assert_eq!(rig.lifetime(|_| {}).round(), 63.0);
+}
+
+#[test]
+fn a_source_that_is_heard_has_time_to_search_but_not_for_ever() {
+    assert_eq!(Rig::new(1).lifetime(Rig::ping).round(), 21.0);
+}
+
+#[test]
+fn a_frame_that_trickles_in_is_waited_for_but_not_for_ever() {
+    let (mut rig, mut bytes) = (Rig::new(1), 0);
+    let stream = rig.dial(0);
+    let trickle = |rig: &mut Rig| {
+        bytes += 1;
+        rig.destination.on_bytes(stream, bytes, rig.now);
+    };
+    assert_eq!(rig.lifetime(trickle).round(), 301.0);
+}
+
+#[test]
+fn a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have_delivered() {
+    let mut rig = Rig::new(30);
+    let mut kept = Vec::from_iter((0..=65).map(|stream| rig.dial(stream)));
+    rig.destination.on_delivered(kept[65]);
+    kept.push(rig.control);
+    (66..1000).for_each(|stream| _ = rig.dial(stream));
+    let closed = rig.destination.take_closed();
+    assert_eq!(1001 - closed.len(), MAX_CONNECTIONS);
+    assert!(!closed.iter().any(|id| kept.contains(id)), "{closed:?}");
+}
+
+#[test]
+fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellation() {
+    let now = Instant::now();
+    let mut destination = Destination::new(Parameters::default(), now);
+    let [first, second] =
+        [Lane::Control, Lane::Urgent].map(|lane| destination.on_hello(1, lane, true).unwrap());
+    destination.cancel().unwrap();
+    let actions = [first, second].map(|id| {
+        destination.on_message(id, ToDestination::MoveControl, now);
+        destination.poll_action()
+    });
+    assert_eq!(actions, [Action::Record(Step::Renounced), Action::KillGuest].map(Some));
+}

@@ -1,0 +1,117 @@
+use decant_api::VmOutcome;
+
+use super::*;
+
+const CONTROL: StreamId = StreamId(0);
+
+/// A source on a fake clock. Its destination answers pings, but not on the `dead` connections.
+struct Rig {
+    source: Source,
+    now: Instant,
+    readings: Readings,
+    dead: Vec<StreamId>,
+    /// The connections on which the device state has gone.
+    states: Vec<StreamId>,
+}
+
+impl Rig {
+    fn in_precopy(parameters: Parameters, is_rto_capped: bool) -> Self {
+        let now = Instant::now();
+        let (readings, dead, states) = Default::default();
+        let mut rig = Self { source: Source::new(parameters, 1, now), now, readings, dead, states };
+        rig.run(20);
+        let (peer, setup) = (Peer::Receiving, Duration::ZERO);
+        let opened = Opened { peer, reason: None, can_fail_over: true, is_rto_capped, setup };
+        assert_eq!(rig.source.on_session(Ok(opened), rig.now), Some(CONTROL));
+        rig.run(100);
+        rig
+    }
+
+    fn pause(&mut self) {
+        self.source.on_converged(self.now);
+        self.source.handle(Input::Paused(Ok(b"registers".to_vec())), self.now);
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms / 20 {
+            self.now += TICK;
+            let Self { source, now, dead, .. } = self;
+            source.on_readings(&self.readings, *now);
+            source.on_timer(TICK, *now);
+            while let Some(action) = source.poll_action(*now) {
+                match action {
+                    Action::Dial(id, _) if dead.is_empty() => {
+                        _ = source.on_dialed(id, Ok(()), *now)
+                    }
+                    Action::Send(id, ToDestination::Ping) if !dead.contains(&id) => {
+                        source
+                            .on_message(id, ToSource::Pong { has_arrivals: false }, *now)
+                            .unwrap();
+                    }
+                    Action::Send(id, ToDestination::State(_)) => self.states.push(id),
+                    Action::ResumeGuest => source.handle(Input::Resumed(Ok(())), *now),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn cut(&mut self) {
+        self.dead = (0..100).map(StreamId).collect();
+    }
+
+    fn outcome(&self) -> Option<VmOutcome> {
+        self.source.status().failure.map(|failure| failure.0)
+    }
+}
+
+#[test]
+fn a_guest_may_stay_paused_for_as_long_as_its_goal_allows_even_if_that_was_raised_later() {
+    for (at_first, later) in [(20_000, None), (50, Some(20_000))] {
+        let parameters = Parameters { max_downtime_ms: at_first, ..Parameters::default() };
+        let mut rig = Rig::in_precopy(parameters, true);
+        rig.readings.max_downtime_ms = later;
+        rig.run(20);
+        rig.pause();
+        rig.run(21_000);
+        assert_eq!(rig.outcome(), None);
+        rig.run(20_000);
+        assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
+    }
+}
+
+#[test]
+fn the_device_state_goes_again_when_the_control_connection_fails_in_the_pause() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.dead = vec![CONTROL];
+    rig.pause();
+    // The destination's VMM takes its time.
+    rig.run(3000);
+    let control = rig.source.pool().unwrap().control();
+    assert_eq!((rig.outcome(), &rig.states[..]), (None, &[CONTROL, control][..]));
+    rig.source.on_message(control, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
+    assert!(rig.source.status().is_committed);
+}
+
+#[test]
+fn a_paused_guest_whose_connections_have_all_failed_resumes_after_a_second() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.cut();
+    rig.pause();
+    rig.run(1100);
+    assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
+}
+
+#[test]
+fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
+    for (is_rto_capped, patience_ms) in [(true, 32_500), (false, 62_500)] {
+        let mut rig = Rig::in_precopy(Parameters::default(), is_rto_capped);
+        rig.pause();
+        rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
+        rig.cut();
+        rig.run(patience_ms);
+        assert_eq!(rig.outcome(), None);
+        rig.run(500);
+        assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
+    }
+}

@@ -1,0 +1,13 @@
+# O1. A full session was replaced, which closed the only connection that worked
+
+**Showed.** Large packets passed on one old stream and on no new connection. With 64 streams decant closed that stream after 2 s, and the guest was killed with both hosts alive.
+
+**Cause.** Failed replacements piled up on the destination, since their FINs and `Retire`s were stuck too. At 130 it refused the next with the word for a session that it has lost.
+The source opened a new session, which closes every old connection. The simulator had at most 16 streams, and excused whatever a new session closed.
+
+**Fix.** A full session makes room, and refuses nobody. It closes the replacement that has delivered nothing and was heard longest ago. The session's first connections, and those
+that have delivered pages, go only when there is no such replacement; the control connection never. The simulator draws 64 streams, and has lost that excuse.
+
+**Cost.** None. The fix is the destination's, so it serves older sources too; an older destination still has the bug.
+
+**Test.** `core/src/destination/machine/tests.rs`: `a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have_delivered`.
