@@ -119,7 +119,7 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self, String> {
-        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         if config.certs.is_some() == config.plaintext {
             return Err("give exactly one of `certs = \"DIR\"` and `plaintext = true`".into());
         }
@@ -132,7 +132,8 @@ impl Config {
         if let Some(cgroups) = &config.cgroup {
             cgroups.validate().map_err(|cause| format!("[cgroup]: {cause}"))?;
         }
-        if let Some(libvirt) = &config.vmm.libvirt {
+        if let Some(libvirt) = &mut config.vmm.libvirt {
+            libvirt.fallback_plaintext |= config.plaintext;
             libvirt.validate().map_err(|cause| format!("[vmm.libvirt]: {cause}"))?;
         }
         for (name, launcher) in &config.vmm.launchers {
@@ -157,6 +158,14 @@ mod tests {
     fn rates_are_in_bits() {
         let config = parse("plaintext = true\nbandwidth = '2.5gbit'").unwrap();
         assert_eq!(config.bandwidth.unwrap().bytes_per_second, 312_500_000);
+    }
+
+    #[test]
+    fn libvirts_own_migration_is_encrypted_unless_the_operator_says_otherwise() {
+        let is_plain = |text| parse(text).unwrap().vmm.libvirt.unwrap().fallback_plaintext;
+        assert!(!is_plain("certs = '/c'\n[vmm.libvirt]"));
+        assert!(is_plain("certs = '/c'\n[vmm.libvirt]\nfallback_plaintext = true"));
+        assert!(is_plain("plaintext = true\n[vmm.libvirt]"));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! libvirt's domains, which are VMs like any other but for how they are found and moved.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -7,6 +9,11 @@ use crate::VmSpec;
 
 /// The [`VmSpec::vmm`] of every domain.
 pub const LIBVIRT: &str = "libvirt";
+
+/// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
+pub fn prepare_timeout(memory_mib: u64) -> Duration {
+    Duration::from_secs(90 + (memory_mib >> 10))
+}
 
 /// What carries a VM's memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -16,7 +16,7 @@ pub mod v1;
 mod vm;
 
 pub use bandwidth::Bandwidth;
-pub use domain::{DomainSettings, LIBVIRT, MigrationEngine};
+pub use domain::{DomainSettings, LIBVIRT, MigrationEngine, prepare_timeout};
 pub use migration::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome,
 };

@@ -64,6 +64,7 @@ pub(crate) struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
     connector: Connector,
     token: Option<String>,
+    timeout: Duration,
 }
 
 impl Client {
@@ -76,7 +77,11 @@ impl Client {
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
             .build(connector.clone());
-        Self { http, connector, token: None }
+        Self { http, connector, token: None, timeout: REQUEST_TIMEOUT }
+    }
+
+    pub fn allowing(self, more: Duration) -> Self {
+        Self { timeout: REQUEST_TIMEOUT + more, ..self }
     }
 
     pub fn fenced(self, token: &FencingToken) -> Self {
@@ -115,7 +120,7 @@ impl Client {
             .body(body.into())
             .map_err(|error| self.unanswered(&error))?;
         let started = Instant::now();
-        let outcome = tokio::time::timeout(REQUEST_TIMEOUT, self.http.request(request))
+        let outcome = tokio::time::timeout(self.timeout, self.http.request(request))
             .await
             .map_err(|error| self.unanswered(&error))?;
         let response = match outcome {

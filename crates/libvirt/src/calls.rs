@@ -1,7 +1,10 @@
 //! The calls that decant makes, each named after libvirt's own.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
+use crate::connection::DEFAULT_TIMEOUT;
 use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder, Malformed};
 use crate::{Connection, Domain, Error, JobStats, Parameter, State};
@@ -17,6 +20,7 @@ const SUSPEND: Procedure = Procedure::remote(34);
 const IS_PERSISTENT: Procedure = Procedure::remote(151);
 const ABORT_JOB: Procedure = Procedure::remote(164);
 const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
+const COUNT_SNAPSHOTS: Procedure = Procedure::remote(187);
 const GET_STATE: Procedure = Procedure::remote(212);
 const UNDEFINE_FLAGS: Procedure = Procedure::remote(231);
 const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
@@ -119,6 +123,11 @@ impl Connection {
     pub fn definition(&mut self, domain: &Domain) -> Result<Option<String>, Error> {
         let is_persistent = self.is_persistent(domain)?;
         is_persistent.then(|| self.xml(domain, XmlView::Definition)).transpose()
+    }
+
+    /// How many snapshots libvirt keeps a record of. It waits for no job.
+    pub fn count_snapshots(&mut self, domain: &Domain) -> Result<u32, Error> {
+        Ok(Decoder::new(&self.call(COUNT_SNAPSHOTS, domain.encode().u32(0))?).u32()?)
     }
 
     /// Whether the domain starts when its host boots.
@@ -249,11 +258,19 @@ impl Connection {
     }
 
     /// On the destination: starts a QEMU that waits for a migration stream at `uri`.
-    pub fn prepare(&mut self, begun: &Begun, uri: &str, flags: u32) -> Result<(), Error> {
+    pub fn prepare(
+        &mut self,
+        begun: &Begun,
+        uri: &str,
+        flags: u32,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let parameters =
             [("destination_xml", begun.xml.as_str().into()), ("migrate_uri", uri.into())];
         let arguments = Parameter::encode_all(Encoder::default(), &parameters);
-        self.call(PREPARE3, arguments.bytes(&begun.cookie).u32(flags)).map(drop)
+        self.set_timeout(Some(timeout))?;
+        self.call(PREPARE3, arguments.bytes(&begun.cookie).u32(flags))?;
+        self.set_timeout(Some(DEFAULT_TIMEOUT))
     }
 
     /// On the source, with `PEER2PEER`: has libvirt migrate the domain to the libvirtd at `uri`.

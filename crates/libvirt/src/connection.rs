@@ -18,7 +18,7 @@ const AUTH_POLKIT: Procedure = Procedure::remote(70);
 const POLKIT: u32 = 2;
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// An open connection to `qemu:///system`.
 ///

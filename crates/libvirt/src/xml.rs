@@ -60,6 +60,18 @@ impl<'a> DomainXml<'a> {
         self.all("devices/disk").next().is_some()
     }
 
+    /// Whether a disk or a disk controller is served by an I/O thread.
+    pub fn has_device_with_io_thread(&self) -> bool {
+        let mut drivers =
+            self.all("devices/disk/driver").chain(self.all("devices/controller/driver"));
+        drivers.any(|it| it.has_attribute("iothread") || child(it, "iothreads").is_some())
+    }
+
+    /// Whether the guest sees NUMA cells.
+    pub fn has_numa_cells(&self) -> bool {
+        self.all("cpu/numa/cell").next().is_some()
+    }
+
     /// Whether QEMU reads every disk on a thread, as it does by default, and not by Linux AIO or io_uring.
     pub fn reads_disks_by_threads(&self) -> bool {
         self.all("devices/disk/driver")

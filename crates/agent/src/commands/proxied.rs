@@ -262,7 +262,8 @@ fn prepare_destination(
     let deadline = Instant::now() + PREPARE_TIMEOUT;
     let mut last = invalid("the destination has no address");
     for address in addresses {
-        let peer = AgentClient::new(destination, address, identity);
+        let peer = AgentClient::new(destination, address, identity)
+            .allowing(decant_api::prepare_timeout(incoming.attempt.vm.memory_mib));
         let mut was_sent = false;
         last = loop {
             match tokio::runtime::Handle::current().block_on(peer.incoming_granted(incoming)) {

@@ -126,7 +126,11 @@ impl Leader {
         let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
             let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
             let incoming = IncomingDomain { attempt: attempt.clone(), offer };
-            self.ask(destination, async |agent| agent.incoming_domain(&incoming).await).await
+            let more = decant_api::prepare_timeout(vm.memory_mib);
+            self.ask(destination, async |agent| {
+                agent.allowing(more).incoming_domain(&incoming).await
+            })
+            .await
         } else {
             self.ask(destination, async |agent| agent.incoming(attempt).await).await
         };

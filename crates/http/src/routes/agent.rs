@@ -21,6 +21,11 @@ impl AgentClient {
         Self(Client::new(address, Principal::Host(host.into()), identity))
     }
 
+    /// A clone that waits so much longer for each answer.
+    pub fn allowing(&self, more: std::time::Duration) -> Self {
+        Self(self.0.clone().allowing(more))
+    }
+
     /// A clone whose requests carry `token`.
     pub fn fenced(&self, token: &FencingToken) -> Self {
         Self(self.0.clone().fenced(token))

@@ -63,6 +63,7 @@ impl Rig {
             directories = [(Libvirtd::shared_directory().display().to_string())]
             local_directories = [LOCAL_DIRECTORY]
             fallback_uri = "qemu+tcp://{host}/system"
+            fallback_plaintext = true
         };
         table.extend(more);
         options.libvirt = Some(toml::Table::from_iter([("libvirt".into(), table.into())]));

@@ -67,7 +67,8 @@ impl Arrival {
             let mut job = libvirt.connect()?;
             let uri = format!("unix://{}", socket_path(domain).display());
             let (xml, cookie) = (offer.xml.clone(), offer.cookie.clone());
-            job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE)?;
+            let timeout = decant_api::prepare_timeout(memory_mib);
+            job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE, timeout)?;
             Ok::<_, decant_libvirt::Error>(job)
         };
         let mut job = start().map_err(|error| failed(&error))?;

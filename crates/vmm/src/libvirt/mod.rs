@@ -27,6 +27,7 @@ mod saver;
 mod steps;
 mod stream;
 mod survey;
+mod veto;
 
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -35,7 +36,6 @@ use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use decant_libvirt::vetting::Policy;
 use decant_libvirt::{Connection, Domain};
@@ -76,6 +76,8 @@ pub struct Libvirt {
     pub fallback_uri: Option<String>,
     /// Where that migration sends the guest's memory.
     pub fallback_migrate_uri: String,
+    /// Lets that migration do without TLS. An agent with `plaintext = true` sets it.
+    pub fallback_plaintext: bool,
     /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
@@ -96,6 +98,7 @@ impl Default for Libvirt {
             interfaces: vec!["*".into()],
             fallback_uri: None,
             fallback_migrate_uri: "tcp://{address}".into(),
+            fallback_plaintext: false,
             local_directories: Vec::new(),
             proxy_socket: None,
             // Generous, since it also ends a guest whose source's agent is only slow to come back.
@@ -196,11 +199,6 @@ impl Libvirt {
         let Self { directories, emulators, interfaces, .. } = self;
         Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }
     }
-}
-
-/// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
-pub fn prepare_timeout(memory_mib: u64) -> Duration {
-    Duration::from_secs(90 + (memory_mib >> 10))
 }
 
 /// One QEMU of a domain. A handle on the domain may come to mean a later one.

@@ -12,6 +12,7 @@ use super::layout::{Layout, check_small};
 use super::offer::check_files;
 use super::{
     Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, nesting, read_status,
+    veto,
 };
 use crate::Process;
 
@@ -150,9 +151,19 @@ impl Survey {
         activity: &Activity,
     ) -> (Option<MigrationEngine>, Option<String>) {
         const REMEDY: &str = "mend that, or allow libvirt's own migration with `fallback_uri`";
+        match veto::of_domain(&mut self.connection, domain, &xml) {
+            Ok(None) => {}
+            Ok(why) => return (None, why),
+            Err(cause) => return (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        }
         match self.judge(domain, xml, activity) {
             Ok(None) => (Some(MigrationEngine::Decant), None),
-            Ok(why) if self.libvirt.fallback_uri.is_some() => (Some(MigrationEngine::Libvirt), why),
+            Ok(why) if self.libvirt.fallback_uri.is_some() => {
+                match self.libvirt.check_fallback_tls() {
+                    Ok(()) => (Some(MigrationEngine::Libvirt), why),
+                    Err(cause) => (None, why.map(|why| format!("{why}, and {cause}"))),
+                }
+            }
             Ok(why) => (None, why.map(|why| format!("{why}; {REMEDY}"))),
             Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
         }
@@ -234,7 +245,16 @@ impl Libvirt {
         {
             return Ok(Some(refusal));
         }
-        let Layout { regions, small_blocks, .. } = Layout::query(connection, domain)?;
+        let Layout { regions, small_blocks, .. } = match Layout::query(connection, domain) {
+            Err(Error::Monitor(refusal)) => return Ok(Some(refusal)),
+            layout => layout?,
+        };
+        // With its RAM in shared files, a destination would have a block for each cell.
+        if live.has_numa_cells() && regions.iter().any(|region| region.name == "pc.ram") {
+            return Ok(Some(
+                "its old machine type keeps all NUMA cells in one block of RAM".into(),
+            ));
+        }
         if let Err(refusal) = check_small(&small_blocks) {
             return Ok(Some(refusal));
         }

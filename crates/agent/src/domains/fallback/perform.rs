@@ -95,7 +95,7 @@ fn set_up(
     libvirt: &Libvirt,
     connection: &mut Connection,
     domain: &Domain,
-    Attempt { parameters, .. }: &Attempt,
+    Attempt { parameters, destination, .. }: &Attempt,
 ) -> Result<(Named, u32), decant_libvirt::Error> {
     let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
     connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
@@ -109,11 +109,16 @@ fn set_up(
     let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
     let flags = flags::LIVE
         | flags::PEER2PEER
+        | flag_if(!libvirt.fallback_plaintext, flags::TLS)
         | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
         | flag_if(parameters.max_throttle_percent > 0, flags::AUTO_CONVERGE)
         | flag_if(connection.is_persistent(domain)?, flags::PERSIST_DEST | flags::UNDEFINE_SOURCE);
     let mib_per_second = parameters.bandwidth.map(|bytes| (bytes >> 20).max(1));
     named.extend(mib_per_second.map(|rate| ("bandwidth", Parameter::Number(rate))));
+    if !libvirt.fallback_plaintext && !libvirt.fallback_migrate_uri.contains("{host}") {
+        // A certificate names its host, and seldom its address.
+        named.push(("tls.destination", destination.as_str().into()));
+    }
     Ok((named, flags))
 }
 

@@ -2,9 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use decant_api::{FailureKind, Migration, Milestone, Phase};
+use decant_api::{FailureKind, Migration, Milestone, Phase, prepare_timeout};
 use decant_libvirt::JobStats;
-use decant_vmm::libvirt::prepare_timeout;
 
 use super::status::mark;
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_api::FailureKind;
+use decant_api::{FailureKind, prepare_timeout};
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, prepare_timeout};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt};
 use serde_json::json;
 
 use super::handover::Handover;

@@ -1,0 +1,91 @@
+//! What keeps a domain from moving at all, or by libvirt's own migration. None of it asks QEMU.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
+
+use super::Libvirt;
+
+/// Why neither the engine nor libvirt's own migration may move the domain, if so.
+pub fn of_domain(
+    connection: &mut Connection,
+    domain: &Domain,
+    xml: &str,
+) -> Result<Option<String>, Error> {
+    if let Some(reason) = of_xml(&DomainXml::parse(xml)?) {
+        return Ok(Some(reason.into()));
+    }
+    const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
+                             see `virsh snapshot-delete --metadata`";
+    Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
+}
+
+/// With a bare QEMU, `stop` and `cont` alone have hung such a disk within ten tries.
+fn of_xml(xml: &DomainXml<'_>) -> Option<&'static str> {
+    (!xml.uses_kvm() && xml.has_device_with_io_thread()).then_some(
+        "without KVM, a disk that has an I/O thread may hang when its guest is resumed; \
+         remove its `iothread`, or run the domain under KVM",
+    )
+}
+
+impl Libvirt {
+    /// Whether libvirt's own migration can be encrypted from here, unless it need not be.
+    pub fn check_fallback_tls(&self) -> Result<(), String> {
+        let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
+        let authority = certificate_directory(&settings).join("ca-cert.pem");
+        // `doctor` may be run by a user who cannot look there.
+        if self.fallback_plaintext || authority.try_exists().unwrap_or(true) {
+            return Ok(());
+        }
+        Err(format!(
+            "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
+             host, or set `fallback_plaintext = true` to send the guest's memory in the clear",
+            authority.display()
+        ))
+    }
+}
+
+/// Where libvirt looks for a migration's certificates, by its `qemu.conf`.
+fn certificate_directory(settings: &str) -> PathBuf {
+    let find = |key: &str| {
+        settings.lines().find_map(|line| {
+            let value = line.trim_start().strip_prefix(key)?.trim_start().strip_prefix('=')?;
+            value.split(['"', '\'']).nth(1).map(Path::new)
+        })
+    };
+    let own = || Some(Path::new("/etc/pki/libvirt-migrate")).filter(|it| it.exists());
+    let found =
+        find("migrate_tls_x509_cert_dir").or_else(own).or(find("default_tls_x509_cert_dir"));
+    found.unwrap_or(Path::new("/etc/pki/qemu")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_emulated_domain_whose_device_uses_an_io_thread_is_kept() {
+        let is_kept = |kind, devices| {
+            let text = format!(
+                "<domain type='{kind}'><iothreads>1</iothreads><devices>{devices}</devices></domain>"
+            );
+            of_xml(&DomainXml::parse(&text).unwrap()).is_some()
+        };
+        for devices in [
+            "<disk><driver iothread='1'/></disk>",
+            "<disk><driver><iothreads><iothread id='1'/></iothreads></driver></disk>",
+            "<controller type='scsi'><driver iothread='1'/></controller>",
+        ] {
+            assert!(is_kept("qemu", devices) && !is_kept("kvm", devices), "{devices}");
+        }
+        assert!(!is_kept("qemu", "<disk><driver type='raw'/></disk>"));
+    }
+
+    #[test]
+    fn the_migrations_own_certificates_come_first() {
+        let settings = "#migrate_tls_x509_cert_dir = \"/no\"\ndefault_tls_x509_cert_dir = \"/all\"\n\
+                        migrate_tls_x509_cert_dir='/own' # ours";
+        assert_eq!(certificate_directory(settings), Path::new("/own"));
+    }
+}

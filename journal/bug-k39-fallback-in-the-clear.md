@@ -1,0 +1,11 @@
+# K39. libvirt's own migration sent memory in the clear
+
+**Showed.** On a fleet with TLS, the stream of a domain that went by the fallback could be read on the wire. Most real domains go that way.
+
+**Cause.** decant never asked libvirt for TLS.
+
+**Fix.** It does, unless the agent has `plaintext = true` or `fallback_plaintext = true`. A host with no certificates for QEMU says so in dry runs and the doctor. decant's own certificates are not used: libvirt would hand the host's key to every QEMU.
+
+**Cost.** An operator must give QEMU certificates, or opt out. QEMU's TLS is one more load on its single migration thread, which was not measured.
+
+**Test.** `checks/findings/libvirt/fallback-in-the-clear.sh` listens on the wire. The hosts of those scripts now have such certificates.
