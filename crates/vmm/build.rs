@@ -1,5 +1,5 @@
-//! Builds the libraries that are preloaded into QEMU, and the throttle's tracer. The crate embeds
-//! them, so nothing is installed.
+//! Builds the libraries that are preloaded into QEMU, the throttle's tracer and the storage helper.
+//! The crate embeds them, so nothing is installed.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -8,6 +8,7 @@ fn main() {
     compile("src/qemu/preload.c", &["-shared", "-fPIC"], "preload.so");
     compile("src/libvirt/align.c", &["-shared", "-fPIC"], "align.so");
     compile("src/throttle/tracer.c", &[], "tracer");
+    compile("src/storage/helper.c", &[], "storage-helper");
 }
 
 fn compile(source: &str, flags: &[&str], output: &str) {

@@ -2,6 +2,7 @@
 //!
 //! Lock order: a VM's lock ([`VmLocks`]), then the host's.
 
+mod disks;
 mod domains;
 mod proxied;
 
@@ -44,6 +45,7 @@ pub struct Agent {
     fallbacks: Option<Fallbacks>,
     /// The latest offer of each domain, until its attempt begins. Lock it before the host.
     offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
+    disks: disks::Pending,
     vm_locks: VmLocks,
     strangers: Strangers,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
@@ -70,6 +72,7 @@ impl Agent {
             engine,
             fallbacks,
             offers,
+            disks: Default::default(),
             vm_locks,
             memory_stats,
             totals,
@@ -160,6 +163,7 @@ impl Agent {
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),
             parameters_version: decant_api::Parameters::VERSION,
+            verifies_disks: true,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
@@ -260,6 +264,7 @@ impl Agent {
         if attempt.vm.vmm == LIBVIRT {
             return self.incoming_fallback(attempt, None);
         }
+        let attempt = &self.with_verified_backing(attempt);
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
             inventory.admit_incoming(attempt, launcher.kind(), space_mib)

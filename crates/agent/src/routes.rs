@@ -9,9 +9,10 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder, IncomingDomain, Offer,
-    Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Watermark,
+    Accepted, Attempt, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder, IncomingDisks,
+    IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Watermark,
 };
+use decant_api::disks::Image;
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
@@ -39,6 +40,9 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::DESTROY_VM, destroy)
         .on(route::RESOLVE_VM, resolve)
         .on(route::CONSOLE, console)
+        .on(route::MARK_DISKS, mark_disks)
+        .on(route::UNMARK_DISKS, unmark_disks)
+        .on(route::VERIFY_DISKS, verify_disks)
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
@@ -176,6 +180,21 @@ async fn resolve(
     Json(resolve): Json<Resolve>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.resolve(&name, resolve)).await.map(drop)
+}
+
+async fn mark_disks(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {
+    access.run(move |agent| agent.mark_disks(&attempt)).await
+}
+
+async fn unmark_disks(CommandAccess(agent): CommandAccess, Path(id): Path<MigrationId>) {
+    agent.unmark_disks(id);
+}
+
+async fn verify_disks(
+    access: CommandAccess,
+    Json(it): Json<IncomingDisks>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.verify_disks(&it)).await.map(drop)
 }
 
 async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::disks::Image;
 use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
 
 /// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
@@ -55,6 +56,9 @@ pub struct Report {
     /// and 1 adds `max_brownout_ms` and `max_throttle_percent`.
     #[serde(default, alias = "goals_version")]
     pub parameters_version: u8,
+    /// Whether the agent marks and verifies [disks](crate::disks). Earlier releases do not.
+    #[serde(default)]
+    pub verifies_disks: bool,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -223,6 +227,15 @@ pub struct Offer {
     pub small_blocks: BTreeMap<String, u64>,
 }
 
+/// Asks a destination to prove that it has a VM's [disks](crate::disks).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IncomingDisks {
+    /// The attempt.
+    pub attempt: Attempt,
+    /// What its source has marked.
+    pub images: Vec<Image>,
+}
+
 /// Tells the destination to prepare for a domain that decant's engine will move.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IncomingDomain {
@@ -230,6 +243,9 @@ pub struct IncomingDomain {
     pub attempt: Attempt,
     /// What its source offered.
     pub offer: Offer,
+    /// The disks to verify first. A controller has that done in a step of its own.
+    #[serde(default)]
+    pub images: Vec<Image>,
 }
 
 /// What the destination of libvirt's own migration must know of a domain, beside what libvirt sends.

@@ -3,6 +3,7 @@
 pub mod agent;
 mod bandwidth;
 pub mod controller;
+pub mod disks;
 mod domain;
 pub mod events;
 mod migration;

@@ -8,6 +8,7 @@ mod calls;
 mod checkpoint;
 mod connection;
 mod cookie;
+pub mod disks;
 pub mod files;
 pub mod message;
 mod types;

@@ -1,13 +1,15 @@
 //! The VMMs that a host's configuration can name, and how each is launched and found again.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use decant_api::disks::Image;
 use serde::{Deserialize, Serialize};
 
 use crate::attach::Client;
 use crate::cgroup::Cgroups;
 use crate::qemu::Qemu;
+use crate::storage::Storage;
 use crate::{Error, Installation, Process, Vmm};
 
 /// One `[vmm.NAME]` table of an agent's configuration.
@@ -80,6 +82,20 @@ impl Launcher {
         }
     }
 
+    /// On a destination: fails unless the VM's disks here are those that its source has marked.
+    pub fn verify_disks(
+        &self,
+        settings: &serde_json::Value,
+        images: &[Image],
+    ) -> Result<(), String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        self.kind().images(settings)?.iter().try_for_each(|path| {
+            let image = images.iter().find(|it| it.path == *path);
+            let image = image.ok_or_else(|| format!("`{}` was not marked", path.display()))?;
+            crate::disks::verify(&storage, path, &image.expected)
+        })
+    }
+
     /// Starts a VMM, paused. After a failure, [`Process::find`] finds whatever is left of it.
     pub fn launch(&self, plan: Plan<'_>) -> Result<Arc<dyn Vmm>, Error> {
         match self {
@@ -90,6 +106,14 @@ impl Launcher {
 }
 
 impl Kind {
+    /// The disks and backing files that a VM's settings name.
+    pub fn images(self, settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
+        match self {
+            Self::Qemu => crate::qemu::images(settings),
+            Self::Process | Self::Libvirt => Ok(Vec::new()),
+        }
+    }
+
     /// Attaches to a VMM that an earlier agent launched, whatever state it is in: see
     /// [`Vmm::why_unmovable`].
     pub fn reattach(self, directory: &Path, ram: &Path) -> Result<Arc<dyn Vmm>, Error> {

@@ -4,6 +4,7 @@
 pub mod attach;
 pub mod cgroup;
 pub mod console;
+pub mod disks;
 mod launcher;
 pub mod libvirt;
 pub mod output;
@@ -11,15 +12,18 @@ mod process;
 mod qemu;
 mod sandbox;
 mod socket;
+mod storage;
 mod threads;
 mod throttle;
 
 use std::os::fd::BorrowedFd;
+use std::path::PathBuf;
 
+use decant_api::disks::Unlisted;
 pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
-pub use qemu::{Installation, Monitor, is_tested_qemu};
+pub use qemu::{Installation, Monitor, is_tested_qemu, with_backing};
 pub use throttle::Throttle;
 
 /// Why a VMM did not do as asked.
@@ -105,6 +109,17 @@ pub trait Vmm: Send + Sync {
 
     /// Waits for the DMA to guest RAM that is now in flight, which dirty tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
+
+    /// The backing files that the VMM has opened by itself, and its settings do not list.
+    fn unlisted_images(&self) -> Result<Vec<(PathBuf, Unlisted)>, Error> {
+        Ok(Vec::new())
+    }
+
+    /// Fails if a pause would last: a disk request hangs, or the disks could not be locked again.
+    /// The guest runs on meanwhile.
+    fn check_before_pause(&self) -> Result<(), Error> {
+        Ok(())
+    }
 
     /// `false` if [`await_device_writes`](Self::await_device_writes) is known to have nothing to
     /// wait for. It never blocks.

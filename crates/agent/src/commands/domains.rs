@@ -31,6 +31,9 @@ impl Agent {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
             let outcome = agent.survey(libvirt, &mut survey);
             agent.host.lock().set_knows_domains(outcome.is_ok());
+            if outcome == Ok(true) {
+                agent.seal_places(libvirt);
+            }
             drop(agent);
             let interval = if outcome == Ok(true) { IDLE_INTERVAL } else { BUSY_INTERVAL };
             if outcome.as_ref().err() != trouble.as_ref() {
@@ -72,7 +75,7 @@ impl Agent {
 
     /// Prepares for a domain that decant's engine will bring.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
-        let IncomingDomain { attempt, offer } = incoming;
+        let IncomingDomain { attempt, offer, images } = incoming;
         let VmSpec { name, memory_mib, .. } = &attempt.vm;
         let _vm_lock = self.vm_locks.lock(name);
         if let Some(migration) = self.check_incoming(attempt)? {
@@ -80,6 +83,7 @@ impl Agent {
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+        self.verify_images(&attempt.vm, images)?;
         let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
         self.receive_domain(attempt, size_mib, |file| {
             let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, file);
@@ -166,6 +170,7 @@ impl Agent {
                 return Err(Problem::new(ProblemKind::Invalid, why));
             }
         };
+        self.check_disks_unchanged(attempt)?;
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing, Resolve};
+use decant_api::disks::REFUSAL;
 use decant_api::proxy::{Order, Steer};
 use decant_api::{Migration, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
 use decant_engine::{DestinationStep, Guest};
@@ -15,6 +16,7 @@ use decant_trust::{Identity, Principal};
 use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, End, Mover};
 
 use super::Agent;
+use super::disks::refusal;
 use crate::domains::handle_of;
 use crate::epochs::now_ms;
 use crate::grant;
@@ -92,11 +94,16 @@ impl Agent {
             if !order.undefines_source {
                 departure.keep_definition().map_err(internal)?;
             }
+            // libvirt's own migration would take the guest to the wrong disk all the same.
+            let marked =
+                libvirt.mark_disks(&domain).map_err(refusal).map_err(StartError::Failed)?;
+            let (disks, _marks, mut images) = marked;
+            disks.redirect(&mut images, &offer.xml).map_err(internal)?;
             let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
             let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;
             let grant = grant::of(&attempt);
             attempt.destination = grant::leave(&order.uri, &grant).map_err(invalid)?;
-            let incoming = IncomingDomain { attempt: attempt.clone(), offer };
+            let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
             let address = prepare_destination(addresses, &incoming, identity)
                 .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
             attempt.parameters.postcopy_timeout_ms = Some(timeout_ms + SOURCE_GRACE_MS);
@@ -269,9 +276,10 @@ fn prepare_destination(
             match tokio::runtime::Handle::current().block_on(peer.incoming_granted(incoming)) {
                 Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
                 Err(decant_http::Error::Refused(problem)) => {
+                    let is_final = was_sent || problem.message.starts_with(REFUSAL);
                     let message = format!("{destination} refuses: {}", problem.message);
                     let problem = Problem { message, ..problem };
-                    return Err(if was_sent {
+                    return Err(if is_final {
                         StartError::Failed(problem)
                     } else {
                         problem.into()

@@ -48,6 +48,9 @@ struct State {
     waits: Waits,
     failure: Option<decant_vmm::Error>,
     is_closed: bool,
+    has_thread: bool,
+    /// Whether [`Vmm::check_before_pause`] has been asked for, and has not passed.
+    is_check_due: bool,
 }
 
 impl DiskBarrier {
@@ -63,15 +66,36 @@ impl DiskBarrier {
             return DiskTicket::default();
         }
         let mut state = self.0.state.lock();
-        if state.requested == DiskTicket::default() {
-            let shared = self.0.clone();
-            crate::spawn("disks", move || shared.serve());
-        }
+        self.start_thread(&mut state);
         // A drain that is under way began too early for this caller.
         state.requested =
             DiskTicket(state.passed.0 + 1 + u64::from(state.draining_since.is_some()));
         self.0.requested.notify_one();
         state.requested
+    }
+
+    /// Returns once the disks are fit for the pause. The wait counts as a drain's, so a disk that
+    /// hangs ends the move, and with it this call.
+    pub fn check_before_pause(&self) -> Result<(), Error> {
+        if !self.0.vmm.has_untracked_writes() {
+            return Ok(());
+        }
+        let mut state = self.0.state.lock();
+        self.start_thread(&mut state);
+        state.is_check_due = true;
+        self.0.requested.notify_one();
+        self.0.drained.wait_while(&mut state, |state| state.is_check_due && !state.is_closed);
+        match state.is_check_due {
+            true => Err(state.failure.clone().map_or(Error::Ended, Error::from)),
+            false => Ok(()),
+        }
+    }
+
+    fn start_thread(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.has_thread, true) {
+            let shared = self.0.clone();
+            crate::spawn("disks", move || shared.serve());
+        }
     }
 
     /// Whether the pages that were protected before `ticket` was requested may be read.
@@ -117,15 +141,20 @@ impl Shared {
     fn serve(&self) {
         let mut state = self.state.lock();
         while !state.is_closed {
-            if state.requested <= state.passed {
+            let is_check = state.is_check_due;
+            if state.requested <= state.passed && !is_check {
                 self.requested.wait(&mut state);
                 continue;
             }
             state.draining_since = Some(Instant::now());
-            let drained = MutexGuard::unlocked(&mut state, || self.vmm.await_device_writes());
+            let drained = MutexGuard::unlocked(&mut state, || match is_check {
+                true => self.vmm.check_before_pause(),
+                false => self.vmm.await_device_writes(),
+            });
             state.waits = Waits { current: Duration::ZERO, ..state.waits_until_now() };
             state.draining_since = None;
             match drained {
+                Ok(()) if is_check => state.is_check_due = false,
                 Ok(()) => state.passed.0 += 1,
                 Err(error) => (state.failure, state.is_closed) = (Some(error), true),
             }

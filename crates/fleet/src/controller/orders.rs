@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, FallbackOrder, IncomingDomain, Outgoing};
+use decant_api::agent::{Attempt, FallbackOrder, IncomingDisks, IncomingDomain, Outgoing};
 use decant_api::{Failure, FailureKind, MigrationEngine, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
@@ -78,11 +78,14 @@ impl Leader {
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
-        let prepared = match self.prepare_fallback(outgoing).await {
-            Ok(None) => self.prepare_destination(attempt).await.map(|()| None),
-            prepared => prepared,
+        let prepare = async {
+            self.verify_disks(attempt).await?;
+            match self.prepare_fallback(outgoing).await? {
+                None => self.prepare_destination(attempt).await.map(|()| None),
+                order => Ok(order),
+            }
         };
-        let fallback = prepared.map_err(|error| (error, VmOutcome::Stayed))?;
+        let fallback = prepare.await.map_err(|error| (error, VmOutcome::Stayed))?;
 
         let start = self.ask(&attempt.source, async |agent| match &fallback {
             Some(order) => agent.outgoing_fallback(order).await,
@@ -125,7 +128,7 @@ impl Leader {
         let Attempt { vm, source, destination, .. } = attempt;
         let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
             let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
-            let incoming = IncomingDomain { attempt: attempt.clone(), offer };
+            let incoming = IncomingDomain { attempt: attempt.clone(), offer, images: Vec::new() };
             let more = decant_api::prepare_timeout(vm.memory_mib);
             self.ask(destination, async |agent| {
                 agent.allowing(more).incoming_domain(&incoming).await
@@ -135,6 +138,24 @@ impl Leader {
             self.ask(destination, async |agent| agent.incoming(attempt).await).await
         };
         prepared.map(drop)
+    }
+
+    /// Has the destination prove that it has the VM's disks, unless either agent is too old for that.
+    async fn verify_disks(&self, attempt: &Attempt) -> Result<(), Error> {
+        let Attempt { id, vm, source, destination, .. } = attempt;
+        let is_able = |host: &str| self.read(|fleet| fleet.verifies_disks(host));
+        if !vm.may_have_disks() || !is_able(source) {
+            return Ok(());
+        }
+        let images = self.ask(source, async |agent| agent.mark_disks(attempt).await).await?;
+        let incoming = IncomingDisks { attempt: attempt.clone(), images };
+        let verified = match is_able(destination) && !incoming.images.is_empty() {
+            true => self.ask(destination, async |agent| agent.verify_disks(&incoming).await).await,
+            false => Ok(()),
+        };
+        // They also go by themselves, after a while.
+        _ = self.ask(source, async |agent| agent.unmark_disks(*id).await).await;
+        verified
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

@@ -70,6 +70,11 @@ impl Fleet {
         }
     }
 
+    /// See [`Report::verifies_disks`].
+    pub fn verifies_disks(&self, host: &str) -> bool {
+        self.hosts.get(host).and_then(|it| it.report.as_ref()).is_some_and(|it| it.verifies_disks)
+    }
+
     /// Marks a boot as done. The rules for answering an [`Order`] apply.
     pub fn booted(&mut self, boot: &Boot) {
         self.needs_step = true;

@@ -90,6 +90,7 @@ impl Script {
             stream_port: 1,
             highest_epoch: 0,
             features: Vec::new(),
+            verifies_disks: true,
             parameters_version: decant_api::Parameters::VERSION,
             vmms: vec!["vmm".into()],
             vms: copy.map(vm).into_iter().collect(),

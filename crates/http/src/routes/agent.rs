@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FallbackOffer, FallbackOrder, FencingToken, IncomingDomain, Offer,
-    Outgoing, Report, Resolve, Watermark,
+    Accepted, Attempt, Delta, FallbackOffer, FallbackOrder, FencingToken, IncomingDisks,
+    IncomingDomain, Offer, Outgoing, Report, Resolve, Watermark,
 };
+use decant_api::disks::Image;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 
@@ -56,6 +57,13 @@ routes! {
     /// Read a console from an offset
     CONSOLE = GET "/v2/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
 
+    /// Mark a VM's disks, for its destination to verify
+    MARK_DISKS = POST "/v2/disks", fn mark_disks(; takes Attempt) lists Image;
+    /// Remove those marks
+    UNMARK_DISKS = DELETE "/v2/disks/{id}", fn unmark_disks(id: MigrationId) gives_nothing;
+    /// Verify that this host has the marked disks, or places to copy them to
+    VERIFY_DISKS = POST "/v2/incoming-disks",
+        fn verify_disks(; takes IncomingDisks) gives_nothing;
     /// Expect a VM
     INCOMING = POST "/v2/incoming", fn incoming(; takes Attempt) gives Migration;
     /// Describe a libvirt domain for its destination

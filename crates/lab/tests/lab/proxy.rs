@@ -356,7 +356,11 @@ fn refuses_a_peer_with_only_a_certificate(rig: &Rig) -> Result<()> {
     let offer = Offer { xml, cookie, definition, autostart, checkpoints, regions, small_blocks };
     let identity = testbed.trust.identity(&Principal::Host("a".into()))?;
     let peer = AgentClient::new("b", testbed.host("b").address, identity.as_ref());
-    match testbed.runtime.block_on(peer.incoming_granted(&IncomingDomain { attempt, offer })) {
+    match testbed.runtime.block_on(peer.incoming_granted(&IncomingDomain {
+        attempt,
+        offer,
+        images: Vec::new(),
+    })) {
         Err(decant_http::Error::Refused(it)) if it.kind == ProblemKind::Forbidden => {
             assert!(it.message.contains("no grant"), "{it}")
         }

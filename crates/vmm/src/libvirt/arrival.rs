@@ -25,6 +25,7 @@ use super::disk_owners::DiskOwner;
 use super::offer::Accepted;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
+use crate::disks::handover::load_with_fresh_sizes;
 use crate::socket::Socket;
 use crate::{Attachment, Error, Process, Throttle, Vmm};
 
@@ -229,7 +230,8 @@ impl Vmm for Arrival {
             }
         };
         self.is_loading.store(true, Ordering::Relaxed);
-        load().inspect(|()| self.is_loading.store(false, Ordering::Relaxed)).map_err(|error| {
+        let loaded = load_with_fresh_sizes(self.copy.attachment().pid, load);
+        loaded.inspect(|()| self.is_loading.store(false, Ordering::Relaxed)).map_err(|error| {
             // Only QEMU's log says which device disagreed, and libvirt quotes that.
             let job = self.job.lock().take();
             let words =

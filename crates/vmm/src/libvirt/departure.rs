@@ -23,7 +23,7 @@ use super::record::{Pause, Record, Side};
 use super::saver::Saver;
 use super::steps::{RUN_AGAIN, STOP, Step};
 use super::{End, Libvirt, Mover, bar, find_qemu, read_status};
-use crate::qemu::{Disks, await_reads, vcpu_threads};
+use crate::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use crate::{Attachment, Error, Throttle, Vmm};
 
 /// How often a paused source checks that it still has its job.
@@ -363,9 +363,21 @@ impl Vmm for Departure {
                 await_reads(self.copy.process()?.pid(), vcpus, READ_TIMEOUT)
                     .map_err(|error| self.copy.blame(ACTION, error))
             }
-            // QEMU has no command to drain its disks, but does so before any transaction.
-            Disks::Drain => self.qmp(ACTION, "transaction", json!({ "actions": [] })).map(drop),
+            Disks::Drain => {
+                await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+                // QEMU has no command to drain its disks, but does so before any transaction.
+                self.qmp(ACTION, "transaction", json!({ "actions": [] })).map(drop)
+            }
         }
+    }
+
+    fn check_before_pause(&self) -> Result<(), Error> {
+        const ACTION: &str = "hand its disks over";
+        if let Disks::Drain = self.disks {
+            await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+        }
+        let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);
+        checked.map_err(|error| self.copy.blame(ACTION, error))
     }
 
     fn has_untracked_writes(&self) -> bool {

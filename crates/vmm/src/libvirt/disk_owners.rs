@@ -4,13 +4,13 @@
 //! migration. After a crash of libvirtd it does not know. The other host's QEMU then runs on with the
 //! files that it has open, and fails when it next opens one, as it does to resume after a handover.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::PathBuf;
 
 use decant_libvirt::DomainXml;
 use serde::{Deserialize, Serialize};
+
+use crate::storage::Storage;
 
 /// Who owned a disk's file when the move began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,10 +24,11 @@ pub struct DiskOwner {
 impl DiskOwner {
     /// Of each disk that the guest may write.
     pub fn of_all(xml: &DomainXml<'_>) -> io::Result<Vec<Self>> {
+        let storage = Storage::spawn()?;
         let owner = |(_, path)| {
-            let path = fs::canonicalize(path)?;
-            let file = path.metadata()?;
-            Ok(Self { path, inode: file.ino(), user: file.uid(), group: file.gid() })
+            let handle = storage.find(path)?;
+            let (path, file) = (storage.real_path(handle)?, storage.stat(handle)?);
+            Ok(Self { path, inode: file.inode, user: file.user, group: file.group })
         };
         xml.writable_files().map(owner).collect()
     }
@@ -43,14 +44,15 @@ impl DiskOwner {
 
     /// Leaves alone any other file that has been put in the disk's place.
     fn restore(&self) -> io::Result<()> {
-        if self.user == 0 || fs::symlink_metadata(&self.path)?.uid() != 0 {
+        if self.user == 0 {
             return Ok(());
         }
-        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-        let file = File::options().read(true).custom_flags(flags).open(&self.path)?;
-        if file.metadata()?.ino() == self.inode {
+        let storage = Storage::spawn()?;
+        let handle = storage.find(&self.path)?;
+        let file = storage.stat(handle)?;
+        if file.user == 0 && file.inode == self.inode && storage.real_path(handle)? == self.path {
             tracing::warn!(disk = ?self.path, "giving a disk back to QEMU's user");
-            fchown(&file, Some(self.user), Some(self.group))?;
+            storage.chown(handle, self.user, self.group)?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use decant_memory::BlockTracker;
 use serde_json::json;
 
 use super::copy::DomainCopy;
+use super::flush::WritableDisks;
 use super::layout::{Layout, check_small};
 use super::stream::{self, Sizes, SmallPages};
 use super::{QEMU_DIR, nesting};
@@ -25,6 +26,7 @@ pub struct Saver {
     tracker: BlockTracker,
     pages: SmallPages,
     uses_kvm: bool,
+    disks: WritableDisks,
 }
 
 impl Saver {
@@ -42,8 +44,17 @@ impl Saver {
         pages.update(tracker.take_dirty().map_err(io::Error::other)?);
         // Only now, so that any later change of size comes with a write that is tracked.
         let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        let disks = WritableDisks::query(job, &copy.domain).map_err(io::Error::other)?;
         let uses_kvm = DomainXml::parse(&offer.xml).map_err(io::Error::other)?.uses_kvm();
-        Ok(Self { blocks, offered: offer.small_blocks.clone(), sizes, tracker, pages, uses_kvm })
+        Ok(Self {
+            blocks,
+            offered: offer.small_blocks.clone(),
+            sizes,
+            tracker,
+            pages,
+            uses_kvm,
+            disks,
+        })
     }
 
     /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
@@ -60,6 +71,7 @@ impl Saver {
         {
             return Err(io::Error::other(reason));
         }
+        self.disks.flush(job, &copy.domain).map_err(io::Error::other)?;
         let path = private_directory(qemu)?.join("decant-devices");
         let arguments = json!({ "filename": path, "live": true });
         job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;

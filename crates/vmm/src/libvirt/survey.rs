@@ -156,6 +156,12 @@ impl Survey {
             Ok(why) => return (None, why),
             Err(cause) => return (None, Some(format!("it cannot be inspected just now: {cause}"))),
         }
+        // Neither engine could move it safely.
+        match self.libvirt.plan_disks(&mut self.connection, domain).map(|plan| plan.refusal) {
+            Ok(None) => {}
+            Ok(why) => return (None, why),
+            Err(cause) => return (None, Some(format!("its disks cannot be found: {cause}"))),
+        }
         match self.judge(domain, xml, activity) {
             Ok(None) => (Some(MigrationEngine::Decant), None),
             Ok(why) if self.libvirt.fallback_uri.is_some() => {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
@@ -40,16 +40,17 @@ pub struct Command {
 }
 
 impl Command {
-    /// Opens all that QEMU needs, and makes its taps.
+    /// Opens all that QEMU needs, and makes its taps. The files' helper sends to `images`.
     pub fn new(
         host: &Installation,
         vm: &Description,
-        files: &Files,
+        (files, images): (&Files<'_>, OwnedFd),
         plan: Plan<'_>,
     ) -> io::Result<Self> {
         let mut sandbox = Sandbox::new(host.first_uid, plan.directory, plan.ram, &host.readable);
-        // Pass this first, since the preloaded library expects it as descriptor 3.
+        // Pass these first, since the preloaded library expects them as descriptors 3 and 4.
         sandbox.pass(open_device("/dev/userfaultfd")?);
+        sandbox.pass(images);
         sandbox.copy(PRELOAD_PATH, PRELOAD, PRELOAD.len() as u64);
         sandbox.add_scratch_file(plan.directory.join(STATE));
         let (binary, arguments) = (host.binary.clone(), FIXED.map(String::from).into());
@@ -120,8 +121,13 @@ impl Command {
     }
 
     /// QEMU takes no descriptor for a kernel or an initrd, so it gets a copy.
-    fn add_boot_file(&mut self, option: &str, file: &Checked, ram_bytes: u64) -> io::Result<()> {
-        let contents = file.open(false, false)?;
+    fn add_boot_file(
+        &mut self,
+        option: &str,
+        file: &Checked<'_>,
+        ram_bytes: u64,
+    ) -> io::Result<()> {
+        let contents = file.copy(ram_bytes)?;
         let bytes = contents.metadata()?.len();
         if bytes > ram_bytes {
             let shown = file.path.display();
@@ -136,18 +142,17 @@ impl Command {
         &mut self,
         index: usize,
         disk: &Disk,
-        chain: &[(Checked, Format)],
+        chain: &[(Checked<'_>, Format)],
     ) -> io::Result<()> {
         let (name, direct) = (format!("disk{index}"), disk.cache == Cache::None);
         // From the base image up. A `backing` of null keeps QEMU from following the image's header.
         let mut node = Value::Null;
         for (depth, (image, format)) in chain.iter().enumerate().rev() {
             let read_only = disk.read_only || depth > 0;
-            let file = image.open(!read_only, direct)?;
-            if read_only {
-                image.lock_out_writers(&file)?;
-            }
-            let filename = self.pass_file(file);
+            // The preloaded library puts the image in this placeholder's stead.
+            let number = self.sandbox.pass(File::open("/dev/null")?);
+            image.send(number, !read_only, direct)?;
+            let filename = self.add_fd(number);
             self.images.push((filename.clone(), image.path.display().to_string()));
             let mut layer = json!({
                 "driver": format,
@@ -189,6 +194,10 @@ impl Command {
     /// Gives QEMU an open file, and returns the path by which QEMU takes it.
     fn pass_file(&mut self, file: impl Into<OwnedFd>) -> String {
         let fd = self.sandbox.pass(file);
+        self.add_fd(fd)
+    }
+
+    fn add_fd(&mut self, fd: RawFd) -> String {
         self.arguments.push(format!("-add-fd fd={fd},set={fd}"));
         format!("/dev/fdset/{fd}")
     }

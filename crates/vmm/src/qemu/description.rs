@@ -187,6 +187,14 @@ impl Installation {
     }
 }
 
+/// The disks and backing files that a VM's settings name.
+pub fn images(settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
+    let vm = Option::<Description>::deserialize(settings).map_err(|error| error.to_string())?;
+    let chain =
+        |disk: Disk| [disk.path].into_iter().chain(disk.backing.into_iter().map(|it| it.path));
+    Ok(vm.unwrap_or_default().disks.into_iter().flat_map(chain).collect())
+}
+
 fn check_models(vm: &Description) -> Result<(), String> {
     let is_version = |text: &str| text.split('.').all(|part| part.parse::<u8>().is_ok());
     let version = ["pc-q35-", "pc-i440fx-"].iter().find_map(|it| vm.machine.strip_prefix(it));

@@ -34,23 +34,37 @@ pub fn uses_threads_only(pid: i32) -> io::Result<bool> {
 
 /// Returns once every read that is in flight now has ended. `vcpus` hand their reads to other threads.
 pub fn await_reads(pid: i32, vcpus: &[i32], timeout: Duration) -> io::Result<()> {
+    await_calls(&READS, pid, vcpus, timeout)
+}
+
+/// The same for every request: writes and flushes too.
+pub fn await_requests(pid: i32, vcpus: &[i32], timeout: Duration) -> io::Result<()> {
+    await_calls(&[&READS[..], &WRITES].concat(), pid, vcpus, timeout)
+}
+
+fn await_calls(
+    calls: &[libc::c_long],
+    pid: i32,
+    vcpus: &[i32],
+    timeout: Duration,
+) -> io::Result<()> {
     let began = Instant::now();
-    let mut readers = Vec::new();
+    let mut busy = Vec::new();
     for thread in threads::list(pid)? {
-        if !vcpus.contains(&thread.id) && may_be_reading(thread)? {
-            readers.push((thread, thread.completed_io_calls()));
+        if !vcpus.contains(&thread.id) && may_be_in(calls, thread)? {
+            busy.push((thread, thread.completed_io_calls()));
         }
     }
-    while !readers.is_empty() {
+    while !busy.is_empty() {
         if began.elapsed() > timeout {
-            return Err(io::Error::other("a disk read does not finish; check the storage"));
+            return Err(io::Error::other("a disk request does not finish; check the storage"));
         }
         std::thread::sleep((began.elapsed() / 8).clamp(POLL.0, POLL.1));
-        for (thread, before) in std::mem::take(&mut readers) {
-            // A busy thread may be in some read at every look, but then it is not the same one.
+        for (thread, before) in std::mem::take(&mut busy) {
+            // A busy thread may be in some call at every look, but then it is not the same one.
             let has_moved_on = before.zip(thread.completed_io_calls()).is_some_and(|(a, b)| a != b);
-            if !has_moved_on && may_be_reading(thread)? {
-                readers.push((thread, before));
+            if !has_moved_on && may_be_in(calls, thread)? {
+                busy.push((thread, before));
             }
         }
     }
@@ -65,10 +79,10 @@ pub fn is_waiting_for_storage(pid: i32) -> bool {
         .any(|thread| matches!(thread.activity(), Ok(Activity::Blocked(call)) if is_disk_io(call)))
 }
 
-fn may_be_reading(thread: Thread) -> io::Result<bool> {
+fn may_be_in(calls: &[libc::c_long], thread: Thread) -> io::Result<bool> {
     Ok(match thread.activity()? {
         Activity::Running => true,
-        Activity::Blocked(call) => READS.contains(&call),
+        Activity::Blocked(call) => calls.contains(&call),
         Activity::Exited => false,
     })
 }

@@ -5,6 +5,7 @@
 //! a file. It also hands over the disks: pausing gives up their locks, and only resuming takes
 //! them, on either host.
 
+mod backing;
 mod command;
 mod description;
 mod disk_io;
@@ -12,6 +13,7 @@ mod files;
 mod hazards;
 mod qmp;
 mod status;
+mod virtqueues;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -21,20 +23,27 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use decant_api::disks::Unlisted;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
+pub use self::backing::with_backing;
 use self::command::Command;
 pub use self::description::Installation;
+pub(crate) use self::description::images;
 pub(crate) use self::disk_io::await_reads;
+use self::disk_io::await_requests;
 use self::files::Files;
 pub use self::qmp::Monitor;
 pub(crate) use self::qmp::vcpu_threads;
 use self::status::Status;
+pub(crate) use self::virtqueues::await_completions;
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};
+use crate::disks::handover;
 use crate::process::Memory;
+use crate::storage::Storage;
 use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, output, sandbox};
 
 // Files in the VMM's directory.
@@ -93,14 +102,30 @@ pub(crate) enum Disks {
     Drain,
 }
 
+impl Disks {
+    /// See [`Vmm::check_before_pause`]. QEMU's pause waits for every request with its big lock held.
+    pub fn check_before_pause(&self, pid: i32, timeout: Duration) -> io::Result<()> {
+        match self {
+            Self::None => return Ok(()),
+            Self::Threads { vcpus } => await_requests(pid, vcpus, timeout)?,
+            Self::Drain => {}
+        }
+        handover::check_locks(pid)
+    }
+}
+
 impl Qemu {
     pub fn launch(host: &Installation, plan: Plan<'_>) -> Result<Self, Error> {
         let refused = |reason: String| Error::failed("start", reason);
         let failed = |error: io::Error| Error::failed("start", error);
         let vm = host.accept(plan.settings).map_err(refused)?;
-        let files = Files::open(&vm, &host.directories).map_err(refused)?;
+        let (storage, images) = Storage::spawn_sender().map_err(failed)?;
+        let files = Files::open(&storage, &vm, &host.directories).map_err(refused)?;
         output::create_bounded(plan.directory).map_err(failed)?;
-        let command = Command::new(host, &vm, &files, plan).map_err(failed)?;
+        let command = Command::new(host, &vm, (&files, images), plan).map_err(failed)?;
+        // QEMU takes its images until the helper hangs up.
+        drop(files);
+        drop(storage);
         let restore_paths = command.path_restorer();
         let process = command.spawn(plan, vm.vcpus).map_err(failed)?;
         let socket = plan.directory.join(MONITOR);
@@ -261,7 +286,8 @@ impl Vmm for Qemu {
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
-        self.talk("load the state", |monitor| {
+        let has_disks = self.has_untracked_writes();
+        let load = |monitor: &mut Monitor| {
             let (output, devices) = unpack(state).ok_or(io::Error::other("it is not QEMU's"))?;
             console::restore(&self.directory, &output)?;
             let set = monitor.add_fd(read_only_copy(devices)?.as_fd())?;
@@ -273,6 +299,10 @@ impl Vmm for Qemu {
                 io::Error::other(format!("{error}; {words}"))
             })?;
             monitor.call("remove-fd", json!({ "fdset-id": set })).map(drop)
+        };
+        self.talk("load the state", |monitor| match has_disks {
+            true => handover::load_with_fresh_sizes(self.process.pid(), || load(monitor)),
+            false => load(monitor),
         })
     }
 
@@ -308,11 +338,34 @@ impl Vmm for Qemu {
             Disks::None => Ok(()),
             Disks::Threads { vcpus } => await_reads(self.process.pid(), vcpus, CALL_TIME)
                 .map_err(|error| self.process.blame(ACTION, error)),
-            // QEMU has no command to drain its disks, but does so before any transaction.
-            Disks::Drain => self.talk(ACTION, |monitor| {
-                monitor.call("transaction", json!({ "actions": [] })).map(drop)
-            }),
+            Disks::Drain => {
+                let qmp = |command: &str, with| self.talk(ACTION, |it| it.call(command, with));
+                await_completions(qmp, CALL_TIME)?;
+                // QEMU has no command to drain its disks, but does so before any transaction.
+                qmp("transaction", json!({ "actions": [] })).map(drop)
+            }
         }
+    }
+
+    fn check_before_pause(&self) -> Result<(), Error> {
+        const ACTION: &str = "hand its disks over";
+        if let Disks::Drain = self.disks()? {
+            await_completions(|name, with| self.talk(ACTION, |it| it.call(name, with)), CALL_TIME)?;
+        }
+        let checked = self.disks()?.check_before_pause(self.process.pid(), CALL_TIME);
+        checked.map_err(|error| self.process.blame(ACTION, error))
+    }
+
+    /// Only the first release's QEMUs are asked. They are root, and gain nothing by a lie, while
+    /// one in a sandbox could name another VM's disk.
+    fn unlisted_images(&self) -> Result<Vec<(PathBuf, Unlisted)>, Error> {
+        let status = fs::read(format!("/proc/{}/status", self.process.pid())).unwrap_or_default();
+        // The guest cannot add a line: its process's name is shown escaped.
+        if !String::from_utf8_lossy(&status).contains("\nUid:\t0\t") {
+            return Ok(Vec::new());
+        }
+        let drives = self.talk("list its disks", |it| it.call("query-block", json!({})))?;
+        Ok(backing::unlisted(&drives))
     }
 
     fn has_untracked_writes(&self) -> bool {

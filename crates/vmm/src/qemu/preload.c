@@ -22,14 +22,17 @@
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #define DEVICE_FD 3
+#define IMAGES_FD 4
 
 #define LOAD(field) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
 #define REFUSE BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM)
@@ -69,10 +72,33 @@ static void require(long result, const char *failure)
     }
 }
 
+/* The disk images come from the storage helper, each with the number that QEMU expects it to have.
+ * The agent never holds them, since even closing one waits for its storage. */
+static void receive_images(void)
+{
+    for (;;) {
+        int number, fd;
+        union { char bytes[CMSG_SPACE(sizeof fd)]; struct cmsghdr align; } control;
+        struct msghdr message = {
+            .msg_iov = &(struct iovec){ &number, sizeof number }, .msg_iovlen = 1,
+            .msg_control = &control, .msg_controllen = sizeof control,
+        };
+        long length = recvmsg(IMAGES_FD, &message, 0);
+        if (length == 0)
+            break;
+        require(length == sizeof number && CMSG_FIRSTHDR(&message) ? 0 : -1, "cannot receive a disk image");
+        memcpy(&fd, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof fd);
+        require(dup2(fd, number), "cannot take a disk image");
+        close(fd);
+    }
+    close(IMAGES_FD);
+}
+
 __attribute__((constructor)) static void start(void)
 {
     unsetenv("LD_PRELOAD");
     require(close_range(atoi(getenv("DECANT_FIRST_STRAY_FD")), ~0U, 0), "cannot close descriptors");
+    receive_images();
     /* This fails only where there are no keyrings, or a container forbids them. */
     syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL);
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use fuser::{BackgroundSession, Config, Errno, FileAttr, FileHandle, FileType, Filesystem};
@@ -57,6 +57,10 @@ pub struct Storage {
     pub reads: Requests,
     pub flushes: Requests,
     pub interrupted: Arc<Mutex<HashSet<RequestId>>>,
+    /// The threads that have looked the disk up or opened it.
+    pub callers: Arc<Mutex<HashSet<u32>>>,
+    cache_seconds: Arc<AtomicU64>,
+    growth: Arc<AtomicU64>,
     /// Each read returns other bytes than the last, so one that tracking misses always shows.
     contents: Arc<AtomicU8>,
 }
@@ -68,6 +72,24 @@ pub fn mount(directory: &Path) -> (BackgroundSession, Storage) {
 }
 
 impl Storage {
+    pub fn let_size_be_cached(&self) {
+        self.cache_seconds.store(3600, SeqCst);
+    }
+
+    /// As if another client had written beyond the end.
+    pub fn grow(&self, bytes: u64) {
+        self.growth.fetch_add(bytes, SeqCst);
+    }
+
+    /// A file's attributes, and for how long they may be cached.
+    fn describe(&self, inode: INodeNo) -> (Duration, FileAttr) {
+        let size = DISK_BYTES + self.growth.load(SeqCst);
+        (
+            Duration::from_secs(self.cache_seconds.load(SeqCst)),
+            FileAttr { size, ..attributes(inode) },
+        )
+    }
+
     /// Calls `reply` after `time`, or sooner with an error. Other requests do not wait for it.
     fn serve(
         &self,
@@ -97,15 +119,19 @@ impl Filesystem for Storage {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
-        reply.entry(&Duration::ZERO, &attributes(DISK), Generation(0));
+    fn lookup(&self, request: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        self.callers.lock().insert(request.pid());
+        let (lifetime, attributes) = self.describe(DISK);
+        reply.entry(&lifetime, &attributes, Generation(0));
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&Duration::ZERO, &attributes(inode));
+        let (lifetime, attributes) = self.describe(inode);
+        reply.attr(&lifetime, &attributes);
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.callers.lock().insert(request.pid());
         reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
     }
 

@@ -1,5 +1,6 @@
 //! The QEMU adapter, with a real QEMU running Linux. `scripts/install-qemu` installs it.
 
+mod disks;
 mod fuse;
 mod handover;
 mod sandbox;

@@ -3,11 +3,11 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use decant_vmm::Vmm;
+use decant_vmm::{Error, Vmm};
 use fuser::BackgroundSession;
 use serde_json::json;
 
-use crate::fuse::{self, Storage};
+use crate::fuse::{self, Hang, Storage};
 use crate::support::{Guest, Home};
 
 /// In the order in which they must be dropped.
@@ -20,9 +20,14 @@ struct Booted {
 }
 
 fn boot_on_fuse(work: &str, cache: &str) -> Booted {
+    boot_with(work, json!({ "cache": cache }))
+}
+
+fn boot_with(work: &str, mut disk: serde_json::Value) -> Booted {
     let (mut guest, home) = (Guest::new(work), Home::new());
     let (mounted, storage) = fuse::mount(guest.storage());
-    guest.settings["disks"] = json!([{ "path": guest.disk(), "cache": cache }]);
+    disk["path"] = json!(guest.disk());
+    guest.settings["disks"] = json!([disk]);
     Booted { vmm: guest.boot(&home, &[]), home, storage, _mounted: mounted, _guest: guest }
 }
 
@@ -61,4 +66,40 @@ fn a_hung_read_is_waited_for_while_qemu_runs_on() {
     assert!(waited.try_recv().is_err());
     drop(hang);
     waited.recv().unwrap().unwrap();
+}
+
+#[test]
+fn a_hung_flush_is_waited_for_before_the_pause_while_qemu_runs_on() {
+    let Booted { vmm, storage, .. } = &boot_on_fuse("write", "none");
+    assert_waits(vmm, storage.flushes.hang(), |vmm| vmm.check_before_pause());
+}
+
+#[test]
+fn a_hung_request_to_linux_aio_is_waited_for_without_a_drain() {
+    let Booted { vmm, storage, .. } = &boot_with("read", json!({ "aio": "native" }));
+    assert_waits(vmm, storage.reads.hang(), |vmm| vmm.await_device_writes());
+}
+
+fn assert_waits(vmm: &Arc<dyn Vmm>, hang: Hang, wait: fn(&dyn Vmm) -> Result<(), Error>) {
+    let ((done, waited), waiter) = (mpsc::channel(), vmm.clone());
+    std::thread::spawn(move || done.send(wait(&*waiter)));
+    assert!(waited.recv_timeout(Duration::from_secs(1)).is_err(), "it was not waited for");
+    // QEMU's main loop, which serves the guest's devices too, has to answer this.
+    drop(vmm.throttle(1).unwrap());
+    assert!(waited.try_recv().is_err());
+    drop(hang);
+    waited.recv().unwrap().unwrap();
+}
+
+/// A thread that waits for FUSE cannot be killed, and would keep the agent's locks and ports.
+#[test]
+fn only_a_child_process_touches_the_storage() {
+    let (mut guest, home) = (Guest::new("read"), Home::new());
+    let (mounted, storage) = fuse::mount(guest.storage());
+    guest.settings["disks"] = json!([{ "path": guest.disk() }]);
+    let vmm = guest.launch(&home, false, &[]).unwrap();
+    let own = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+    let callers = storage.callers.lock().clone();
+    assert!(!callers.is_empty() && !callers.contains(&own));
+    drop((vmm, home, mounted));
 }

@@ -99,13 +99,8 @@ fn set_up(
 ) -> Result<(Named, u32), decant_libvirt::Error> {
     let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
     connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
-    let xml = connection.xml(domain, XmlView::Live)?;
-    let is_local =
-        |file: &std::path::Path| libvirt.local_directories.iter().any(|it| file.starts_with(it));
-    let mut named: Vec<_> = (DomainXml::parse(&xml)?.writable_files())
-        .filter(|(_, file)| is_local(file))
-        .map(|(target, _)| ("migrate_disks", target.into()))
-        .collect();
+    let disks = libvirt.plan_disks(connection, domain)?;
+    let mut named: Vec<_> = disks.copied().map(|it| ("migrate_disks", it.into())).collect();
     let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
     let flags = flags::LIVE
         | flags::PEER2PEER

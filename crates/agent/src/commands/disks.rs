@@ -1,0 +1,146 @@
+//! The first step of a move: the source marks the VM's disks, and the destination proves that it has
+//! the same ones.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Attempt, IncomingDisks};
+use decant_api::disks::{Image, REFUSAL};
+use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_vmm::disks::Marks;
+use decant_vmm::libvirt::{DiskPlan, Libvirt};
+use parking_lot::Mutex;
+
+use super::Agent;
+use crate::domains::handle_of;
+use crate::inventory::RequestError;
+use crate::moving::internal;
+
+/// How long after its disks were verified a domain may still be announced.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What is kept between this step and the rest of a move. Take no other lock under these.
+#[derive(Default)]
+pub struct Pending {
+    /// By the VM's name.
+    marked: Mutex<BTreeMap<String, Marked>>,
+    /// The VMs whose settings have gained backing files, and for which attempt, by name.
+    completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
+    /// When each domain's disks were verified, by its UUID.
+    verified: Mutex<BTreeMap<String, Instant>>,
+}
+
+/// A VM's disks, as they were marked for its latest attempt.
+struct Marked {
+    attempt: MigrationId,
+    /// Until the destination has looked.
+    marks: Option<Marks>,
+    /// Of a domain, whose disks can change.
+    plan: Option<DiskPlan>,
+}
+
+impl Agent {
+    pub fn mark_disks(&self, attempt: &Attempt) -> Result<Vec<Image>, Problem> {
+        let (vm, name) = (&attempt.vm, &attempt.vm.name);
+        let _vm_lock = self.vm_locks.lock(name);
+        self.check_host_name(&attempt.source)?;
+        Self::admit_outgoing(&self.fresh_host(), attempt)?;
+        let (plan, marks, images) = if vm.vmm == LIBVIRT {
+            let (plan, marks, images) =
+                self.libvirt()?.mark_disks(&handle_of(vm)?).map_err(refusal)?;
+            (Some(plan), marks, images)
+        } else {
+            let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));
+            let vmm = host.guest(name).ok_or_else(gone)?.vmm;
+            let paths = host.inventory.entries[name].kind.images(&vm.settings).map_err(refusal)?;
+            drop(host);
+            let unlisted = vmm.unlisted_images().map_err(internal)?;
+            let all = (paths.into_iter().map(|path| (path, None)))
+                .chain(unlisted.into_iter().map(|(path, place)| (path, Some(place))));
+            let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
+            let mark = |(path, unlisted): (PathBuf, _)| {
+                Ok(Image { expected: marks.add(&path)?, path, volume: None, unlisted })
+            };
+            let images = all.map(mark).collect::<Result<_, String>>();
+            (None, marks, images.map_err(refusal)?)
+        };
+        let entries = self.host.lock().inventory.entries.clone();
+        let mut marked = self.disks.marked.lock();
+        marked.retain(|name, _| entries.contains_key(name));
+        marked.insert(name.clone(), Marked { attempt: attempt.id, marks: Some(marks), plan });
+        Ok(images)
+    }
+
+    pub fn unmark_disks(&self, id: MigrationId) {
+        let mut marked = self.disks.marked.lock();
+        marked.values_mut().filter(|it| it.attempt == id).for_each(|it| it.marks = None);
+    }
+
+    pub fn verify_disks(&self, incoming: &IncomingDisks) -> Result<(), Problem> {
+        let IncomingDisks { attempt, images } = incoming;
+        self.check_incoming(attempt)?;
+        let settings = decant_vmm::with_backing(&attempt.vm.settings, images);
+        let vm = VmSpec { settings, ..attempt.vm.clone() };
+        self.verify_images(&vm, images)?;
+        if vm != attempt.vm {
+            self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
+        }
+        Ok(())
+    }
+
+    /// The attempt, with the backing files that were verified for it.
+    pub(super) fn with_verified_backing(&self, attempt: &Attempt) -> Attempt {
+        let completed = self.disks.completed.lock().remove(&attempt.vm.name);
+        let vm =
+            completed.filter(|(id, _)| *id == attempt.id).map_or(attempt.vm.clone(), |it| it.1);
+        Attempt { vm, ..attempt.clone() }
+    }
+
+    pub(super) fn verify_images(&self, vm: &VmSpec, images: &[Image]) -> Result<(), Problem> {
+        self.disks.verified.lock().extend(vm.domain().map(|it| (it.uuid, Instant::now())));
+        match vm.vmm == LIBVIRT {
+            _ if images.is_empty() => Ok(()),
+            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images),
+            false => self.launcher(vm)?.verify_disks(&vm.settings, images),
+        }
+        .map_err(refusal)
+    }
+
+    /// Call it when every domain that has a QEMU is listed.
+    pub(super) fn seal_places(&self, libvirt: &Libvirt) {
+        let is_here = |uuid: &str| {
+            let mut verified = self.disks.verified.lock();
+            verified.retain(|_, at| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
+            let is_expected = verified.contains_key(uuid);
+            drop(verified);
+            let host = self.host.lock();
+            let mut domains = host.inventory.entries.values().filter_map(|it| it.spec.domain());
+            is_expected || domains.any(|it| it.uuid == uuid)
+        };
+        if let Err(error) = libvirt.seal_places(is_here) {
+            tracing::warn!(%error, "cannot record what domains have left on local storage");
+        }
+    }
+
+    /// Fails if a domain has other disks or sizes by now than those that its destination has seen.
+    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<(), Problem> {
+        let marked = self.disks.marked.lock().remove(&attempt.vm.name);
+        let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
+        let now = libvirt.connect().and_then(|mut connection| {
+            libvirt.plan_disks(&mut connection, &domain)?.measured(&mut connection, &domain)
+        });
+        match now.map_err(internal)? {
+            DiskPlan { refusal: Some(reason), .. } => Err(refusal(reason)),
+            now if marked.is_some_and(|marked| marked != now) => {
+                Err(refusal("they were changed while the destination was being prepared".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn refusal(reason: String) -> Problem {
+    Problem::new(ProblemKind::Conflict, format!("{REFUSAL}: {reason}"))
+}

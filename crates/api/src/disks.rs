@@ -1,0 +1,84 @@
+//! How a destination proves, before anything is started there, that it has the source's disks.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::VmSpec;
+
+/// How a refusal of a VM's disks begins. No other way of moving that VM there is safe either.
+pub const REFUSAL: &str = "its disks cannot go there";
+
+/// A file or a device that a VM has open: a disk, or one of a disk's backing files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Image {
+    /// The path by which the destination's VMM will open it.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    /// Set if that path comes from one of libvirt's storage pools.
+    pub volume: Option<Volume>,
+    /// Set for a backing file that the VM's settings do not list.
+    pub unlisted: Option<Unlisted>,
+    /// What the destination must find there.
+    pub expected: Expected,
+}
+
+/// A backing file's place in the settings of a VM that the first release launched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unlisted {
+    /// The index of its disk.
+    pub disk: usize,
+    /// Its format.
+    pub format: String,
+}
+
+/// A volume in one of libvirt's storage pools.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Volume {
+    /// The pool's name.
+    pub pool: String,
+    /// The volume's name.
+    pub name: String,
+}
+
+/// What a destination must find at an image's path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Expected {
+    /// A file of this name, in the directory where the source has just made an empty file.
+    Marked {
+        /// The image's name, once links have been followed.
+        name: String,
+        /// The number in the empty file's name.
+        marker: u32,
+    },
+    /// A file in a directory that the source cannot write to. Either of these proves it.
+    Unmarked {
+        /// A byte that the source has just locked, far beyond the file's end.
+        lock: Option<u64>,
+        /// The file system's type, the inode's number and its birth time, on a network file system.
+        inode: Option<String>,
+    },
+    /// A block device.
+    Device {
+        /// Its world-wide name, or those of the devices below it.
+        id: String,
+        /// Its size.
+        bytes: u64,
+    },
+    /// A place that holds nobody else's data, since the disk will be copied into it.
+    Vacant {
+        /// The disk's format.
+        format: String,
+        /// The disk's size as the guest sees it.
+        bytes: u64,
+    },
+}
+
+impl VmSpec {
+    /// `false` if it has no disk that an agent knows of.
+    pub fn may_have_disks(&self) -> bool {
+        self.vmm == crate::LIBVIRT || self.settings.get("disks").is_some()
+    }
+}

@@ -1,0 +1,127 @@
+//! The files and devices behind a domain's disks.
+
+use std::path::PathBuf;
+
+use roxmltree::{Document, Node};
+
+use crate::message::Procedure;
+use crate::xdr::{Decoder, Encoder};
+use crate::{Connection, Domain, Error};
+
+const GET_XML_DESC: Procedure = Procedure::remote(14);
+const POOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(84);
+const VOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(95);
+const VOL_GET_PATH: Procedure = Procedure::remote(100);
+const GET_BLOCK_INFO: Procedure = Procedure::remote(194);
+const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
+
+/// One `<disk>`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Disk {
+    /// Its name in the guest, such as `vda`.
+    pub target: String,
+    /// Its image's format.
+    pub format: String,
+    /// Whether the guest may write it.
+    pub is_writable: bool,
+    /// Its own image, unless that is on the network or the drive is empty.
+    pub image: Option<Source>,
+    /// Its backing files, and the external data files of all its images.
+    pub below: Vec<Source>,
+}
+
+/// Where an image is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// In a file.
+    File(PathBuf),
+    /// On a block device.
+    Device(PathBuf),
+    /// In a storage pool. These are the pool's name and the volume's.
+    Volume(String, String),
+}
+
+impl Disk {
+    /// The disks in a domain's XML.
+    pub fn all_in(xml: &str) -> Result<Vec<Self>, Error> {
+        let document = Document::parse(xml).map_err(|error| Error::Xml(error.to_string()))?;
+        let devices = children(document.root_element(), "devices");
+        Ok(devices.flat_map(|it| children(it, "disk")).map(Self::read).collect())
+    }
+
+    fn read(disk: Node<'_, '_>) -> Self {
+        let attribute = |element, name| children(disk, element).find_map(|it| it.attribute(name));
+        let own = children(disk, "source").next();
+        // A `<mirror>` is not the disk yet, and an NVRAM's `<source>` is elsewhere.
+        let chains = children(disk, "source").chain(children(disk, "backingStore"));
+        let sources = chains.flat_map(|it| it.descendants()).filter(|it| it.has_tag_name("source"));
+        Self {
+            target: attribute("target", "dev").unwrap_or_default().into(),
+            format: attribute("driver", "type").unwrap_or("raw").into(),
+            is_writable: children(disk, "readonly").next().is_none(),
+            image: own.and_then(Source::read),
+            below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
+        }
+    }
+
+    /// Its image, and then those below.
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
+        self.image.iter().chain(&self.below)
+    }
+}
+
+impl Source {
+    fn read(source: Node<'_, '_>) -> Option<Self> {
+        // With `direct`, QEMU itself speaks iSCSI.
+        let volume = (source.attribute("pool").zip(source.attribute("volume")))
+            .filter(|_| source.attribute("mode") != Some("direct"));
+        (volume.map(|(pool, name)| Self::Volume(pool.into(), name.into())))
+            .or(source.attribute("file").map(|path| Self::File(path.into())))
+            .or(source.attribute("dev").map(|path| Self::Device(path.into())))
+    }
+}
+
+impl Connection {
+    /// A domain's disks, as they are now or in its definition.
+    ///
+    /// The XML for a migration would leave out the backing files that libvirt found in headers.
+    pub fn disks(&mut self, domain: &Domain, of_definition: bool) -> Result<Vec<Disk>, Error> {
+        const INACTIVE: u32 = 2;
+        let flags = if of_definition { INACTIVE } else { 0 };
+        let reply = self.call(GET_XML_DESC, domain.encode().u32(flags))?;
+        Disk::all_in(&Decoder::new(&reply).string()?)
+    }
+
+    /// Every domain, whether or not it has a QEMU.
+    pub fn all_domains(&mut self) -> Result<Vec<Domain>, Error> {
+        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(0))?;
+        Ok(Decoder::new(&reply).array(Domain::decode)?)
+    }
+
+    /// The size of a disk, as the guest sees it.
+    pub fn capacity(&mut self, domain: &Domain, target: &str) -> Result<u64, Error> {
+        let reply = self.call(GET_BLOCK_INFO, domain.encode().bytes(target).u32(0))?;
+        let mut reply = Decoder::new(&reply);
+        Ok(reply.u64().and_then(|_allocation| reply.u64())?)
+    }
+
+    /// An image's path on this host. A volume on the network has none.
+    pub fn path_of(&mut self, source: &Source) -> Result<Option<PathBuf>, Error> {
+        let (pool, name) = match source {
+            Source::File(path) | Source::Device(path) => return Ok(Some(path.clone())),
+            Source::Volume(pool, name) => (pool, name),
+        };
+        // Each reply is a handle, encoded as the next call takes it.
+        let pool = self.call(POOL_LOOKUP_BY_NAME, Encoder::default().bytes(pool))?;
+        let volume = self.call(VOL_LOOKUP_BY_NAME, Encoder::default().fixed(&pool).bytes(name))?;
+        let path = self.call(VOL_GET_PATH, Encoder::default().fixed(&volume))?;
+        Ok(Some(PathBuf::from(Decoder::new(&path).string()?)).filter(|it| it.is_absolute()))
+    }
+}
+
+fn children<'a, 'input>(
+    node: Node<'a, 'input>,
+    name: &'static str,
+) -> impl Iterator<Item = Node<'a, 'input>> {
+    node.children().filter(move |it| it.has_tag_name(name))
+}

@@ -1,0 +1,8 @@
+//! Which disk is which, on two hosts that each know it only by a path.
+
+mod device;
+pub(crate) mod handover;
+mod proof;
+
+pub use self::proof::Marks;
+pub(crate) use self::proof::{find_image, place_id, verify};

@@ -1,0 +1,246 @@
+//! A domain's disks in a move: each is shared and proven so, or is copied, or bars the move.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Component, Path, PathBuf};
+
+use decant_api::disks::{Expected, Image, Volume};
+use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::{Connection, Domain, Error};
+
+use super::places::Places;
+use super::{Libvirt, find_qemu};
+use crate::disks::{Marks, verify};
+use crate::storage::Storage;
+
+/// One of a domain's images on this host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Located {
+    target: String,
+    source: Source,
+    path: PathBuf,
+    /// The format, if libvirt's own migration copies it.
+    copied_as: Option<String>,
+}
+
+/// The images that a move of a domain has to account for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskPlan {
+    images: Vec<Located>,
+    /// The size of each disk as the guest sees it, by its target, once they have been measured.
+    sizes: BTreeMap<String, u64>,
+    /// Why the domain cannot be moved safely in any way.
+    pub refusal: Option<String>,
+}
+
+impl DiskPlan {
+    /// The disks that libvirt's own migration must copy, such as `vda`.
+    pub fn copied(&self) -> impl Iterator<Item = &str> {
+        self.images.iter().filter(|it| it.copied_as.is_some()).map(|it| it.target.as_str())
+    }
+
+    /// Adds the disks' sizes, which the XML lacks. A waiting QEMU keeps those that it started with.
+    pub fn measured(mut self, libvirt: &mut Connection, domain: &Domain) -> Result<Self, Error> {
+        for target in BTreeSet::from_iter(self.images.iter().map(|it| &it.target)) {
+            self.sizes.insert(target.clone(), libvirt.capacity(domain, target)?);
+        }
+        Ok(self)
+    }
+
+    /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
+    pub fn redirect(&self, images: &mut [Image], xml: &str) -> Result<(), Error> {
+        for disk in Disk::all_in(xml)? {
+            let own = self.images.iter().zip(&mut *images).filter(|it| it.0.target == disk.target);
+            for ((_, image), source) in own.zip(disk.sources()) {
+                if let Source::File(path) | Source::Device(path) = source {
+                    image.path = path.clone();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Libvirt {
+    /// Works out what a move would do with a domain's disks. It touches no storage.
+    pub fn plan_disks(&self, libvirt: &mut Connection, domain: &Domain) -> Result<DiskPlan, Error> {
+        let disks = libvirt.disks(domain, false)?;
+        self.plan(disks, |source| libvirt.path_of(source))
+    }
+
+    fn plan(
+        &self,
+        disks: Vec<Disk>,
+        mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
+    ) -> Result<DiskPlan, Error> {
+        let mut images = Vec::new();
+        for disk in &disks {
+            for source in disk.sources() {
+                let Some(path) = path_of(source)? else { continue };
+                let is_copied = disk.is_writable
+                    && disk.image.as_ref() == Some(source)
+                    && is_within(&path, &self.local_directories);
+                let (target, source) = (disk.target.clone(), source.clone());
+                let copied_as = is_copied.then(|| disk.format.clone());
+                images.push(Located { target, source, path, copied_as });
+                // The copy is of all that the guest sees, so it needs no backing file.
+                if is_copied {
+                    break;
+                }
+            }
+        }
+        let mut shared = images.iter().filter(|it| it.copied_as.is_none());
+        let refusal = shared.find_map(|it| {
+            let is_device = matches!(it.source, Source::Device(_)) || it.path.starts_with("/dev");
+            self.check_shared(&it.path, is_device).err()
+        });
+        Ok(DiskPlan { images, sizes: BTreeMap::new(), refusal })
+    }
+
+    /// A device needs no listing, since its path says nothing of who else sees it.
+    fn check_shared(&self, path: &Path, is_device: bool) -> Result<(), String> {
+        let shown = path.display();
+        if is_within(path, &self.local_directories) {
+            Err(format!(
+                "{shown} is in `local_directories`, but backing files and read-only disks are not \
+                 copied; use one in `directories`, or `virsh blockpull` or eject it"
+            ))
+        } else if is_device || is_within(path, &self.directories) {
+            Ok(())
+        } else {
+            Err(format!(
+                "{shown} is in neither `directories` nor `local_directories`, so another host \
+                 could have another file there; list its directory in the one that is true of it"
+            ))
+        }
+    }
+
+    /// On the source: marks the shared images, and says what the destination must find.
+    pub fn mark_disks(&self, domain: &Domain) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
+        let text = |error: &dyn ToString| error.to_string();
+        let mut libvirt = self.connect().map_err(|it| text(&it))?;
+        let plan = self.plan_disks(&mut libvirt, domain).map_err(|it| text(&it))?;
+        plan.refusal.clone().map_or(Ok(()), Err)?;
+        let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
+        let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
+        for Located { target, source, path, copied_as } in plan.images.iter().cloned() {
+            let expected = match copied_as {
+                None => marks.add(&path)?,
+                Some(format) => {
+                    // So that the domain may come back to the copy that it leaves behind.
+                    Places::new(&marks.storage).claim(&path, domain).map_err(|it| text(&it))?;
+                    let bytes = libvirt.capacity(domain, &target).map_err(|it| text(&it))?;
+                    Expected::Vacant { format, bytes }
+                }
+            };
+            let volume = match source {
+                Source::Volume(pool, name) => Some(Volume { pool, name }),
+                _ => None,
+            };
+            images.push(Image { path, volume, unlisted: None, expected });
+        }
+        // Last, since QEMU would wait for storage that hangs, and the guest with it.
+        Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
+    }
+
+    /// On the destination: proves the shared images, and then claims places for the others.
+    pub fn verify_disks(&self, domain: &Domain, images: &[Image]) -> Result<(), String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
+        let mut copies = Vec::new();
+        for Image { path, volume, expected, .. } in images {
+            let source = match volume.clone() {
+                Some(Volume { pool, name }) => Source::Volume(pool, name),
+                None => Source::File(path.clone()),
+            };
+            let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
+            let path = found.ok_or_else(|| format!("{} is on the network here", path.display()))?;
+            if let Expected::Vacant { format, bytes } = expected {
+                if !is_within(&path, &self.local_directories) {
+                    return Err(format!("{} is not in `local_directories` here", path.display()));
+                }
+                copies.push((path, format, *bytes));
+            } else {
+                self.check_shared(&path, matches!(expected, Expected::Device { .. }))?;
+                verify(&storage, &path, expected)?;
+            }
+        }
+        copies.into_iter().try_for_each(|(path, format, bytes)| {
+            let reserved =
+                Places::new(&storage).reserve(&mut libvirt, domain, &path, format, bytes);
+            reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
+        })
+    }
+}
+
+/// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
+fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
+    let mut plain = PathBuf::new();
+    for part in path.components() {
+        // A relative backing file is shown as `/srv/vms/web/../base`.
+        match part {
+            Component::ParentDir => _ = plain.pop(),
+            _ => plain.push(part),
+        }
+    }
+    directories.iter().any(|directory| plain.starts_with(directory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(disk: &str) -> DiskPlan {
+        let host = Libvirt {
+            directories: vec!["/shared".into()],
+            local_directories: vec!["/local".into(), "/dev/vg0".into()],
+            ..Libvirt::default()
+        };
+        let xml =
+            format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>");
+        let path_of = |source: &Source| match source {
+            Source::File(path) | Source::Device(path) => Ok(Some(path.clone())),
+            Source::Volume(pool, name) => Ok(Some(format!("/{pool}/{name}").into())),
+        };
+        host.plan(Disk::all_in(&xml).unwrap(), path_of).unwrap()
+    }
+
+    fn over(top: &str, base: &str) -> String {
+        format!("<source file='{top}'/><backingStore><source file='{base}'/></backingStore>")
+    }
+
+    #[test]
+    fn a_local_disk_is_copied_whatever_kind_it_is() {
+        for disk in [
+            "<source file='/local/a'/>",
+            "<source dev='/dev/vg0/a'/>",
+            "<source pool='local' volume='a'/>",
+            &over("/local/a", "/elsewhere/base"),
+        ] {
+            let plan = plan(disk);
+            assert_eq!((Vec::from_iter(plan.copied()), &plan.refusal), (vec!["vda"], &None));
+        }
+    }
+
+    #[test]
+    fn every_image_that_is_not_copied_must_be_shared() {
+        for disk in [
+            &over("/shared/a", "/local/base"),
+            &over("/shared/a", "/shared/../elsewhere/base"),
+            "<source file='/elsewhere/a'/>",
+            "<source file='/local/a.iso'/><readonly/>",
+            "<source file='/shared/a'><dataStore><source file='/local/data'/></dataStore></source>",
+            "<source protocol='rbd'/><backingStore><source file='/local/base'/></backingStore>",
+        ] {
+            assert!(plan(disk).refusal.is_some(), "{disk}");
+        }
+        for (disk, proofs) in [
+            (over("/shared/vm/a", "/shared/vm/../base").as_str(), 2),
+            ("<source dev='/dev/mapper/lun'/>", 1),
+            ("<source protocol='rbd' name='a'/>", 0),
+            ("<readonly/>", 0),
+        ] {
+            let plan = plan(disk);
+            assert_eq!((plan.images.len(), plan.copied().count(), plan.refusal), (proofs, 0, None));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The local files and devices into which libvirt's own migration may copy a disk.
+//!
+//! libvirt overwrites whatever is at the disk's path, and nobody has chosen the destination. So a
+//! place must be unused, and either blank or *claimed*: known to hold an earlier copy of the same
+//! domain's disk. A claim is a file that outlives a reboot, since a rollout brings domains back.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use decant_libvirt::{Connection, Domain};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Libvirt;
+use crate::disks::{find_image, place_id};
+use crate::storage::{Handle, Stat, Storage};
+
+const CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
+
+/// Seconds for reading a place to its end. The controller waits for 120.
+const READ_TIMEOUT: &str = "90";
+
+/// Held from reading the claims until they are saved.
+static LOCK: Mutex<()> = Mutex::new(());
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Claim {
+    path: PathBuf,
+    /// See [`place_id`].
+    place: String,
+    uuid: String,
+    /// A file's modification time once the domain had gone. Any later write is someone else's.
+    sealed: Option<u64>,
+}
+
+pub struct Places<'a>(&'a Storage);
+
+impl<'a> Places<'a> {
+    pub fn new(storage: &'a Storage) -> Self {
+        Self(storage)
+    }
+
+    /// Records that a place holds this domain's disk.
+    pub fn claim(&self, path: &Path, domain: &Domain) -> io::Result<()> {
+        let (_lock, stat) = (LOCK.lock(), find_image(self.0, path)?.1);
+        record(load()?, path, &stat, domain)
+    }
+
+    /// Makes sure that there is a place for the domain's disk at `path`, and claims it.
+    pub fn reserve(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        path: &Path,
+        format: &str,
+        bytes: u64,
+    ) -> io::Result<()> {
+        let refuse = |reason: String| Err(io::Error::other(reason));
+        let found = match find_image(self.0, path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            found => Some(found?),
+        };
+        let users = self.users(libvirt, path, found.as_ref().map(|it| &it.1))?;
+        if let Some(Domain { name, .. }) = users.iter().find(|it| *it != domain) {
+            return refuse(format!("the domain `{name}` uses it; give one of them another path"));
+        }
+        let Some((file, stat)) = found else {
+            create(path, format, bytes)?;
+            return self.claim(path, domain);
+        };
+        let (place, uuid) = (place_id(&stat)?, domain.uuid.to_string());
+        let owner = |claims: &[Claim]| {
+            let is_current = |it: &&Claim| {
+                stat.is_device() || it.sealed.is_none_or(|time| time == stat.modified)
+            };
+            claims.iter().filter(|it| it.place == place).find(is_current).map(|it| it.uuid.clone())
+        };
+        // A definition of this very domain that names the place is an operator's word for it.
+        let is_own = |claims: &[Claim]| !users.is_empty() || owner(claims).as_ref() == Some(&uuid);
+        if !is_own(&load()?) {
+            self.check_blank(file, path, format)?;
+        }
+        let (_lock, claims) = (LOCK.lock(), load()?);
+        match owner(&claims) {
+            Some(other) if !is_own(&claims) => {
+                refuse(format!("it is kept for the domain {other}; if that is gone, remove it"))
+            }
+            _ => record(claims, path, &stat, domain),
+        }
+    }
+
+    /// The domains that name the place, as they run or as they are defined.
+    fn users(
+        &self,
+        libvirt: &mut Connection,
+        path: &Path,
+        place: Option<&Stat>,
+    ) -> io::Result<Vec<Domain>> {
+        let is_it = |other: &Path| match (other == path, place) {
+            (false, Some(place)) => {
+                match self.0.find(other).and_then(|it| self.0.cached_stat(it)) {
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+                    other => Ok(other.is_ok_and(|it| it.is_same(place))),
+                }
+            }
+            (is_it, _) => Ok(is_it),
+        };
+        let mut users = Vec::new();
+        for domain in libvirt.all_domains().map_err(io::Error::other)? {
+            for of_definition in [false, true] {
+                let disks = match libvirt.disks(&domain, of_definition) {
+                    Err(error) if error.is_no_domain() => continue,
+                    disks => disks.map_err(io::Error::other)?,
+                };
+                for source in disks.iter().flat_map(|disk| disk.sources()) {
+                    // A volume of a pool that is not active has no path. Its data still protects it.
+                    if libvirt.path_of(source).ok().flatten().map_or(Ok(false), |it| is_it(&it))? {
+                        users.push(domain.clone());
+                    }
+                }
+            }
+        }
+        Ok(users)
+    }
+
+    /// Fails unless a guest would read only zeros from the image itself, and it has no snapshot.
+    fn check_blank(&self, file: Handle, path: &Path, format: &str) -> io::Result<()> {
+        const REMEDY: &str = "if nobody needs it, remove it, or define this domain here";
+        let header = self.0.head(self.0.open(file, OFlags::RDONLY)?)?;
+        // `nb_snapshots`, in QEMU's `docs/interop/qcow2.rst`.
+        let has_snapshots = format == "qcow2" && header.get(60..64) != Some(&[0; 4]);
+        let driver = if self.0.stat(file)?.is_device() { "host_device" } else { "file" };
+        let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
+        if format == "qcow2" {
+            image["backing"] = json!(null);
+        }
+        // The longer of two images is compared with zeros.
+        let nothing = json!({ "driver": "null-co", "size": 0 });
+        let [image, nothing] = [image, nothing].map(|it| format!("json:{it}"));
+        match qemu_img(&["compare", "-q", &image, &nothing])? {
+            (Some(0), _) if !has_snapshots => Ok(()),
+            (Some(0 | 1), _) => Err(io::Error::other(format!("it holds other data; {REMEDY}"))),
+            (Some(124), _) => Err(io::Error::other(format!("it is too big to check; {REMEDY}"))),
+            (_, words) => Err(io::Error::other(format!("{words}; {REMEDY}"))),
+        }
+    }
+}
+
+impl Libvirt {
+    /// Notes the state in which domains have left their local files, unless they are still here.
+    pub fn seal_places(&self, is_here: impl Fn(&str) -> bool) -> io::Result<()> {
+        let (_lock, mut claims) = (LOCK.lock(), load()?);
+        let is_due = |it: &Claim| it.sealed.is_none() && !is_here(&it.uuid);
+        if !claims.iter().any(is_due) {
+            return Ok(());
+        }
+        let storage = Storage::spawn()?;
+        for claim in claims.iter_mut().filter(|it| is_due(it)) {
+            let stat = find_image(&storage, &claim.path).ok().map(|it| it.1);
+            claim.sealed = Some(stat.map_or(0, |it| it.modified));
+        }
+        save(&claims)
+    }
+}
+
+fn create(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
+    if path.starts_with("/dev") || !["raw", "qcow2"].contains(&format) {
+        return Err(io::Error::other(format!("it does not exist; make it, with {bytes} bytes")));
+    }
+    File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    let (name, size) = (path.to_string_lossy(), bytes.to_string());
+    match qemu_img(&["create", "-q", "-f", format, &name, &size]) {
+        Ok((Some(0), _)) => Ok(()),
+        failed => fs::remove_file(path).and(failed).and_then(|it| Err(io::Error::other(it.1))),
+    }
+}
+
+/// Gives its exit code, and its complaints.
+fn qemu_img(arguments: &[&str]) -> io::Result<(Option<i32>, String)> {
+    let mut command = Command::new("timeout");
+    command.args([READ_TIMEOUT, "qemu-img"]).args(arguments).stdin(Stdio::null());
+    let output = command.output()?;
+    Ok((output.status.code(), String::from_utf8_lossy(&output.stderr).trim().into()))
+}
+
+fn record(mut claims: Vec<Claim>, path: &Path, stat: &Stat, domain: &Domain) -> io::Result<()> {
+    let (place, uuid) = (place_id(stat)?, domain.uuid.to_string());
+    claims.retain(|it| it.path != path && it.place != place);
+    claims.push(Claim { path: path.into(), place, uuid, sealed: None });
+    save(&claims)
+}
+
+fn load() -> io::Result<Vec<Claim>> {
+    match fs::read(CLAIMS) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        json => Ok(serde_json::from_slice(&json?)?),
+    }
+}
+
+fn save(claims: &[Claim]) -> io::Result<()> {
+    let (path, draft) = (Path::new(CLAIMS), Path::new(CLAIMS).with_extension("new"));
+    let directory = path.parent().expect("it has a directory");
+    fs::create_dir_all(directory)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(&serde_json::to_vec_pretty(claims)?)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,42 @@
+//! Finds out whether a guest's disk requests complete, where `/proc` cannot show them.
+//!
+//! QEMU's drain holds its big lock until every request has ended, and so freezes a guest whose
+//! storage is down. The virtqueues' counters cost the guest nothing, so they are asked first.
+
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::Error;
+
+const POLL: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(100));
+
+/// Returns once each queue of each disk has been idle, or has completed as many requests as it had.
+pub fn await_completions(
+    qmp: impl Fn(&str, Value) -> Result<Value, Error>,
+    timeout: Duration,
+) -> Result<(), Error> {
+    let (began, devices) = (Instant::now(), qmp("x-query-virtio", json!({}))?);
+    let is_disk = |it: &&Value| it["name"] == "virtio-blk" || it["name"] == "virtio-scsi";
+    for path in devices.as_array().into_iter().flatten().filter(is_disk).map(|it| &it["path"]) {
+        let queues = qmp("x-query-virtio-status", json!({ "path": path }))?["num-vqs"].as_u64();
+        for queue in 0..queues.unwrap_or(0) {
+            let look = || {
+                let status =
+                    qmp("x-query-virtio-queue-status", json!({ "path": path, "queue": queue }))?;
+                Ok(["inuse", "used-idx"].map(|key| status[key].as_u64().unwrap_or(0) as u16))
+            };
+            let [at_first, used_at_first] = look()?;
+            let (mut in_flight, mut used) = (at_first, used_at_first);
+            while in_flight > 0 && used.wrapping_sub(used_at_first) < at_first {
+                if began.elapsed() > timeout {
+                    let cause = "a disk request does not finish; check the storage";
+                    return Err(Error::failed("wait for its disks", cause));
+                }
+                std::thread::sleep((began.elapsed() / 8).clamp(POLL.0, POLL.1));
+                [in_flight, used] = look()?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,271 @@
+//! Reaches the VMs' storage through a child process, `helper.c`.
+//!
+//! A thread that waits for a hung FUSE server cannot be killed, even in `close`. In the agent it
+//! would keep the agent's locks and ports from every later agent. So the agent names files, and the
+//! helper holds them. A helper that does not answer is left behind.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FileType, MemfdFlags, OFlags, memfd_create};
+
+use crate::socket::Socket;
+
+const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/storage-helper"));
+
+/// The timeout of one operation.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+const PATH_BYTES: usize = 4096;
+const REPLY_BYTES: usize = 80;
+
+/// As in `helper.c`.
+#[derive(Clone, Copy)]
+enum Operation {
+    Find,
+    FindOpen,
+    Stat,
+    Open,
+    Read,
+    Size,
+    Lock,
+    TestLock,
+    Mark,
+    Take,
+    Send,
+    Copy,
+    Chown,
+}
+
+/// One helper. Dropping it closes its files, and removes its markers.
+pub(crate) struct Storage {
+    child: Option<Child>,
+    pid: u32,
+    /// `None` once the helper has failed to answer.
+    socket: Mutex<Option<Socket>>,
+}
+
+/// One of a helper's descriptors.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Handle(i64);
+
+/// What `statx` tells.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stat {
+    pub kind: FileType,
+    pub device: u64,
+    /// The device that the file stands for, if it does.
+    pub rdev: u64,
+    pub inode: u64,
+    /// In nanoseconds, or 0 if the file system does not tell.
+    pub born: u64,
+    /// In nanoseconds. On a network file system it may be out of date.
+    pub modified: u64,
+    pub mount: u64,
+    pub user: u32,
+    pub group: u32,
+}
+
+/// Another open file's lock on a byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Locked {
+    No,
+    AsPartOfRange,
+    Alone,
+}
+
+impl Storage {
+    pub fn spawn() -> io::Result<Self> {
+        Self::start(Stdio::null())
+    }
+
+    /// Also gives the socket on which what is [sent](Self::send) arrives.
+    pub fn spawn_sender() -> io::Result<(Self, OwnedFd)> {
+        let (sender, receiver) = UnixStream::pair()?;
+        Ok((Self::start(OwnedFd::from(sender).into())?, receiver.into()))
+    }
+
+    fn start(output: Stdio) -> io::Result<Self> {
+        let mut program = File::from(memfd_create("decant-storage", MemfdFlags::CLOEXEC)?);
+        program.write_all(PROGRAM)?;
+        let (socket, theirs) = UnixStream::pair()?;
+        let mut command = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()));
+        command.arg0("decant-storage").env_clear();
+        let child = command.stdin(OwnedFd::from(theirs)).stdout(output).stderr(Stdio::null());
+        let child = child.spawn()?;
+        Ok(Self { pid: child.id(), child: Some(child), socket: Some(Socket::new(socket)).into() })
+    }
+
+    /// Pins a file without opening it (`O_PATH`). It follows no link in `/proc`, since those can
+    /// lead to another mount namespace, where paths mean other things.
+    pub fn find(&self, path: &Path) -> io::Result<Handle> {
+        self.call(Operation::Find, Handle(0), 0, path).map(|(fd, _)| Handle(fd))
+    }
+
+    /// Pins a file that another process has open. `None` if it has closed that descriptor.
+    pub fn find_open(&self, pid: i32, fd: RawFd) -> io::Result<Option<Handle>> {
+        match self.call(Operation::FindOpen, Handle(0), 0, format!("/proc/{pid}/fd/{fd}").as_ref())
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            found => found.map(|(fd, _)| Some(Handle(fd))),
+        }
+    }
+
+    /// Shares another process's open file, and with it that file's locks (`pidfd_getfd`).
+    pub fn take(&self, pid: i32, fd: RawFd) -> io::Result<Handle> {
+        self.on(Operation::Take, Handle(pid.into()), fd.into()).map(Handle)
+    }
+
+    /// A file's path with no link in it.
+    pub fn real_path(&self, file: Handle) -> io::Result<PathBuf> {
+        fs::read_link(self.link_to(file))
+    }
+
+    /// Asks the file's server, and so brings this kernel's cached attributes up to date.
+    pub fn stat(&self, file: Handle) -> io::Result<Stat> {
+        self.stat_with(file, AtFlags::STATX_FORCE_SYNC)
+    }
+
+    pub fn cached_stat(&self, file: Handle) -> io::Result<Stat> {
+        self.stat_with(file, AtFlags::STATX_DONT_SYNC)
+    }
+
+    fn stat_with(&self, file: Handle, flags: AtFlags) -> io::Result<Stat> {
+        let (_, reply) = self.call(Operation::Stat, file, flags.bits().into(), Path::new(""))?;
+        let [mode, device, rdev, inode, _size, born, modified, mount, user, group] =
+            std::array::from_fn(|index| u64::from_ne_bytes(reply.as_chunks().0[index]));
+        let (kind, user, group) = (FileType::from_raw_mode(mode as u32), user as u32, group as u32);
+        Ok(Stat { kind, device, rdev, inode, born, modified, mount, user, group })
+    }
+
+    pub fn open(&self, file: Handle, flags: OFlags) -> io::Result<Handle> {
+        self.on(Operation::Open, file, flags.bits().into()).map(Handle)
+    }
+
+    /// The first 80 bytes of an open file, or all of a shorter one.
+    pub fn head(&self, file: Handle) -> io::Result<Vec<u8>> {
+        let (length, reply) = self.call(Operation::Read, file, 0, Path::new(""))?;
+        Ok(reply[..length as usize].into())
+    }
+
+    /// The size of an open file or block device.
+    pub fn size(&self, file: Handle) -> io::Result<u64> {
+        self.on(Operation::Size, file, 0).map(|bytes| bytes as u64)
+    }
+
+    /// Takes a shared lock on one byte, which lasts for as long as any process has `file` open.
+    pub fn lock(&self, file: Handle, byte: i64) -> io::Result<()> {
+        self.on(Operation::Lock, file, byte).map(drop)
+    }
+
+    /// Whether a byte is locked through any other open file than this one.
+    pub fn test_lock(&self, file: Handle, byte: i64) -> io::Result<Locked> {
+        let answers = [Locked::No, Locked::AsPartOfRange, Locked::Alone];
+        self.on(Operation::TestLock, file, byte).map(|index| answers[index as usize])
+    }
+
+    /// Makes an empty file, which the helper removes when it ends.
+    pub fn mark(&self, path: &Path) -> io::Result<Handle> {
+        self.call(Operation::Mark, Handle(0), 0, path).map(|(fd, _)| Handle(fd))
+    }
+
+    /// Hands an open file over, with the number that its receiver is to give it.
+    pub fn send(&self, file: Handle, number: RawFd) -> io::Result<()> {
+        self.on(Operation::Send, file, number.into()).map(drop)
+    }
+
+    /// A copy in memory of about the first `bytes` of an open file.
+    pub fn copy(&self, file: Handle, bytes: u64) -> io::Result<File> {
+        let bytes = bytes.try_into().map_err(io::Error::other)?;
+        File::open(self.link_to(Handle(self.on(Operation::Copy, file, bytes)?)))
+    }
+
+    pub fn chown(&self, file: Handle, user: u32, group: u32) -> io::Result<()> {
+        self.on(Operation::Chown, file, i64::from(user) << 32 | i64::from(group)).map(drop)
+    }
+
+    /// The type of the file system that a file is on, such as `nfs4`.
+    pub fn file_system(&self, file: &Stat) -> io::Result<Option<String>> {
+        let mounts = fs::read(format!("/proc/{}/mountinfo", self.pid))?;
+        let (mounts, id) = (String::from_utf8_lossy(&mounts), format!("{} ", file.mount));
+        let mount = mounts.lines().find(|line| line.starts_with(&id));
+        Ok(mount.and_then(|line| line.split_once(" - ")?.1.split(' ').next().map(String::from)))
+    }
+
+    fn link_to(&self, file: Handle) -> String {
+        format!("/proc/{}/fd/{}", self.pid, file.0)
+    }
+
+    fn on(&self, operation: Operation, file: Handle, number: i64) -> io::Result<i64> {
+        self.call(operation, file, number, Path::new("")).map(|(result, _)| result)
+    }
+
+    fn call(
+        &self,
+        operation: Operation,
+        file: Handle,
+        number: i64,
+        path: &Path,
+    ) -> io::Result<(i64, [u8; REPLY_BYTES])> {
+        let (path, mut reply) = (path.as_os_str().as_bytes(), [0; 8 + REPLY_BYTES]);
+        if path.len() >= PATH_BYTES || path.contains(&0) {
+            return Err(io::ErrorKind::InvalidFilename.into());
+        }
+        let mut request = [operation as i64, file.0, number].map(i64::to_ne_bytes).concat();
+        request.extend(path.iter().chain(&[0; PATH_BYTES]).take(PATH_BYTES));
+        let hung = || io::Error::new(io::ErrorKind::TimedOut, "its storage does not answer");
+        let mut kept = self.socket.lock();
+        let mut socket = kept.take().ok_or_else(hung)?;
+        socket.allow(TIMEOUT);
+        let answered = socket.write_all(&request).and_then(|()| socket.read_exact(&mut reply));
+        answered.map_err(|it| if it.kind() == io::ErrorKind::TimedOut { hung() } else { it })?;
+        *kept = Some(socket);
+        let (result, data) = reply.split_first_chunk().expect("the reply begins with it");
+        match i64::from_ne_bytes(*result) {
+            errno @ ..0 => Err(io::Error::from_raw_os_error(-errno as i32)),
+            result => Ok((result, data.try_into().expect("it is the rest"))),
+        }
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        self.socket.lock().take();
+        let mut child = self.child.take().expect("it is taken only here");
+        // Without a thread it stays a zombie, which does less harm than waiting for it.
+        _ = std::thread::Builder::new().name("reap-storage".into()).spawn(move || child.wait());
+    }
+}
+
+impl Stat {
+    pub fn is_device(&self) -> bool {
+        self.kind == FileType::BlockDevice
+    }
+
+    /// Whether both are one file, or stand for one block device.
+    pub fn is_same(&self, other: &Self) -> bool {
+        match self.is_device() {
+            true => other.is_device() && self.rdev == other.rdev,
+            false => (self.device, self.inode) == (other.device, other.inode),
+        }
+    }
+}
+
+/// The descriptors by which a process may have a disk image open, and their paths.
+pub(crate) fn open_files(pid: i32) -> io::Result<Vec<(RawFd, PathBuf)>> {
+    let read = |entry: fs::DirEntry| {
+        Some((entry.file_name().to_str()?.parse().ok()?, fs::read_link(entry.path()).ok()?))
+    };
+    let has_name =
+        |path: &Path| path.is_absolute() && !path.to_string_lossy().starts_with("/memfd:");
+    let entries = fs::read_dir(format!("/proc/{pid}/fd"))?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.into_iter().filter_map(read).filter(|(_, path)| has_name(path)).collect())
+}

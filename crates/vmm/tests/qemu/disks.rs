@@ -1,0 +1,116 @@
+//! Which file is a guest's disk, on hosts that each have a view of their own.
+
+use std::fs;
+use std::path::Path;
+
+use decant_api::disks::{Expected, Image};
+use decant_vmm::disks::Marks;
+use decant_vmm::{Installation, Launcher, Vmm};
+use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
+use serde_json::json;
+
+use crate::fuse;
+use crate::support::{Guest, Home};
+
+fn with_disk() -> Guest {
+    let mut guest = Guest::new("read");
+    fs::write(guest.disk(), [0; 1 << 20]).unwrap();
+    guest.settings["disks"] = json!([{ "path": guest.disk(), "cache": "writeback" }]);
+    guest
+}
+
+fn mark(guest: &Guest, source: &dyn Vmm) -> Result<(Marks, Image), String> {
+    let marks = Marks::new(source.attachment().pid).unwrap();
+    let expected = marks.add(&guest.disk())?;
+    Ok((marks, Image { path: guest.disk(), volume: None, unlisted: None, expected }))
+}
+
+fn verify(guest: &Guest, image: &Image) -> Result<(), String> {
+    let destination = Launcher::Qemu(Installation::default());
+    destination.verify_disks(&guest.settings, std::slice::from_ref(image))
+}
+
+/// As a host that has `other` mounted at `place`.
+fn verify_with(guest: &Guest, image: &Image, other: &Path, place: &Path) -> Result<(), String> {
+    mount_bind(other, place).unwrap();
+    let outcome = verify(guest, image);
+    unmount(place, UnmountFlags::DETACH).unwrap();
+    outcome
+}
+
+#[test]
+fn a_copy_at_the_same_path_is_not_the_disk() {
+    for is_writable in [true, false] {
+        let (mut guest, home, copy) = (with_disk(), Home::new(), tempfile::tempdir().unwrap());
+        fs::copy(guest.disk(), copy.path().join("disk")).unwrap();
+        if !is_writable {
+            guest.settings["disks"][0]["read_only"] = true.into();
+            mount_bind(guest.storage(), guest.storage()).unwrap();
+            mount_remount(guest.storage(), MountFlags::BIND | MountFlags::RDONLY, "").unwrap();
+        }
+        let source = guest.launch(&home, false, &[]).unwrap();
+        let (marks, image) = mark(&guest, &*source).unwrap();
+        assert_eq!(matches!(image.expected, Expected::Marked { .. }), is_writable);
+
+        verify(&guest, &image).unwrap();
+        for (other, place) in
+            [(copy.path(), guest.storage()), (&copy.path().join("disk"), &guest.disk())]
+        {
+            let refusal = verify_with(&guest, &image, other, place).unwrap_err();
+            assert!(refusal.contains("is not the file"), "{refusal}");
+        }
+        drop(marks);
+        let count = || fs::read_dir(guest.storage()).unwrap().count();
+        crate::support::wait_until("the marker has gone", || count() == 1);
+    }
+}
+
+#[test]
+fn a_disk_that_was_replaced_under_its_guest_is_refused() {
+    let (guest, home) = (with_disk(), Home::new());
+    let source = guest.launch(&home, false, &[]).unwrap();
+    fs::copy(guest.disk(), guest.storage().join("copy")).unwrap();
+    fs::rename(guest.storage().join("copy"), guest.disk()).unwrap();
+    assert!(mark(&guest, &*source).err().unwrap().contains("has been replaced"));
+}
+
+/// As on NFS, the two have different device numbers. These also share no locks, and take no marker.
+#[test]
+fn two_clients_of_one_server_have_the_same_disk() {
+    let (guest, home, other) = (with_disk(), Home::new(), tempfile::tempdir().unwrap());
+    let _mounts = [guest.storage(), other.path()].map(fuse::mount);
+    let source = guest.launch(&home, false, &[]).unwrap();
+    let (_marks, image) = mark(&guest, &*source).unwrap();
+    verify_with(&guest, &image, other.path(), guest.storage()).unwrap();
+    drop((source, home));
+}
+
+#[test]
+fn a_reader_that_forbids_writes_is_found_before_the_pause() {
+    let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
+    let writer = guest.launch(&home, false, &[]).unwrap();
+    writer.check_before_pause().unwrap();
+    guest.settings["disks"][0]["read_only"] = true.into();
+    let reader = guest.launch(&of_reader, false, &[]).unwrap();
+    let refusal = writer.check_before_pause().unwrap_err().to_string();
+    assert!(refusal.contains("forbids writes"), "{refusal}");
+    reader.check_before_pause().unwrap();
+}
+
+#[test]
+fn the_destination_sees_an_image_that_has_grown_since_its_launch() {
+    let (guest, old, new) = (with_disk(), Home::new(), Home::new());
+    let (mounted, storage) = fuse::mount(guest.storage());
+    storage.let_size_be_cached();
+    let source = guest.launch(&old, false, &[]).unwrap();
+    let destination = guest.launch(&new, true, &[]).unwrap();
+    source.resume().unwrap();
+    source.pause().unwrap();
+    let (state, before) = (source.save().unwrap(), guest.disk().metadata().unwrap().len());
+    storage.grow(1 << 20);
+    assert_eq!(guest.disk().metadata().unwrap().len(), before, "the size is not cached");
+    new.copy_ram_from(&old);
+    destination.load(&state).unwrap();
+    assert_eq!(guest.disk().metadata().unwrap().len(), before + (1 << 20));
+    drop((source, destination, old, new, mounted));
+}

@@ -1,0 +1,13 @@
+# H2. One hung write, and a move froze the whole guest
+
+**Showed.** A guest that ran on with a hung write stood still from the move's pause until the storage returned. With Linux AIO a hung read did the same in precopy.
+
+**Cause.** QEMU's pause and its drain wait for every request with the big lock held. The move looked only for reads, and only in `/proc`.
+
+**Fix.** Once, when precopy ends, the move waits for the writes and flushes in flight while the guest runs, and fails after 10 s. Before each drain it waits until every virtqueue of a disk has been idle, or has completed as many requests as it had.
+
+**Cost.** The switchover may wait for one flush. With Linux AIO or io_uring, each drain takes a monitor command for each virtqueue.
+
+**Test.** `a_hung_flush_is_waited_for_before_the_pause_while_qemu_runs_on`, `a_hung_request_to_linux_aio_is_waited_for_without_a_drain`, and `host/h11-reader-freezes-writer.sh` for the engine's call.
+
+**Still open.** With Linux AIO or io_uring, one request that hangs while others on its queue complete is not seen, nor is one on SATA or IDE: QEMU shows no more. Nor is a request that begins to hang in the pause. The fallback pauses when QEMU sees fit.

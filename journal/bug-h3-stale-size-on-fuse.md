@@ -1,0 +1,13 @@
+# H3. The destination had a stale size for a growing image
+
+**Showed.** After a move on FUSE storage, a guest read zeros from its qcow2 disk.
+
+**Cause.** The destination's kernel cached the size when QEMU opened the image, and the guest grew it afterwards.
+
+**Fix.** While the devices load, which is after the source's flush and before the commit, the storage helper calls `statx(AT_STATX_FORCE_SYNC)` on each file that QEMU has open. A failure fails the move. Domains get the same. A block device's size is compared before the move.
+
+**Cost.** A child process and a round trip to the storage for each image, beside the load, in the downtime.
+
+**Test.** `the_destination_sees_an_image_that_has_grown_since_its_launch`.
+
+**Still open.** FUSE with `writeback_cache` ignores its server's sizes. QEMU's own migration, which the fallback uses, has no step at which to ask.

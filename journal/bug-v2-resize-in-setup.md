@@ -1,0 +1,11 @@
+# V2. A disk that was resized during set-up rejected the guest's writes
+
+**Showed.** After `virsh blockresize` while the destination prepared, a SCSI disk kept its old size there.
+
+**Cause.** The destination's QEMU reads the size as it starts. The source's job opens later, and its check for changes compared only XML, which holds no size.
+
+**Fix.** The source notes each disk's images and size when it marks them (L6), and compares both once its job is open. A difference fails the move. The proxy and the fallback have their job before the destination prepares.
+
+**Cost.** Two calls to libvirt for each disk. It needs an upgraded controller.
+
+**Test.** `libvirt/resized-while-preparing.sh` in `checks/findings`.
