@@ -6,6 +6,7 @@
 #   lost-reply      the reply to Finish is lost
 #   lost-finish     b's libvirtd dies just before Finish
 #   source-dies     a's libvirtd dies while it waits for the reply to Finish, and root tries `virsh resume` there with no agent
+#   slow-finish     the reply to Finish is late, and a's agent is restarted meanwhile
 #   after-confirm   a's libvirtd dies when it has ended its QEMU, and before it undefines the domain
 #   agents-die      both agents die in precopy, and come back after libvirt has finished
 #   edit            the definition is changed in precopy
@@ -19,6 +20,7 @@ host a; TABLE=; host b
 [ "$2" != qemu9 ] || python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 &
 case $CASE in
 lost-reply) fault=(drop 306 "$W/struck") ;;
+slow-finish) fault=(delay 306 "$W/struck") ;;
 source-dies) fault=(hold 306 "$W/struck") ;;
 lost-finish | operator) touch "$W/ready"; fault=(run 306 "$W/ready" "kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2") ;;
 agents-die | edit) FILL=100 slowly='--bandwidth 8mbit' ;&
@@ -41,6 +43,9 @@ source-dies)
     struck; end "${AGENT[a]}"; end "${LIBVIRTD[a]}"; start_libvirtd a; v a resume web
     [ "$2" = qemu9 ] && home=a || { await 60 runs b web && runs a web && bug "virsh has resumed the copy that left"; }
     start_agent a ;;
+slow-finish)
+    struck; end "${AGENT[a]}"; start_agent a; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/a-agent.log) = 2 ]" || fail "no agent"
+    sleep 3; rm "$W/struck" ;;
 after-confirm) await 120 test ! -e "$W/armed" || fail "no Confirm"; end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a ;;
 agents-die)
     copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000

@@ -99,7 +99,7 @@ impl Fallbacks {
         let forbidden = || Problem::new(ProblemKind::Invalid, "`fallback_uri` is not set");
         let uris = self.libvirt.fallback_uris(&attempt.destination, address.ip());
         let uris = uris.ok_or_else(forbidden)?;
-        let notes = Notes { handover: Handover::of(offer), ..Notes::default() };
+        let notes = Notes { handover: Handover::of(offer), is_untouched: true, ..Notes::default() };
         let fallback = self.create(attempt, Stage::Source(source::Stage::Sending), notes)?;
         let (libvirt, sent) = (self.libvirt.clone(), fallback.clone());
         let (attempt, offer) = (attempt.clone(), offer.cloned());

@@ -46,6 +46,7 @@ pub fn perform(
     let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?;
     let (stamp, hash) = (Stamp::of(domain)?, hash_definition(&mut connection, domain)?);
     fallback.note(|notes| {
+        notes.is_untouched = false;
         (notes.qemu, notes.disk_owners) = (Some(qemu.identity), owners);
         (notes.autostart, notes.stamp) = (offer.autostart, Some(stamp));
         (notes.definition_hash, notes.log_bytes) = (hash, domain_log::length(domain));

@@ -65,7 +65,12 @@ impl Sender {
         if let Some(call) = self.call.take_if(|call| call.is_finished()) {
             self.answer = Some(call.join().expect("no call panics"));
         }
-        let (notes, state) = (self.fallback.notes(), local.state()?);
+        let notes = self.fallback.notes();
+        // Any migration that libvirt shows is someone else's.
+        if notes.is_untouched {
+            return Ok(if self.call.is_some() { Seen::Migrating } else { Seen::Intact });
+        }
+        let state = local.state()?;
         let qemu = DomainQemu::find(&local.domain)?;
         let is_another =
             qemu.is_some_and(|it| notes.qemu.as_ref().is_some_and(|ours| *ours != it.identity));
@@ -130,6 +135,7 @@ impl Sender {
     fn act(&mut self, local: &mut Local, action: Action, seen: Seen) -> Result<(), Trouble> {
         let (notes, domain) = (self.fallback.notes(), &self.fallback.domain);
         match action {
+            _ if notes.is_untouched => {}
             Action::Release if notes.disk_owners.is_empty() => {}
             Action::Release => {
                 match local.connection.qmp(

@@ -61,6 +61,8 @@ pub enum Stage {
 pub struct Notes {
     pub handover: Handover,
     pub verdict: Option<Verdict>,
+    /// The source has changed nothing yet, and has not called Perform.
+    pub is_untouched: bool,
     /// The identity of this end's QEMU, once it is known.
     pub qemu: Option<String>,
     /// Who owned the disks then.

@@ -33,7 +33,8 @@ pub fn spawn(
 ) {
     let libvirt = libvirt.clone();
     std::thread::spawn(move || {
-        let (mut local, mut was_interrupted, mut logged) = (None, is_recovered, None);
+        let (mut local, mut was_interrupted) = (None, is_recovered);
+        let (mut last, mut logged) = (None, None);
         while !fallback.is_done() {
             let mut look = || {
                 let local = match &mut local {
@@ -50,9 +51,17 @@ pub fn spawn(
                 }
                 Ok::<_, Trouble>(())
             };
-            let Err(trouble) = look() else { continue };
-            if logged.replace(trouble.to_string()) != logged {
-                tracing::warn!(id = %fallback.id(), %trouble, "a step of libvirt's migration failed");
+            let trouble = look().err().map(|trouble| trouble.to_string());
+            // A step often fails once, when it meets a QEMU that libvirt is ending.
+            if std::mem::replace(&mut last, trouble.clone()) == trouble && logged != trouble {
+                logged = trouble.clone();
+                let id = fallback.id();
+                logged
+                    .iter()
+                    .for_each(|trouble| tracing::warn!(%id, trouble, "libvirt's migration waits"));
+            }
+            if trouble.is_none() {
+                continue;
             }
             was_interrupted |= local.take_if(|it| it.connection.is_closed()).is_some();
             std::thread::sleep(POLL_INTERVAL);
