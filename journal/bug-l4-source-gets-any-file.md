@@ -13,8 +13,9 @@ Between the check and libvirt's open:
 - On storage that is mounted `nosymfollow`, the kernel follows no link. The doctor asks for that.
 
 **Cost.** A domain whose link leads out of `directories`, or whose qcow2 image has a data file or does not name its backing file's format, goes by libvirt. Prepare reads each image's header twice.
+A caller of the proxy that makes the next definition from the running XML, as Nova does, copies the chain into it.
 
 **Test.** `l4_what_libvirt_would_read_otherwise_is_refused` in `crates/libvirt/tests/xml.rs`, the tests in `resolved.rs`, `hostile-source.sh` and `swapped-link.sh`.
 
 **Still open.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
-Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. The same swap works at any start of any domain, with no move, so only the mount can close it.
+Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. A `nosymfollow` mount for the time of Prepare would not do either: libvirt opens a log again when it rotates it, and changes owners at every start and stop of any domain. Only a lasting mount closes it, and that is the operator's.

@@ -5,10 +5,11 @@
 **Cause.** The proxy hung up on its caller when libvirtd did, though it was alive and the move went on.
 
 **Fix.** When libvirtd goes, the proxy cancels the caller's moves. If it is too late for one, it keeps the connection: it answers keepalives and polls, fails other calls, sends Migrate's reply, waits for one more poll, and then closes.
+A proxy that does not know a move passes an abort on to the agent, which refuses it after the commit.
 The lab's test of a restart in postcopy expected the call to fail, and now expects it to succeed.
 
 **Cost.** Until that move has ended, the caller's other calls on that connection fail, though libvirtd may be back. A call that the proxy does not look into, and that libvirtd had not answered, fails only at the close.
 
-**Test.** `x6_a_caller_hears_the_end_of_a_committed_move_though_libvirtd_has_gone`, and `a_guest_outlives_the_proxy_and_either_agent_in_postcopy`.
+**Test.** The `x6_` tests in `crates/proxy`, and `a_guest_outlives_the_proxy_and_either_agent_in_postcopy`.
 
-**Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and the next proxy does not know of the move.
+**Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and Nova records the source. Only a supervisor that kept both sockets could hide that.

@@ -59,6 +59,9 @@ fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io
         Request::Steer(id, steer) => {
             return send(socket, &agent.steer_proxied(id, steer).map_err(|it| it.message));
         }
+        Request::Abort(uuid) => {
+            return send(socket, &agent.abort_proxied(&uuid).map_err(|it| it.message));
+        }
         Request::Resolve { vm, resume } => {
             let outcome = agent.resolve_proxied(&vm, resume);
             let refusal = outcome.as_ref().err().map(tracing::field::display);

@@ -17,6 +17,9 @@ pub enum Request {
     Follow(MigrationId),
     /// Is answered by one `Result<(), String>`.
     Steer(MigrationId, Steer),
+    /// Cancels any move of the domain with this UUID, which an earlier proxy may have begun. Is answered
+    /// by one `Result<(), String>`.
+    Abort(String),
     /// Resumes or discards a held copy, on an operator's word. Is answered by one `Result<(), Problem>`.
     Resolve {
         /// The domain's name.

@@ -159,7 +159,7 @@ const TESTED_VALUES: &[(&str, &str, &str)] = &[
     // With `yes` QEMU empties its RAM's file as it exits, while the agent may still be serving it.
     ("cpu", "discard", "no"),
     ("devices/memory", "discard", "no"),
-    ("seclabel", "type", "dynamic"),
+    ("seclabel", "type!", "dynamic"),
     ("seclabel", "model!", "dac"),
     ("commandline/env", "name!", "LD_PRELOAD"),
     ("devices/disk", "type", "file"),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use decant_api::proxy::{Request, Steer};
 use decant_api::{MigrationId, Problem};
+use decant_libvirt::Uuid;
 use serde::de::DeserializeOwned;
 
 /// As long as libvirt waits for a domain's job.
@@ -32,12 +33,19 @@ impl Agent {
     }
 
     pub fn steer(&self, id: MigrationId, steer: Steer) -> Result<(), String> {
-        let ask = || {
-            let mut answers = self.ask(&Request::Steer(id, steer))?;
-            answers.0.get_ref().set_read_timeout(Some(STEER_TIMEOUT))?;
-            answers.read()
-        };
-        ask().unwrap_or_else(|error| Err(format!("decant's agent does not answer: {error}")))
+        let answer = self.ask_briefly(&Request::Steer(id, steer));
+        answer.unwrap_or_else(|error| Err(format!("decant's agent does not answer: {error}")))
+    }
+
+    /// Cancels a move that the proxy does not know of. Without an agent there is libvirt's word alone.
+    pub fn abort(&self, domain: Uuid) -> Result<(), String> {
+        self.ask_briefly(&Request::Abort(domain.to_string())).unwrap_or(Ok(()))
+    }
+
+    fn ask_briefly(&self, request: &Request) -> io::Result<Result<(), String>> {
+        let mut answers = self.ask(request)?;
+        answers.0.get_ref().set_read_timeout(Some(STEER_TIMEOUT))?;
+        answers.read()
     }
 }
 

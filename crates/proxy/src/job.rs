@@ -15,7 +15,7 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// At most one job for each domain.
 pub struct Jobs {
-    agent: Agent,
+    pub agent: Agent,
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
 }
 

@@ -195,6 +195,16 @@ impl Session {
                     _ => this.caller.send(&reply, &[]),
                 })
             }
+            // libvirt agrees to abort a move that an earlier proxy began, and does nothing.
+            (Call::Steer(handle, Steer::Cancel), None) => {
+                self.ask(message, move |this, reply| match reply.status {
+                    0 => this.spawn(move |this| match this.jobs.agent.abort(handle.domain.uuid) {
+                        Ok(()) => this.caller.send(&reply, &[]),
+                        Err(why) => this.refuse(&reply, Refusal::Invalid, &why),
+                    }),
+                    _ => this.caller.send(&reply, &[]),
+                })
+            }
             (Call::JobStats(uuid), Some(job)) => {
                 self.report(uuid, job, message, replies::job_stats)
             }

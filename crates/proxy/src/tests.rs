@@ -158,6 +158,18 @@ fn x6_a_caller_hears_the_end_of_a_committed_move_though_libvirtd_has_gone() {
 }
 
 #[test]
+fn x6_a_new_proxy_refuses_to_abort_a_move_that_has_committed() {
+    const ABORT: u32 = 164;
+    let rig = Rig::new();
+    call(ABORT, domain(1)).write(&rig.caller).unwrap();
+    rig.answer(ABORT, 0, Encoder::default());
+    let (request, socket) = rig.request();
+    assert_eq!(request, Request::Abort(Uuid([1; 16]).to_string()));
+    tell(&socket, &Err::<(), _>("it has committed"));
+    assert_eq!(rig.reply(ABORT), Err(55));
+}
+
+#[test]
 fn a_caller_loses_its_connection_with_libvirtd_if_its_move_can_be_cancelled() {
     let rig = Rig::new();
     let _agent = rig.begin(1);

@@ -101,6 +101,11 @@ pub trait Vmm: Send + Sync {
         false
     }
 
+    /// Whether someone has paused the guest in precopy, to force its move through. It never blocks.
+    fn is_suspended(&self) -> bool {
+        false
+    }
+
     /// Whether someone else has let the guest run since `save`. Its pages must then not be sent.
     /// It never blocks.
     fn has_run_since_pause(&self) -> bool {

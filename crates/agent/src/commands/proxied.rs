@@ -164,6 +164,14 @@ impl Agent {
         Some((self.find(id)?.migration(), is_handed_back))
     }
 
+    /// Cancels the engine's move of a domain, if it has one. That fails after the commit.
+    pub fn abort_proxied(&self, uuid: &str) -> Result<(), Problem> {
+        let leaving = self.await_entry(uuid, |_| true).filter(|it| it.state == CopyState::Leaving);
+        let id = leaving.and_then(|it| it.attempt);
+        let moving = self.engine.moves().into_iter().find(|it| Some(it.id()) == id);
+        moving.map_or(Ok(()), |moving| moving.cancel().map_err(from_engine))
+    }
+
     pub fn steer_proxied(&self, id: MigrationId, steer: Steer) -> Result<(), Problem> {
         let moving = self.engine.moves().into_iter().find(|it| it.id() == id);
         let moving = moving.ok_or_else(|| invalid("the agent has no such migration"))?;

@@ -184,6 +184,11 @@ impl Flow {
         self.with(|scheduler, _| scheduler.set_converging(self.id, is_converging));
     }
 
+    /// Records that the guest is paused until its precopy ends. It goes ahead of those that run.
+    pub fn set_suspended(&self) {
+        self.with(|scheduler, _| scheduler.set_suspended(self.id));
+    }
+
     /// Records whether the guest is waiting for pages. Urgent flows go first, and are paced.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.with(|scheduler, now| scheduler.set_urgent(self.id, is_urgent, now));

@@ -79,6 +79,8 @@ struct Flow {
     is_converging: bool,
     /// Other paths have taken much of this flow's rate while it was converging.
     was_crowded: bool,
+    /// The flow's guest is paused until its precopy ends.
+    is_suspended: bool,
     /// The flow's guest waits for pages, or is about to.
     is_urgent: bool,
     /// Until this time the flow's postcopy counts as brief, and is not paced.
@@ -155,6 +157,7 @@ impl Scheduler {
             is_queued: false,
             is_converging: false,
             was_crowded: false,
+            is_suspended: false,
             is_urgent: false,
             brief_until: now,
             path_reserved_until: now,
@@ -211,6 +214,10 @@ impl Scheduler {
 
     pub fn set_converging(&mut self, id: FlowId, is_converging: bool) {
         self.flow(id).is_converging = is_converging;
+    }
+
+    pub fn set_suspended(&mut self, id: FlowId) {
+        self.flow(id).is_suspended = true;
     }
 
     pub fn set_urgent(&mut self, id: FlowId, is_urgent: bool, now: Instant) {
@@ -524,7 +531,8 @@ impl Scheduler {
 
     /// Whether the flow's guest would suffer if other paths took the link.
     fn needs_link(&self, flow: &Flow) -> bool {
-        flow.was_crowded || (flow.is_urgent || flow.is_converging) && self.paths[&flow.to].is_fast()
+        let has_claim = flow.is_urgent || flow.is_suspended || flow.is_converging;
+        flow.was_crowded || has_claim && self.paths[&flow.to].is_fast()
     }
 
     fn is_on_trial(&self, flow: &Flow) -> bool {
@@ -533,7 +541,8 @@ impl Scheduler {
 
     /// The flow's sort key for priority. The lowest goes first.
     fn rank(&self, flow: &Flow) -> impl Ord + use<> {
-        let claims = [flow.is_urgent, self.needs_link(flow), self.is_on_trial(flow)];
+        let claims =
+            [flow.is_urgent, flow.is_suspended, self.needs_link(flow), self.is_on_trial(flow)];
         (claims.map(|it| !it), !flow.is_converging, flow.id)
     }
 

@@ -13,10 +13,11 @@ use decant_protocol::cast::{floor, micros, narrow};
 use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
+use decant_vmm::Vmm;
 
 use super::deltas::Encoder;
 use super::outbox::{DirtySnapshot, Outbox, Totals};
-use super::policy::{Decision, Policy, PrecopyStats};
+use super::policy::{Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
 use super::sampler::Sampler;
 use super::throttle::Throttle;
@@ -44,16 +45,46 @@ const SENT_PER_SMALL_WRITE: u64 = 50;
 /// At ten bytes each, so many fit in a small frame.
 const MAX_ALLOCATE_SPANS: usize = 100_000;
 
+/// How often the VMM is asked whether its guest is suspended.
+const SUSPENSION_POLL: Duration = Duration::from_millis(100);
+
+/// Notices that someone has paused the guest to force its move through, and tells the link.
+pub struct Suspension<'a> {
+    vmm: &'a dyn Vmm,
+    flow: &'a Flow,
+    /// When to ask next. `None` once the guest is suspended.
+    due: Option<Instant>,
+}
+
+impl<'a> Suspension<'a> {
+    pub fn new(vmm: &'a dyn Vmm, flow: &'a Flow) -> Self {
+        Self { vmm, flow, due: Some(Instant::now()) }
+    }
+
+    pub fn has_come(&mut self) -> bool {
+        if self.due.is_some_and(|due| Instant::now() >= due) {
+            self.due = (!self.vmm.is_suspended()).then(|| Instant::now() + SUSPENSION_POLL);
+            if self.due.is_none() {
+                self.flow.set_suspended();
+            }
+        }
+        self.due.is_none()
+    }
+}
+
 pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
     flow: &'a Flow,
     throttle: &'a Throttle,
     deltas: Option<&'a Encoder>,
+    suspension: Suspension<'a>,
     policy: Policy,
+    ration: Ration,
     sampler: Sampler,
     /// How long a dirty scan of all memory takes.
     scan: Duration,
+    /// Later by any time that precopy has rested, which would falsify the policy's rates.
     began: Instant,
     round: Round,
     /// When the round began, and how many pages had been sent.
@@ -81,6 +112,7 @@ pub fn run(
     control: Option<&WeakSender>,
     throttle: &Throttle,
     deltas: Option<&Encoder>,
+    suspension: Suspension<'_>,
 ) -> Result<String, Error> {
     let holes = outbox.reader.holes()?;
     let data: Vec<_> = holes.gaps(outbox.all()).collect();
@@ -101,6 +133,8 @@ pub fn run(
         flow,
         throttle,
         deltas,
+        suspension,
+        ration: Ration::new(this.attempt().parameters),
         policy: Policy::new(this.attempt().parameters, data_pages),
         sampler: Sampler::new(&data, block_bytes, began, |page, into| {
             outbox.reader.copy(page, into)
@@ -133,6 +167,7 @@ impl Precopy<'_> {
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
             self.flow.set_cap(self.this.parameters().bandwidth);
+            self.suspension.has_come();
             let progress = self.outbox.await_progress(due, self.round, TICK)?;
             let has_rolled_over = progress.round > self.round;
             if has_rolled_over {
@@ -236,6 +271,10 @@ impl Precopy<'_> {
             stats.brownout_miss = self.policy.miss();
         });
         match decision {
+            // It is paused already, so no limit on the pause has a say.
+            _ if round_over && missing == 0 && !straggling && self.suspension.has_come() => {
+                return Ok(Some("the guest was suspended".into()));
+            }
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
             Decision::GiveUp { downtime, .. } if straggling && downtime <= goal => {
                 return Err(Error::Straggling(round.0));
@@ -244,6 +283,7 @@ impl Precopy<'_> {
                 return Err(Error::NotConverging { rounds: round.0, downtime, fixed });
             }
             Decision::Continue if round_over => {
+                self.rest();
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 self.end_round();
                 self.round = round.next();
@@ -254,7 +294,11 @@ impl Precopy<'_> {
             }
             // Plan the next round early for a busy guest, so that the link does not idle between
             // rounds.
-            Decision::Continue if postcopy == Postcopy::Auto && dirty > queued.max(FIRST_GAP) => {
+            Decision::Continue
+                if postcopy == Postcopy::Auto
+                    && dirty > queued.max(FIRST_GAP)
+                    && self.may_go_on(Duration::ZERO) =>
+            {
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 // Send chunks that are rewritten whole last of all, after the second round's other
                 // pages.
@@ -263,6 +307,25 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
+    }
+
+    /// Whether another round may follow this one. See [`Ration`].
+    fn may_go_on(&mut self, rested: Duration) -> bool {
+        !self.this.is_supervised()
+            || self.suspension.has_come()
+            || self.ration.allows_next(self.round, self.this.parameters(), rested)
+    }
+
+    fn rest(&mut self) {
+        let (began, mut rested) = (Instant::now(), Duration::ZERO);
+        while !(self.may_go_on(rested)
+            || self.outbox.is_closed()
+            || self.this.is_postcopy_requested())
+        {
+            std::thread::sleep(TICK);
+            rested = began.elapsed();
+        }
+        self.began += rested;
     }
 
     fn estimate(&self, chunk: Span, stale: &PageSet) -> ChunkEstimate {

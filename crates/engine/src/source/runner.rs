@@ -19,6 +19,7 @@ use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::precopy;
+use super::precopy::Suspension;
 use super::session::Session;
 use super::stats::Publisher;
 use super::throttle::Throttle;
@@ -243,8 +244,14 @@ impl Runner {
             if let Err(error) = outbox.reader.look_for_poison(|| outbox.is_closed()) {
                 return report(Event::Input(Input::Failed(guest.cause_of(error))));
             }
+
+            let mut suspension = Suspension::new(&*guest.vmm, flow);
             // The guest is not tracked while its move waits for a turn on the link.
-            while !(outbox.is_closed() || this.is_postcopy_requested() || flow.try_start()) {
+            while !(outbox.is_closed()
+                || this.is_postcopy_requested()
+                || suspension.has_come()
+                || flow.try_start())
+            {
                 std::thread::sleep(QUEUE_POLL);
             }
             flow.dequeue();
@@ -253,7 +260,8 @@ impl Runner {
             }
             report(Event::Dequeued);
             let deltas = has_deltas.then_some(deltas);
-            match precopy::run(this, &outbox, flow, control.as_ref(), &throttle, deltas) {
+            match precopy::run(this, &outbox, flow, control.as_ref(), &throttle, deltas, suspension)
+            {
                 Ok(reason) => {
                     this.stats(|stats| stats.switchover_reason = Some(reason));
                     report(Event::Converged);

@@ -58,6 +58,8 @@ pub struct Puppet {
     pub keeps_proof: AtomicBool,
     /// Whether someone else has resumed it since its pause.
     pub was_resumed: AtomicBool,
+    /// Whether someone has paused it to force its move through.
+    pub is_suspended: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
     pub on_protect: Mutex<Option<Hook>>,
 }
@@ -117,6 +119,7 @@ impl Puppet {
             disk_locked: false.into(),
             keeps_proof: false.into(),
             was_resumed: false.into(),
+            is_suspended: false.into(),
             on_protect: None.into(),
         })
     }
@@ -268,6 +271,10 @@ impl Vmm for Puppet {
 
     fn never_ran(&self) -> bool {
         self.keeps_proof.load(SeqCst) && !self.is_alive() && !self.has_run.load(SeqCst)
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.is_suspended.load(SeqCst)
     }
 
     fn has_run_since_pause(&self) -> bool {

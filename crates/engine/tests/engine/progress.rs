@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use decant_api::agent::Outgoing;
 use decant_api::{FailureKind, Milestone, Phase, Postcopy};
 use decant_engine::LocalState;
 use decant_protocol::frame::Kind;
@@ -300,4 +301,22 @@ fn the_transfer_rate_counts_bytes_on_the_wire() {
     }));
     let most = out.stats.sent_bytes * 100;
     assert!((1..=most).contains(&out.stats.transfer_rate), "{:?}", out.stats);
+}
+
+#[test]
+fn x11_a_supervised_move_that_cannot_meet_its_limit_waits_until_its_guest_is_suspended() {
+    let mut pair = Pair::new(Postcopy::Never);
+    // The handover alone takes longer.
+    pair.attempt.parameters.max_downtime_ms = 1;
+    let (into, address) = (pair.receive(), pair.tapped(crate::wiretap::pass));
+    let outgoing = Outgoing { attempt: pair.attempt.clone(), address };
+    let out = pair.source.send_supervised(outgoing, pair.old.guest()).unwrap();
+    let rounds = || out.migration().stats.rounds.len();
+    until("half the rounds are spent", || rounds() >= usize::from(Round::LAST.0 / 2 - 1));
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(out.migration().phase, Phase::Active, "after {} rounds", rounds());
+    pair.old.write(LAST, 7);
+    pair.old.is_suspended.store(true, SeqCst);
+    pair.moved(&Moves { out, into });
+    pair.assert_differs_in(&[]);
 }

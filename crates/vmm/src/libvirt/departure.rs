@@ -351,6 +351,11 @@ impl Vmm for Departure {
         Ok(true)
     }
 
+    /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
+    fn is_suspended(&self) -> bool {
+        read_status(&self.copy.domain).is_ok_and(|status| is_paused_for(&status, "migration"))
+    }
+
     fn has_run_since_pause(&self) -> bool {
         self.pause_reached() == Pause::Broken
     }

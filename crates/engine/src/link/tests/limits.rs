@@ -21,6 +21,21 @@ fn answers_to_faults_that_outrun_a_cap_leave_no_lasting_debt() {
     assert_eq!(scheduler.next_turn(later, now), now);
 }
 
+#[test]
+fn x10_a_suspended_guest_goes_ahead_of_an_older_move_that_does_not_converge() {
+    let (now, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
+    let mut scheduler = Scheduler::new(None, now);
+    let [hot, paused] = [(); 2].map(|()| scheduler.open(to, None, now));
+    assert!(scheduler.try_start(hot, now));
+    scheduler.set_remaining(hot, 1 << 40);
+    scheduler.set_converging(hot, true);
+    assert!(!scheduler.try_start(paused, now));
+    scheduler.set_suspended(paused);
+    assert!(scheduler.try_start(paused, now));
+    assert_eq!(scheduler.next_turn(paused, now), now);
+    assert!(scheduler.next_turn(hot, now) > now);
+}
+
 /// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
 fn measured_path(bytes: usize) -> (Path, Instant) {
     let mut now = Instant::now();

@@ -8,6 +8,7 @@
 mod brownout;
 mod meter;
 mod never;
+mod ration;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use decant_protocol::Round;
 use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
 use self::never::Never;
+pub use self::ration::Ration;
 
 /// A guest is hot if its writes need more than this share of the link.
 const HOT_LOAD: f64 = 0.25;
@@ -130,14 +132,16 @@ impl Policy {
     }
 
     /// Decides for a supervised migration, whose `limits` may have changed. It never switches over
-    /// beyond them, and gives up only in the last round.
+    /// beyond them, and gives up only in the last round. As in libvirt, they cover the sending of pages
+    /// and not the last scan, which no round can shorten.
     pub fn decide_within(&mut self, limits: Parameters, stats: PrecopyStats) -> Decision {
         let max_brownout = Duration::from_millis(limits.max_brownout_ms);
         self.never.max_downtime = Duration::from_millis(limits.max_downtime_ms);
+        self.never.counts_scans = false;
         self.brownout.goal = Some(max_brownout);
         let decision = self.decide(stats);
         let is_within_limits =
-            self.postcopy == Postcopy::Never || self.forecast.brownout <= max_brownout;
+            self.postcopy == Postcopy::Never || self.forecast.rest <= max_brownout;
         if matches!(decision, Decision::SwitchOver(_)) && is_within_limits {
             return decision;
         }

@@ -48,6 +48,8 @@ const FRUITLESS_ROUNDS: u32 = 8;
 
 pub struct Never {
     pub max_downtime: Duration,
+    /// Whether that limit covers the last scan.
+    pub counts_scans: bool,
     /// The share of the time for which the guest runs; `min_speed` is the lower limit on it.
     speed: f64,
     min_speed: f64,
@@ -92,6 +94,7 @@ impl Never {
     pub fn new(parameters: Parameters, missing: u64) -> Self {
         Self {
             max_downtime: Duration::from_millis(parameters.max_downtime_ms),
+            counts_scans: true,
             speed: 1.0,
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
@@ -119,8 +122,9 @@ impl Never {
         if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_downtime {
             self.link_rate = round.wire;
         }
+        let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
-        let fixed = HANDOVER + LAST_SCAN_PEEKS * now.scan + now.rtt * 3 / 2;
+        let fixed = HANDOVER + scans + now.rtt * 3 / 2;
         let downtime = fixed + self.sending_time(&round, now);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.

@@ -204,3 +204,15 @@ fn a_supervised_move_waits_for_its_caller_and_never_switches_over_beyond_its_lim
     let never = Parameters { postcopy: Postcopy::Never, max_throttle_percent: 0, ..goal(100) };
     assert!(run_by(OVERRUN, never, |policy, stats| policy.decide_within(never, stats)).is_none());
 }
+
+#[test]
+fn x11_a_supervised_move_of_an_idle_guest_is_not_held_to_its_scans() {
+    for postcopy in [Postcopy::Never, Postcopy::Auto] {
+        let limits = Parameters { postcopy, max_downtime_ms: 50, ..goal(50) };
+        let (elapsed, scan) = (Duration::from_secs(1), Duration::from_millis(200));
+        let stats =
+            PrecopyStats { elapsed, scan, round: 1, round_over: true, ..PrecopyStats::default() };
+        let decision = Policy::new(limits, 0).decide_within(limits, stats);
+        assert!(matches!(decision, Decision::SwitchOver(_)), "{decision:?}");
+    }
+}
