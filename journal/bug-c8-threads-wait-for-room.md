@@ -4,7 +4,7 @@
 
 **Cause.** A connection's thread waited for room though its connection had been closed, and the source dialled another.
 
-**Fix.** It stops waiting once its connection is closed. Its batch was not acknowledged, so it comes again. The move now times the wait, since no one thread sees all of it.
+**Fix.** It stops waiting once either end has closed its connection. Its batch was not acknowledged, so it comes again. The move now times the wait, since no one thread sees all of it.
 
 **Cost.** None.
 

@@ -68,7 +68,8 @@ impl Machine {
     }
 
     pub fn is_open(&self, id: ConnectionId) -> bool {
-        self.state.lock().senders.contains_key(&id)
+        let sender = self.state.lock().senders.get(&id).cloned();
+        sender.is_some_and(|sender| !sender.is_closed())
     }
 
     /// Lets connection `id` read one large message, unless another is doing so. Only the control

@@ -303,6 +303,11 @@ impl Sender {
         WeakSender { socket, writer, label: self.label }
     }
 
+    /// Whether either end has closed the connection.
+    pub fn is_closed(&self) -> bool {
+        self.socket.is_closed()
+    }
+
     /// Ends the connection, and wakes the threads that wait on it.
     pub fn close(&self) {
         self.socket.close();

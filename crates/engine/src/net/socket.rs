@@ -158,6 +158,12 @@ impl Socket {
         Ok(())
     }
 
+    /// Whether either end has closed the connection, though bytes may be left to read.
+    pub fn is_closed(&self) -> bool {
+        let mut socket = [PollFd::new(&self.stream, PollFlags::RDHUP)];
+        rustix::event::poll(&mut socket, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+    }
+
     /// Linux wakes a writer when half of `TCP_NOTSENT_LOWAT` is free, which is then one frame.
     pub fn limit_unsent(&self, frame_bytes: usize) {
         if self.frame_bytes.swap(frame_bytes, Ordering::Relaxed) != frame_bytes {

@@ -13,7 +13,7 @@ use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{Hello, Lane, RegionSize};
 use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
-use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
+use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span, StreamId};
 use decant_vmm::{Region, Vmm};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -37,12 +37,16 @@ struct Read(Page, JoinHandle<[u8; PAGE_BYTES]>);
 
 impl<'a> Source<'a> {
     fn connect(pair: &'a Pair, port: u16) -> Self {
+        Self { pair, control: Self::join(pair, port, Lane::Control) }
+    }
+
+    fn join(pair: &Pair, port: u16, lane: Lane) -> Peer {
         let size = |it: &Region| RegionSize { name: it.name.clone(), bytes: it.bytes };
         let (pages, regions) = (pair.old.pages, pair.old.regions.iter().map(size).collect());
-        let mut control = Peer::connect(port, None, label(&pair.attempt));
-        control.greet(&Hello { pages, regions, ..hello(&pair.attempt, Lane::Control) });
-        control.reply().unwrap().unwrap();
-        Self { pair, control }
+        let mut peer = Peer::connect(port, None, label(&pair.attempt));
+        peer.greet(&Hello { pages, regions, ..hello(&pair.attempt, lane) });
+        peer.reply().unwrap().unwrap();
+        peer
     }
 
     /// Stages a stale copy of each page of `stale`, and commits.
@@ -266,6 +270,13 @@ fn c8_a_destination_that_waits_for_room_keeps_no_thread_of_a_closed_connection()
         thread::sleep(std::time::Duration::from_millis(20));
     }
     until("only the last session has a thread", || threads_named("receive") <= 1);
+    // The source hangs up on these, and the session goes on.
+    let source = Source::connect(&pair, port);
+    for stream in 0..20 {
+        let mut bulk = Source::join(&pair, port, Lane::Bulk(StreamId(stream)));
+        bulk.send_batch(BatchId(1), Round::FINAL, &source.body(Span::page(0)));
+    }
+    until("only the control connection has a thread", || threads_named("receive") <= 1);
     drop(other_file);
     Source::connect(&pair, port).finish(&into);
     pair.assert_differs_in(&[]);
