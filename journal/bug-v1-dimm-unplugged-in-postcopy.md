@@ -7,6 +7,9 @@
 **Fix.** A region that is no longer mapped needs no unregistering. A new agent gives the pages of such a region to a file that nobody maps.
 QEMU may have put another DIMM at the same address, so the first agent notes each region's file. A source, and a destination whose guest has not run, still fail on a missing region.
 
-**Cost.** One more extended attribute. A move that an older agent began has none, and its regions are judged by the mappings alone.
+Nothing barred any other change either, and a vhost-user device that is plugged in would map RAM's files and read pages that are not final. So the destination now holds a job from the resume to the last page (`vmm/src/libvirt/protection.rs`).
+It cannot be open during the resume itself, or while the agent is down, so a change can still slip in then.
 
-**Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`.
+**Cost.** A change to a domain in postcopy waits, and fails after 30 s. One more extended attribute. A move that an older agent began has none, and its regions are judged by the mappings alone.
+
+**Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`. For the job, `checks/findings/libvirt/changed-in-postcopy.sh`.

@@ -9,3 +9,5 @@
 **Cost.** Two calls to libvirt for each disk. It needs an upgraded controller.
 
 **Test.** `libvirt/resized-while-preparing.sh` in `checks/findings`.
+
+**Autostart** that was set in the same window was lost, and its link stayed on the source. The source now compares autostart and checkpoints too once its job is open, and a difference fails the move. `domains/autostart-in-setup.sh` shows it.

@@ -9,3 +9,6 @@
 **Cost.** As for L10.
 
 **Test.** `checks/findings/domains/power-cut-leaves-definition.sh`.
+
+**Still open.** A source that loses power between its pause and the move's end keeps its definition, without autostart, and nothing lists it. It cannot know whether that is the only one: the controller would have to tell it.
+Undefining before the pause would lose the only definition to the same power cut. `checks/findings/domains/power-cut-leaves-source-definition.sh` shows it.

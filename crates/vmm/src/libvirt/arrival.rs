@@ -23,6 +23,7 @@ use super::copy::DomainCopy;
 use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
 use super::offer::Accepted;
+use super::protection::Protection;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
 use crate::disks::handover::load_with_fresh_sizes;
@@ -37,8 +38,9 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A domain that is coming to this host.
 pub struct Arrival {
-    copy: DomainCopy,
+    copy: Arc<DomainCopy>,
     belongings: Belongings,
+    protection: Arc<Mutex<Protection>>,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
     /// Where QEMU waits for the rest of the stream.
@@ -98,14 +100,7 @@ impl Arrival {
         belongings.save(file)?;
         let copy = DomainCopy::create(libvirt, file, record)?;
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
-        Ok(Arc::new(Self {
-            copy,
-            belongings,
-            job: Some(job).into(),
-            stream: Some(stream).into(),
-            refused_since: OnceLock::new(),
-            is_loading: false.into(),
-        }))
+        Self::start(copy, belongings, Some(job), Some(stream))
     }
 
     pub(super) fn recover(
@@ -113,11 +108,22 @@ impl Arrival {
         file: &Path,
         record: Record,
     ) -> Result<Arc<Self>, Error> {
+        Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None, None)
+    }
+
+    fn start(
+        copy: DomainCopy,
+        belongings: Belongings,
+        job: Option<Connection>,
+        stream: Option<Socket>,
+    ) -> Result<Arc<Self>, Error> {
+        let copy = Arc::new(copy);
         Ok(Arc::new(Self {
-            copy: DomainCopy::open(libvirt, file, record)?,
-            belongings: Belongings::load(file)?,
-            job: None.into(),
-            stream: None.into(),
+            protection: Protection::start(&copy).map_err(|it| Error::failed("be guarded", it))?,
+            copy,
+            belongings,
+            job: job.into(),
+            stream: stream.into(),
             refused_since: OnceLock::new(),
             is_loading: false.into(),
         }))
@@ -243,6 +249,7 @@ impl Vmm for Arrival {
 
     fn resume(&self) -> Result<(), Error> {
         let failed = |error| self.copy.blame("resume", error);
+        let _lifted = Protection::lift(&self.protection, &self.copy);
         let (mut job, domain, (_, was_asked)) =
             (self.job.lock(), &self.copy.domain, self.progress());
         self.copy.process()?;
@@ -303,6 +310,7 @@ impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
         if end == End::Runs {
+            Protection::end(&self.protection, &self.copy);
             let mut connection = self.copy.connect("be handed back")?;
             // QEMU did that at the load, but the guest may have been resumed much later.
             self.copy.announce(&mut connection);
@@ -315,6 +323,7 @@ impl Mover for Arrival {
             );
         }
         self.kill();
+        Protection::end(&self.protection, &self.copy);
         self.job.lock().take();
         self.copy.await_cleanup()?;
         if self.progress().1 { Ok(()) } else { self.undo_define() }

@@ -24,6 +24,7 @@ mod layout;
 mod nesting;
 mod offer;
 mod places;
+mod protection;
 mod record;
 mod resolved;
 mod saver;
