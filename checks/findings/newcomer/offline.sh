@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9
+# usage: offline.sh n1|n4|n5|n7|n9|h13
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -50,6 +50,11 @@ n9)
     enroll --fallback-uri 'qemu+ssh://{host}/system' && ! enroll --fallback-uri 'qemu+tls://{host}/system' || found+=" conflict"
     [ -e $ram/arrived ] && umount $ram && [ ! -e $ram/1-web/pc.ram ] || found+=" hidden"
     [ -z "$found" ] || bug "$found" ;;
+h13)
+    touch $config; stand_in uname 'echo $KERNEL'
+    upgrade() { [ ! -e "$W/packaging/debian/preinst" ] || KERNEL=$1 sh "$W/packaging/debian/preinst" upgrade 0.1.0; }
+    upgrade 6.12.9-amd64 && upgrade 6.9.0-rc1 || setup_failed "a good kernel is refused"
+    ! upgrade 6.8.12-amd64 || bug "the package replaces an agent with one that cannot start" ;;
 *) setup_failed "name a case" ;;
 esac
 fixed "$1"

@@ -5,8 +5,10 @@
 mod disks;
 mod domains;
 mod proxied;
+mod stop;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -48,6 +50,7 @@ pub struct Agent {
     disks: disks::Pending,
     vm_locks: VmLocks,
     strangers: Strangers,
+    is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub totals: Mutex<Totals>,
     pub gate: Arc<FenceGate>,
@@ -67,6 +70,7 @@ impl Agent {
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {
             strangers: Strangers::new(config.vmm.libvirt.clone(), config.ignored_guests.clone()),
+            is_stopping: false.into(),
             config,
             host,
             engine,
@@ -284,6 +288,7 @@ impl Agent {
         if let Some(migration) = self.repeated(attempt)? {
             return Ok(migration);
         }
+        self.check_not_stopping()?;
         if attempt.vm.vmm == LIBVIRT {
             return self.outgoing_domain(outgoing, None);
         }
@@ -307,6 +312,7 @@ impl Agent {
             None if is_impossible(epoch, now_ms()) => {
                 Err(RequestError::ImpossibleEpoch { vm, epoch }.into())
             }
+            None => self.check_not_stopping().map(|()| None),
             repeated => Ok(repeated),
         }
     }

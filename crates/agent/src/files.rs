@@ -7,7 +7,8 @@
 //! ```
 //!
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
-//! first, so a directory without one is half made or half removed, and recovery deletes it.
+//! first, so a directory without one is half made or half removed, and recovery deletes it. But while
+//! the empty file `listed` is there, so should `entry` be: then it has been lost.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -23,6 +24,8 @@ use serde::de::DeserializeOwned;
 use crate::Error;
 use crate::epochs::Epochs;
 use crate::inventory::Entry;
+
+const RECORDS: [&str; 3] = ["vms", "engine", "fallback"];
 
 #[derive(Debug)]
 pub struct Files {
@@ -59,7 +62,7 @@ impl Files {
     }
 
     pub fn epochs(&self) -> io::Result<Epochs> {
-        Ok(read(&self.state_dir.join("epochs"))?.unwrap_or_default())
+        Ok(read_unless_damaged(&self.state_dir.join("epochs"))?.unwrap_or_default())
     }
 
     pub fn save_epochs(&self, epochs: &Epochs) -> io::Result<()> {
@@ -108,11 +111,22 @@ impl VmDir {
     }
 
     pub fn save(&self, entry: &Entry) -> io::Result<()> {
-        write(&self.path.join("entry"), entry)
+        write(&self.path.join("entry"), entry).inspect(|()| self.mark_listed())
+    }
+
+    /// Notes that the copy has an entry. A failure only loses a safeguard.
+    pub fn mark_listed(&self) {
+        _ = File::create(self.path.join("listed"));
+    }
+
+    /// Whether the copy had an entry that no agent has removed.
+    pub fn has_lost_entry(&self) -> bool {
+        self.path.join("listed").exists() && !self.path.join("entry").exists()
     }
 
     /// Removes the `entry` file, after which recovery treats the rest as garbage.
     pub fn remove_entry(&self) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path.join("listed")))?;
         unless_absent(fs::remove_file(self.path.join("entry")))
     }
 
@@ -188,23 +202,26 @@ fn lock(directory: &Path, name: &str) -> io::Result<File> {
 }
 
 /// The boot ID that the agent reports. If the kernel's `boot_id` has changed, the records are
-/// wiped and a new ID is drawn.
+/// wiped and a new ID is drawn. A lost ID proves no reboot, so it leaves them for recovery to judge.
 fn load_boot_id(state_dir: &Path) -> io::Result<String> {
     let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let path = state_dir.join("boot");
-    if let Some((_, boot)) = read::<(String, String)>(&path)?.filter(|(by, _)| *by == kernel) {
-        return Ok(boot);
+    match read_unless_damaged::<(String, String)>(&path)? {
+        Some((by, boot)) if by == kernel => return Ok(boot),
+        Some(_) => wipe(state_dir)?,
+        None => {}
     }
-    unless_absent(fs::remove_file(state_dir.join("epochs")))?;
-    let vm_dirs = unless_absent(names_in(&state_dir.join("vms")))?;
-    vm_dirs.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
-    for directory in ["vms", "engine", "fallback"].map(|name| state_dir.join(name)) {
-        unless_absent(fs::remove_dir_all(&directory))?;
-        create_private(&directory)?;
-    }
+    RECORDS.iter().try_for_each(|name| create_private(&state_dir.join(name)))?;
     let boot = random_name();
     write(&path, &(kernel, &boot))?;
     Ok(boot)
+}
+
+fn wipe(state_dir: &Path) -> io::Result<()> {
+    unless_absent(fs::remove_file(state_dir.join("epochs")))?;
+    let vm_dirs = unless_absent(names_in(&state_dir.join("vms")))?;
+    vm_dirs.iter().for_each(|id| output::release(&state_dir.join("vms").join(id)));
+    RECORDS.iter().try_for_each(|name| unless_absent(fs::remove_dir_all(state_dir.join(name))))
 }
 
 fn create_private(directory: &Path) -> io::Result<()> {
@@ -230,7 +247,24 @@ fn names_in(directory: &Path) -> io::Result<Vec<String>> {
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
-    unless_absent(fs::read(path).and_then(|json| Ok(Some(serde_json::from_slice(&json)?))))
+    let Some(json) = unless_absent(fs::read(path).map(Some))? else { return Ok(None) };
+    serde_json::from_slice(&json).map(Some).map_err(|error| {
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("{} is damaged: {error}", path.display()),
+        )
+    })
+}
+
+/// For a file that the agent can do without.
+fn read_unless_damaged<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match read(path) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::error!(%error, "starting without a record");
+            Ok(None)
+        }
+        read => read,
+    }
 }
 
 /// Replaces a file atomically, by `rename(2)`.

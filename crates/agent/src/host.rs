@@ -11,6 +11,7 @@ use decant_api::{MigrationId, Vm, VmState};
 use decant_engine::{Engine, Guest, LocalState};
 use decant_vmm::libvirt::{End, Mover};
 use decant_vmm::{Kind, Process, Vmm, cgroup};
+use rustix::io::Errno;
 use tokio::sync::watch;
 
 use crate::domains::DomainMove;
@@ -317,13 +318,21 @@ impl HostState {
         *state == CopyState::Booting || state.is_migrating()
     }
 
-    fn free(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
+    fn free(&self, work: impl Fn() -> io::Result<()> + Send + 'static) {
         let freeing = self.freeing.clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = work() {
-                tracing::warn!(%error, "cannot remove a VM's files");
-            }
+            let mut outcome = work();
             drop(freeing);
+            while let Err(error) = outcome {
+                tracing::warn!(%error, "cannot remove a VM's files");
+                // A shortage passes, and the guest's RAM must not stay taken.
+                let errno = Errno::from_io_error(&error);
+                if !matches!(errno, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) {
+                    return;
+                }
+                std::thread::sleep(POLL_INTERVAL);
+                outcome = work();
+            }
         });
     }
 

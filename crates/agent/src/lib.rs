@@ -30,6 +30,7 @@ use std::sync::Arc;
 use decant_engine::{Engine, Settings};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::commands::Agent;
@@ -72,6 +73,14 @@ pub enum Error {
         /// The RAM file that the VMM maps.
         ram: PathBuf,
     },
+    /// Two live VMMs have an entry of one name, and only an operator can say which to end.
+    #[error("two processes run the VM `{vm}`; end one first, such as that of {path}")]
+    Twice {
+        /// The VM's name.
+        vm: String,
+        /// The directory of the copy with the lower epoch.
+        path: PathBuf,
+    },
     /// The agent itself lacks something that it needs to attach to a VM, such as a descriptor.
     #[error("cannot attach to VM `{vm}`: {cause}")]
     Reattach {
@@ -96,7 +105,8 @@ pub enum Error {
     Engine(#[from] decant_engine::Error),
 }
 
-/// Runs the agent that the file `config` describes. Returns only if it cannot start.
+/// Runs the agent that the file `config` describes. Returns if it cannot start, or after `SIGTERM`
+/// once no guest needs it. The process should then exit, since the agent's threads go on.
 pub async fn run(config: &Path) -> Result<(), Error> {
     let config = Config::load(config)?;
     decant_memory::check_host(&config.memory_dir)?;
@@ -159,7 +169,22 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         proxy_socket::serve(listener, &agent, identity.clone());
     }
     agent.resume_resolved().await;
-    decant_http::serve(listener, identity.clone(), routes::router(agent, identity)).await
+    let mut stops = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
+    let stop = async {
+        stops.recv().await;
+        tracing::info!("stopping, once the moves that are committed have ended");
+        let agent = agent.clone();
+        tokio::select! {
+            _ = tokio::task::spawn_blocking(move || agent.wind_down()) => {}
+            _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
+        }
+    };
+    let router = routes::router(agent.clone(), identity.clone());
+    tokio::select! {
+        _ = decant_http::serve(listener, identity, router) => {}
+        () = stop => {}
+    }
+    Ok(())
 }
 
 /// Raises `RLIMIT_NOFILE`: a dozen migrations of 64 streams each need more than the usual 1,024

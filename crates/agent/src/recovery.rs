@@ -1,10 +1,11 @@
 //! Crash recovery: rebuilds the host's state from the last agent's records and the living VMMs.
 //! A VM counts as running only if its VMM is alive, whatever its record says.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use decant_engine::{Engine, Guest, LocalState, Move};
 use decant_vmm::libvirt::{Libvirt, Mover};
@@ -45,8 +46,8 @@ pub fn recover(
         check_accounted_for(vm_dir, libvirt)?;
     }
     let mut entries = Vec::new();
-    for vm_dir in vm_dirs {
-        match vm_dir.entry().map_err(unusable(&vm_dir.path))? {
+    for (vm_dir, entry) in load_entries(vm_dirs)? {
+        match entry {
             Some(entry) if entry.kind == Kind::Libvirt && libvirt.is_none() => {
                 if !matches!(entry.state, CopyState::Running | CopyState::Failed(_)) {
                     return Err(Error::NoLibvirt(entry.spec.name));
@@ -55,6 +56,7 @@ pub fn recover(
             }
             Some(entry) => {
                 host.reserve(entry.clone(), vm_dir.clone());
+                vm_dir.mark_listed();
                 if entry.kind != Kind::Libvirt {
                     reattach(&mut host, &entry, &vm_dir)?;
                 } else if fallback_of(&entry).is_none()
@@ -90,6 +92,33 @@ pub fn recover(
     }
     host.engine.open();
     Ok(host)
+}
+
+/// Gives each copy's entry, or `None` for one that is to be removed.
+///
+/// An old `state_dir` that was put back over the present one has entries of copies that are gone. Of
+/// those with one name, the true one has a live VMM, or else its RAM file, or else the highest epoch.
+fn load_entries(vm_dirs: Vec<VmDir>) -> Result<Vec<(VmDir, Option<Entry>)>, Error> {
+    let mut copies = Vec::new();
+    for vm_dir in vm_dirs {
+        let vmm = Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?;
+        let has_ram = vm_dir.ram.exists();
+        let entry = match vm_dir.entry() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && !has_ram => None,
+            entry => entry.map_err(unusable(&vm_dir.path))?,
+        };
+        let epoch = entry.as_ref().map(|entry| entry.epoch);
+        copies.push(((vmm.is_some_and(|it| it.is_alive()), has_ram, epoch), vm_dir, entry));
+    }
+    copies.sort_by_key(|(rank, ..)| Reverse(*rank));
+    let mut names = BTreeSet::new();
+    let judge = |((is_alive, ..), vm_dir, entry): ((bool, _, _), VmDir, Option<Entry>)| match entry
+    {
+        Some(entry) if names.insert(entry.spec.name.clone()) => Ok((vm_dir, Some(entry))),
+        Some(entry) if is_alive => Err(Error::Twice { vm: entry.spec.name, path: vm_dir.path }),
+        _ => Ok((vm_dir, None)),
+    };
+    copies.into_iter().map(judge).collect()
 }
 
 fn reattach(host: &mut HostState, entry: &Entry, vm_dir: &VmDir) -> Result<(), Error> {
@@ -175,13 +204,14 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
 fn check_accounted_for(vm_dir: &VmDir, libvirt: Option<&Libvirt>) -> Result<(), Error> {
     // Any other domain is found again. This one would be taken for whole, and lacks pages.
     if vm_dir.is_incomplete()
-        && !vm_dir.path.exists()
+        && (!vm_dir.path.exists() || vm_dir.has_lost_entry())
         && let Some(mover) = find_mover(libvirt, vm_dir)?.filter(|mover| mover.is_alive())
     {
         let pid = mover.attachment().pid.to_string();
         return Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() });
     }
-    if Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some() {
+    let is_recorded = !vm_dir.has_lost_entry();
+    if is_recorded && Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some() {
         return Ok(());
     }
     match process_mapping(&vm_dir.ram) {

@@ -1,6 +1,7 @@
 //! The agent through its API, as a process that can be killed.
 
 mod hostile;
+mod life;
 mod neighbours;
 mod support;
 

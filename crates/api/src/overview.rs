@@ -59,7 +59,7 @@ pub enum Condition {
     Drained,
     /// A rollout has handed the host over for patching, so its agent may be down.
     Patching,
-    /// The host's drain, or its turn in a rollout, cannot go on.
+    /// The host's drain, or its turn in a rollout, cannot go on; or it has guests that its agent does not list.
     Blocked,
     /// A rollout gave up on the host, and it is still cordoned.
     Failed,

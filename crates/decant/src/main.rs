@@ -129,8 +129,11 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(&session).await,
         Command::Agent { config } => {
-            let _log = logs::start()?;
-            Ok(decant_agent::run(&config).await?)
+            let log = logs::start()?;
+            decant_agent::run(&config).await?;
+            drop(log);
+            // Ending the runtime would wait for any command that hangs.
+            std::process::exit(0)
         }
         Command::Proxy { config } => {
             let _log = logs::start()?;

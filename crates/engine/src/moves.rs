@@ -9,7 +9,7 @@ use decant_api::agent::Attempt;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Stats};
 use decant_core::recovery::{Marker, Step};
-use decant_core::{LocalState, Status, TooLate};
+use decant_core::{Cause, LocalState, Status, TooLate};
 use decant_protocol::cast::{micros, narrow};
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
@@ -28,6 +28,9 @@ const RESUME_RETRY: Duration = Duration::from_millis(200);
 /// The state machine of either side, which alone can say whether it is too late to cancel.
 pub trait Cancel: Send + Sync {
     fn cancel(&self) -> Result<(), TooLate>;
+
+    /// Fails the attempt for `cause`, unless it is committed.
+    fn abandon(&self, cause: Cause);
 }
 
 /// A handle on one attempt, in or out.
@@ -81,6 +84,12 @@ impl Move {
             None if self.0.state.lock().is_committed => Err(TooLate.into()),
             None => Ok(()),
         }
+    }
+
+    /// Ends a migration that is not committed. Unlike one that is cancelled, a drain soon repeats it.
+    pub fn abandon(&self, why: &str) {
+        let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
+        machine.inspect(|machine| machine.abandon(Cause::Host(why.into())));
     }
 
     /// Asks the source to switch over now, even if postcopy was forbidden.

@@ -7,14 +7,14 @@
 use std::ffi::CString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
-use std::os::fd::{OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use command_fds::{CommandFdExt, FdMapping};
 use nix::sched::{CloneFlags, unshare};
-use rustix::fs::Mode;
+use rustix::fs::{Mode, OFlags, open};
 use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::mount::{mount, mount_bind, mount_change, mount_remount, unmount};
 use rustix::process::{chdir, pivot_root, umask};
@@ -82,6 +82,7 @@ impl Sandbox {
 
     /// Starts `command` inside, still as root, and closes our copies of its descriptors.
     pub fn spawn(&mut self, mut command: Command) -> io::Result<Child> {
+        self.pass(pin_mount(&self.ram)?);
         command.env_clear().env("PATH", "/usr/local/bin:/usr/bin:/bin");
         // The preloaded library closes whatever the agent's own parent left open.
         command.env("DECANT_FIRST_STRAY_FD", self.next_descriptor().to_string());
@@ -159,6 +160,17 @@ impl Sandbox {
 pub(crate) fn reclaim_ram(ram: &Path) -> io::Result<()> {
     chown(ram, Some(rustix::process::geteuid().as_raw()), None)?;
     fs::set_permissions(ram, Permissions::from_mode(0o640))
+}
+
+/// Keeps the host's mount of a file busy, which the sandbox's bind mount does not. Once the tmpfs was
+/// unmounted, no agent could find a guest's RAM. The descriptor gives no access: it is an `O_PATH` one, of
+/// an empty file that has no name and no permissions.
+fn pin_mount(file: &Path) -> io::Result<OwnedFd> {
+    let directory = file.parent().ok_or(io::ErrorKind::InvalidFilename)?;
+    let nameless = OFlags::TMPFILE | OFlags::WRONLY | OFlags::EXCL | OFlags::CLOEXEC;
+    let empty = open(directory, nameless, Mode::empty())?;
+    let path = format!("/proc/self/fd/{}", empty.as_raw_fd());
+    Ok(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 fn create(path: &Path) -> io::Result<File> {

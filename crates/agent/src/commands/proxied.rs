@@ -57,6 +57,7 @@ impl Agent {
         order: &Order,
         identity: Option<&Identity>,
     ) -> Result<(), StartError> {
+        self.check_not_stopping()?;
         if order.needs_tls && identity.is_none() {
             return Err(
                 invalid("the caller asks for TLS, and the agent has `plaintext = true`").into()

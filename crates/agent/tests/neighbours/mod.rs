@@ -31,6 +31,15 @@ async fn an_escaped_guest_cannot_stall_a_write_to_hold_a_files_lock() {
 }
 
 #[tokio::test]
+async fn the_tmpfs_cannot_be_unmounted_under_a_running_guest() {
+    let mut site = Site::start("").await;
+    site.boot("vm").await;
+    site.a.kill_agent();
+    let unmounted = Command::new("umount").arg(site.a.path("memory")).status().unwrap();
+    assert!(!unmounted.success());
+}
+
+#[tokio::test]
 async fn the_agent_neither_waits_for_a_locked_log_nor_is_kept_from_exiting() {
     let mut site = Site::start("").await;
     let (victim, _) = (site.boot("victim").await, site.boot("stuck").await);

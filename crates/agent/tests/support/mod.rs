@@ -144,6 +144,13 @@ impl Host {
         }
     }
 
+    /// Sends the agent `SIGTERM`, and waits until it has exited.
+    pub async fn stop_agent(&mut self) {
+        rustix::process::kill_process(self.agent_pid(), rustix::process::Signal::TERM).unwrap();
+        let agent = std::cell::RefCell::new(self.agent.as_mut().unwrap());
+        until(async || agent.borrow_mut().try_wait().unwrap()).await;
+    }
+
     pub async fn restart(&mut self) -> Report {
         self.kill_agent();
         self.agent = Some(self.agent_command().spawn().unwrap());

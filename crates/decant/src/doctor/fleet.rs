@@ -143,6 +143,11 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
             why.replace(char::is_control, " ")
         )));
     }
+    // A VM that runs has a reason only if its agent cannot move it.
+    let running = report.vms.iter().filter(|vm| vm.state == decant_api::VmState::Running);
+    if let Some(why) = running.filter_map(|vm| vm.reason.as_ref()).next() {
+        return Err(failed(why.replace(char::is_control, " ")));
+    }
     let streams = SocketAddr::new(host.address.ip(), report.stream_port);
     probe_port(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))

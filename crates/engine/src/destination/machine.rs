@@ -148,4 +148,12 @@ impl Cancel for Machine {
     fn cancel(&self) -> Result<(), TooLate> {
         self.with(Destination::cancel)
     }
+
+    fn abandon(&self, cause: decant_core::Cause) {
+        self.with(|destination| {
+            if !destination.status().is_committed {
+                destination.handle(Input::Failed(cause), Instant::now());
+            }
+        });
+    }
 }

@@ -92,6 +92,14 @@ impl Cancel for Machine {
         self.poller.wake();
         Ok(())
     }
+
+    fn abandon(&self, cause: decant_core::Cause) {
+        let source = &mut self.lock().source;
+        if !source.status().is_committed {
+            source.handle(decant_core::source::Input::Failed(cause), Instant::now());
+            self.poller.wake();
+        }
+    }
 }
 
 impl Connections {

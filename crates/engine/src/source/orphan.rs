@@ -22,6 +22,8 @@ impl Cancel for Committed {
     fn cancel(&self) -> Result<(), TooLate> {
         Err(TooLate)
     }
+
+    fn abandon(&self, _: Cause) {}
 }
 
 /// Asks in the background, and has `conclude` go on from the step that the answer leaves.

@@ -1,7 +1,7 @@
 //! A drain: asking for one, and telling when it is done. The moves in between are the planner's.
 
 use decant_api::Phase;
-use decant_api::controller::{Drain, DrainPlan, StartDrain};
+use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
 
 use super::moves::MoveRecord;
 use super::{Error, Fleet, HostRecord};
@@ -53,8 +53,12 @@ impl Fleet {
 
     /// What a drain of one host would do.
     pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
-        self.known(name)?;
-        Ok(planner::preview(self.snapshot(now_ms), &self.plan.reservations, name))
+        let unlisted = self.known(name)?.unlisted();
+        let mut plan = planner::preview(self.snapshot(now_ms), &self.plan.reservations, name);
+        let blocker = unlisted.map(|reason| Blocker { vm: None, reason: reason.into() });
+        let blocker = blocker.filter(|it| !plan.blockers.contains(it));
+        plan.blockers.extend(blocker);
+        Ok(plan)
     }
 
     pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {

@@ -102,10 +102,10 @@ impl HostRecord {
     /// What keeps the host from being emptied, besides the state of its VMs.
     fn hindrance(&self, backoff: &Backoff, now_ms: u64) -> Option<&str> {
         if self.busy_ms.is_some_and(|since_ms| now_ms >= since_ms + BUSY_TIMEOUT_MS) {
-            return Some(
+            return Some(self.unlisted().unwrap_or(
                 "its agent cannot vouch for what runs there, as when libvirtd is down or a command \
                  hangs; that agent's log says why",
-            );
+            ));
         }
         let has_failing_vm =
             || self.is_in_motion() || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
@@ -119,7 +119,8 @@ impl HostRecord {
         let last = self.report.take().unwrap_or_default();
         let has_changed = !report.vms.is_empty()
             || !gone.is_empty()
-            || report.watermark.busy != last.watermark.busy;
+            || report.watermark.busy != last.watermark.busy
+            || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
             !gone.contains(&vm.spec.name) && changed.iter().all(|it| it.spec.name != vm.spec.name)
@@ -127,6 +128,11 @@ impl HostRecord {
         report.vms.extend(changed);
         self.report = Some(report);
         has_changed
+    }
+
+    /// Why the host may have guests that it does not list.
+    pub fn unlisted(&self) -> Option<&str> {
+        self.report.as_ref()?.unlisted.as_deref()
     }
 
     /// The host's copies of VMs, as last reported.

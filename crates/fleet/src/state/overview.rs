@@ -55,6 +55,9 @@ impl Fleet {
             (Stage::Waiting { blockers }, _) if !blockers.is_empty() && self.is_rolling() => {
                 (Condition::Blocked, blockers)
             }
+            _ if host.unlisted().is_some() => {
+                (Condition::Blocked, because(host.unlisted().unwrap_or_default().into()))
+            }
             _ if view.cordoned => (Condition::Cordoned, vec![]),
             (Stage::Patched, _) => (Condition::Patched, vec![]),
             _ => (Condition::InService, vec![]),

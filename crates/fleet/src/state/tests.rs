@@ -55,6 +55,18 @@ fn an_empty_host_is_not_drained_while_unsaved_silent_or_busy() {
 }
 
 #[test]
+fn a_host_that_may_have_unlisted_guests_is_unhealthy_and_fails_a_dry_run() {
+    let mut script = Script::new();
+    let mut report = script.report("b", None, None);
+    report.unlisted = Some("its libvirtd\ndoes not answer".into());
+    script.fleet.handle_report(report);
+    let host = script.fleet.overview(0).hosts.into_iter().find(|it| it.host == "b").unwrap();
+    assert!(host.condition.is_unhealthy());
+    assert_eq!(host.blockers[0].reason, "its libvirtd does not answer");
+    assert_eq!(script.fleet.drain_plan("b", 0).unwrap().blockers, host.blockers);
+}
+
+#[test]
 fn a_host_is_not_drained_while_an_order_may_yet_put_a_vm_on_it() {
     let mut script = Script::without_the_vm();
     let boot = script.fleet.start_vm(StartVm { spec: spec(), host: Some("b".into()) }).unwrap();

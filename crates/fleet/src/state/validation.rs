@@ -73,8 +73,10 @@ pub(super) fn validate(
         migrations,
         capacity_mib,
         memory_stats,
+        unlisted,
         ..
     } = &mut delta.report;
+    unlisted.iter_mut().for_each(make_printable);
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);

@@ -1,0 +1,137 @@
+//! Orderly stops, damaged records and shortages.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
+use rustix::process::{Resource, Rlimit, prlimit};
+
+use crate::support::{Host, until};
+use crate::{hosts, plan, ram, spec, states};
+
+fn refusal_to_start(host: &Host) -> String {
+    let agent = host.agent_command();
+    let mut limited = Command::new("timeout");
+    limited.args(["-s", "KILL", "30"]).arg(agent.get_program()).args(agent.get_args());
+    limited.envs(agent.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    String::from_utf8_lossy(&limited.output().unwrap().stdout).into()
+}
+
+#[tokio::test]
+async fn a_stopping_agent_ends_a_precopy_and_finishes_a_postcopy() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.reconfigure("bandwidth = '20mbit'").await;
+    let mut vm = a.api.start_vm(&spec("vm", 16)).await.unwrap();
+    let noise: Vec<u8> = (0..16 << 20).map(|_| rand::random()).collect();
+    ram(&a).write_all_at(&noise, 0).unwrap();
+    for (id, postcopy, end) in
+        [(1, Postcopy::Never, Phase::Failed), (2, Postcopy::Force, Phase::Completed)]
+    {
+        let mut outgoing = plan(id, &vm, &a, &b);
+        let parameters = &mut outgoing.attempt.parameters;
+        (parameters.postcopy, parameters.max_downtime_ms) = (postcopy, 10_000);
+        parameters.bandwidth = Some(100_000);
+        b.api.incoming(&outgoing.attempt).await.unwrap();
+        a.api.outgoing(&outgoing).await.unwrap();
+        if postcopy == Postcopy::Force {
+            a.api.postcopy(outgoing.attempt.id).await.unwrap();
+            a.report_when(|report| {
+                let mut marks = report.migrations.iter().flat_map(|it| &it.timeline);
+                marks.any(|mark| mark.milestone == Milestone::Committed)
+            })
+            .await;
+        }
+        a.stop_agent().await;
+        if end == Phase::Completed {
+            b.report_when(|report| states(report) == [VmState::Running]).await;
+        }
+        let report = a.restart().await;
+        let migration = report.migrations.iter().find(|it| it.id == outgoing.attempt.id);
+        let Migration { phase, failure, .. } = migration.unwrap();
+        assert_eq!(*phase, end);
+        assert!(failure.as_ref().is_none_or(|it| it.message.contains("stopping")), "{failure:?}");
+        if end == Phase::Failed {
+            _ = b.api.cancel(outgoing.attempt.id).await;
+            b.until_bare().await;
+            vm.epoch += 1;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_old_entry_that_was_put_back_does_not_displace_a_running_vm() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    let (vmm, entry) = (host.vmms().remove(0), host.home("vm").join("entry"));
+    for id in ["0", "f"].map(|digit| digit.repeat(16)) {
+        let stale = host.path("state/vms").join(id);
+        fs::create_dir(&stale).and_then(|()| fs::copy(&entry, stale.join("entry"))).unwrap();
+    }
+    assert_eq!(states(&host.restart().await), [VmState::Running]);
+    until(async || (host.files("state/vms").len() == 1).then_some(())).await;
+    assert!(vmm.is_alive());
+}
+
+#[tokio::test]
+async fn a_running_vm_whose_entry_is_lost_is_not_killed() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    fs::remove_file(host.home("vm").join("entry")).unwrap();
+    assert!(refusal_to_start(&host).contains("Unrecorded"));
+    assert!(host.vmms()[0].is_alive());
+}
+
+#[tokio::test]
+async fn a_vm_outlives_the_damage_or_loss_of_the_hosts_own_records() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    for file in ["state/epochs", "state/boot"] {
+        fs::write(host.path(file), "[").unwrap();
+        assert_eq!(states(&host.restart().await), [VmState::Running]);
+    }
+    fs::remove_file(host.path("state/boot")).unwrap();
+    assert_eq!(states(&host.restart().await), [VmState::Running]);
+}
+
+#[tokio::test]
+async fn a_damaged_entry_is_named() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    fs::write(host.home("vm").join("entry"), "{").unwrap();
+    assert!(refusal_to_start(&host).contains("/entry is damaged"));
+    assert!(host.vmms()[0].is_alive());
+}
+
+/// The agent cannot list that VM, and a report without it would let a second copy be started.
+#[tokio::test]
+#[should_panic(expected = "one damaged entry stops the whole agent")]
+async fn known_issue_h13_a_damaged_entry_keeps_the_agent_from_its_other_vms() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    for name in ["damaged", "sound"] {
+        host.api.start_vm(&spec(name, 2)).await.unwrap();
+    }
+    host.kill_agent();
+    fs::write(host.home("damaged").join("entry"), "{").unwrap();
+    let has_refused = refusal_to_start(&host).contains("is damaged");
+    assert!(!has_refused, "one damaged entry stops the whole agent");
+}
+
+#[tokio::test]
+async fn a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_later() {
+    let ([host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let (agent, maximum) =
+        (Some(host.agent_pid()), rustix::process::getrlimit(Resource::Nofile).maximum);
+    // The client's connection is open already.
+    let plenty = prlimit(agent, Resource::Nofile, Rlimit { current: Some(3), maximum }).unwrap();
+    host.api.destroy_vm("vm").await.unwrap();
+    let has_failed =
+        || fs::read_to_string(host.path("log")).unwrap().contains("cannot remove a VM's files");
+    until(async || has_failed().then_some(())).await;
+    prlimit(agent, Resource::Nofile, plenty).unwrap();
+    host.until_bare().await;
+}
