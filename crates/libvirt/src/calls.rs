@@ -66,10 +66,8 @@ impl Connection {
     /// Each domain of another name, whether it has a QEMU, and its XML with all that libvirt has
     /// found out or chosen, such as backing files and taps.
     pub fn other_domains(&mut self, this: &Domain) -> Result<Vec<(Domain, bool, String)>, Error> {
-        let active = self.active_domains()?;
-        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(0))?;
-        let mut others = Vec::new();
-        for other in Decoder::new(&reply).array(Domain::decode)? {
+        let (active, mut others) = (self.active_domains()?, Vec::new());
+        for other in self.all_domains()? {
             match self.call(GET_XML_DESC, other.encode().u32(0)) {
                 _ if other.name == this.name => {}
                 Err(error) if error.is_no_domain() => {}

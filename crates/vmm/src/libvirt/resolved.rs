@@ -3,19 +3,17 @@
 //! Every host can write to the shared storage, and libvirt follows both as root.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use decant_libvirt::DomainXml;
 use decant_libvirt::files::{NamedFile, Role};
-use nix::unistd::{Gid, Uid, setfsgid, setfsuid};
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{FileType, OFlags};
 
-/// As in libvirt.
-const MAX_CHAIN: usize = 200;
+use crate::storage::{Handle, Stat, Storage, open_files};
+
+/// Backing files count, and a header can name itself as one.
+const MAX_FILES: usize = 600;
 
 /// A header, its extensions and the backing file's name are all in the first cluster, at its start.
 const HEADER_BYTES: u64 = 64 << 10;
@@ -25,8 +23,7 @@ const HEADER_BYTES: u64 = 64 << 10;
 pub struct Resolved {
     /// Each file, with its path once links have been followed. Backing files are among them.
     pub files: Vec<(NamedFile, PathBuf)>,
-    /// The device and inode of each image.
-    images: Vec<(u64, u64)>,
+    images: Vec<Stat>,
     /// The files below each image that the XML leaves open-ended.
     chains: BTreeMap<PathBuf, Vec<NamedFile>>,
 }
@@ -43,15 +40,12 @@ impl Resolved {
     }
 
     fn new(files: Vec<NamedFile>, directories: &[PathBuf], is_live: bool) -> Result<Self, String> {
-        let mut this = Self::default();
+        let (mut this, storage) = (Self::default(), Storage::spawn().map_err(|it| it.to_string())?);
         for file in files {
             let (top, mut chain) = (file.path.clone(), Vec::new());
-            let mut next = this.add(file, directories, is_live)?;
+            let mut next = this.add(&storage, file, directories, is_live)?;
             while let Some(backing) = next {
-                if chain.len() == MAX_CHAIN {
-                    return Err(format!("{} has too many backing files", top.display()));
-                }
-                next = this.add(backing, directories, is_live)?;
+                next = this.add(&storage, backing, directories, is_live)?;
                 chain.extend(this.files.last().map(|it| it.0.clone()));
             }
             if !chain.is_empty() {
@@ -64,21 +58,24 @@ impl Resolved {
     /// Gives the backing file that libvirt would go on to.
     fn add(
         &mut self,
+        storage: &Storage,
         mut file: NamedFile,
         directories: &[PathBuf],
         is_live: bool,
     ) -> Result<Option<NamedFile>, String> {
         let shown = file.path.display().to_string();
         let unusable = |error: io::Error| format!("cannot use {shown}: {error}");
-        let (real, handle) = follow(&file.path).map_err(unusable)?;
-        let mut roots = file.roots(directories);
+        if self.files.len() == MAX_FILES {
+            return Err(format!("it has too many files, such as {shown}"));
+        }
+        let (real, handle) = follow(storage, &file.path).map_err(unusable)?;
+        let below =
+            |root: &Path| Some(root.join(real.strip_prefix(follow(storage, root).ok()?.0).ok()?));
         // As they are written first, so that storage that hangs holds up only its own domains.
-        let inside = roots.any(|root| real.starts_with(root)).then(|| real.clone()).or_else(|| {
-            let below =
-                |root: &Path| Some(root.join(real.strip_prefix(root.canonicalize().ok()?).ok()?));
-            file.roots(directories).find_map(below)
-        });
-        drop(roots);
+        let inside = match file.roots(directories).any(|root| real.starts_with(root)) {
+            true => Some(real.clone()),
+            false => file.roots(directories).find_map(below),
+        };
         let inside = inside.ok_or_else(|| {
             format!("{shown} leads out of the shared storage that `directories` lists")
         })?;
@@ -95,18 +92,18 @@ impl Resolved {
                 Ok(None)
             };
         };
-        let found = handle.metadata().map_err(unusable)?;
+        let found = storage.cached_stat(handle).map_err(unusable)?;
         // Whoever can write to the storage can make a node there for any of this host's devices.
         let is_hosts_own = file.role == Role::Special && real.starts_with("/dev");
-        let is_socket = file.role == Role::Special && found.mode() & libc::S_IFMT == libc::S_IFSOCK;
-        if !found.is_file() && !is_hosts_own && !is_socket {
+        let is_socket = file.role == Role::Special && found.kind == FileType::Socket;
+        if found.kind != FileType::RegularFile && !is_hosts_own && !is_socket {
             return Err(format!("{shown} is not a regular file"));
         }
-        self.images.extend(is_image.then(|| (found.dev(), found.ino())));
+        self.images.extend(is_image.then_some(found));
         if !file.is_qcow2 {
             return Ok(None);
         }
-        let header = read_header(&handle, &found).map_err(unusable)?;
+        let header = read_header(storage, handle).map_err(unusable)?;
         let backing = backing_in(&header).map_err(|fault| format!("{shown} {fault}"))?;
         match (backing, file.role) {
             (None, _) | (_, Role::Image { is_open_ended: false }) => Ok(None),
@@ -124,59 +121,36 @@ impl Resolved {
 
     /// Whether the process has the very images open that were checked, and none in their place.
     pub fn is_open_in(&self, pid: i32) -> io::Result<bool> {
-        let descriptors = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
-        let files = descriptors.filter_map(|it| fs::metadata(it.path()).ok());
-        let mut open: Vec<_> = files.map(|it| (it.dev(), it.ino())).collect();
+        let (storage, mut open) = (Storage::spawn()?, Vec::new());
+        for (descriptor, _) in open_files(pid)? {
+            let file = storage.find_open(pid, descriptor)?;
+            open.extend(file.map(|it| storage.cached_stat(it)).transpose()?);
+        }
         // QEMU opens an image once for each disk that has it.
         Ok(self.images.iter().all(|image| {
-            open.iter().position(|it| it == image).map(|at| open.swap_remove(at)).is_some()
+            open.iter().position(|it| it.is_same(image)).map(|at| open.swap_remove(at)).is_some()
         }))
     }
 }
 
-/// The real path, and an `O_PATH` handle if the file exists.
-fn follow(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
-    // A link in /proc can lead to another mount namespace, where paths mean other things.
-    let (flags, rules) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::NO_MAGICLINKS);
-    match (openat2(CWD, path, flags, Mode::empty(), rules), path.parent().zip(path.file_name())) {
-        (Ok(handle), _) => {
-            let handle = File::from(handle);
-            Ok((fs::read_link(link_to(&handle))?, Some(handle)))
-        }
+/// The real path, and the file if it exists.
+fn follow(storage: &Storage, path: &Path) -> io::Result<(PathBuf, Option<Handle>)> {
+    match (storage.find(path), path.parent().zip(path.file_name())) {
+        (Ok(file), _) => Ok((storage.real_path(file)?, Some(file))),
         // libvirt would make the file that a dangling link names.
-        (Err(rustix::io::Errno::NOENT), Some((parent, name))) if !path.is_symlink() => {
-            Ok((follow(parent)?.0.join(name), None))
+        (Err(error), Some((parent, name)))
+            if error.kind() == io::ErrorKind::NotFound && !storage.has_entry(path)? =>
+        {
+            Ok((follow(storage, parent)?.0.join(name), None))
         }
-        (Err(error), _) => Err(error.into()),
+        (Err(error), _) => Err(error),
     }
 }
 
-fn link_to(handle: &File) -> String {
-    format!("/proc/self/fd/{}", handle.as_raw_fd())
-}
-
-fn read_header(handle: &File, found: &Metadata) -> io::Result<Vec<u8>> {
-    let read = || {
-        let mut header = Vec::new();
-        File::open(link_to(handle))?.take(HEADER_BYTES).read_to_end(&mut header).map(|_| header)
-    };
-    // NFS with `root_squash` lets only QEMU's user read an image. These ids are the thread's own.
-    let read_as_owner = || {
-        setfsgid(Gid::from_raw(found.gid()));
-        setfsuid(Uid::from_raw(found.uid()));
-        read()
-    };
-    match read() {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            std::thread::scope(|scope| {
-                std::thread::Builder::new()
-                    .spawn_scoped(scope, read_as_owner)?
-                    .join()
-                    .unwrap_or(Err(error))
-            })
-        }
-        outcome => outcome,
-    }
+fn read_header(storage: &Storage, file: Handle) -> io::Result<Vec<u8>> {
+    let mut header = Vec::new();
+    let mut copy = storage.copy(storage.open(file, OFlags::RDONLY)?, HEADER_BYTES)?;
+    copy.read_to_end(&mut header).map(|_| header)
 }
 
 /// The name of a qcow2 image's backing file, and whether that is qcow2 too. See QEMU's
@@ -227,6 +201,7 @@ fn backing_in(header: &[u8]) -> Result<Option<(&str, bool)>, &'static str> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
     use std::os::unix::fs::symlink;
 
     use super::*;

@@ -10,7 +10,9 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/fsuid.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -80,7 +82,7 @@ static long copy(int fd, int64_t limit)
 {
     static char buffer[1 << 20];
     long memory = memfd_create("copy", 0), length = 0;
-    while (memory >= 0 && limit > 0 && (length = read(fd, buffer, sizeof buffer)) > 0) {
+    while (memory >= 0 && limit > 0 && (length = read(fd, buffer, MIN(limit, (int64_t)sizeof buffer))) > 0) {
         if (write(memory, buffer, length) != length)
             return -1;
         limit -= length;
@@ -88,15 +90,30 @@ static long copy(int fd, int64_t limit)
     return length < 0 ? -1 : memory;
 }
 
+/* NFS with `root_squash` may let only an image's owner read it. */
+static long reopen(int fd, int flags, char *path)
+{
+    struct statx file;
+    sprintf(path, "/proc/self/fd/%d", fd);
+    long opened = open(path, flags);
+    if (opened >= 0 || errno != EACCES || (flags & O_ACCMODE) != O_RDONLY ||
+        statx(fd, "", AT_EMPTY_PATH, STATX_UID, &file) < 0)
+        return opened;
+    int own = setfsuid(file.stx_uid);
+    opened = open(path, flags);
+    setfsuid(own);
+    return opened;
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
-    struct open_how how = { .flags = O_PATH, .resolve = RESOLVE_NO_MAGICLINKS };
+    struct open_how how = { .flags = O_PATH | number, .resolve = RESOLVE_NO_MAGICLINKS };
     switch (request.operation) {
     case FIND: return syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how);
     case FIND_OPEN: return open(path, O_PATH);
     case STAT: return describe(fd, number);
-    case OPEN: sprintf(path, "/proc/self/fd/%d", fd); return open(path, number);
+    case OPEN: return reopen(fd, number, path);
     case READ: return pread(fd, reply.words, sizeof reply.words, 0);
     case SIZE: return lseek(fd, 0, SEEK_END);
     case LOCK: return fcntl(fd, F_OFD_SETLK, &lock);

@@ -110,6 +110,14 @@ impl Storage {
         self.call(Operation::Find, Handle(0), 0, path).map(|(fd, _)| Handle(fd))
     }
 
+    /// Whether anything has that name, if only a link that leads nowhere.
+    pub fn has_entry(&self, path: &Path) -> io::Result<bool> {
+        match self.call(Operation::Find, Handle(0), OFlags::NOFOLLOW.bits().into(), path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
     /// Pins a file that another process has open. `None` if it has closed that descriptor.
     pub fn find_open(&self, pid: i32, fd: RawFd) -> io::Result<Option<Handle>> {
         match self.call(Operation::FindOpen, Handle(0), 0, format!("/proc/{pid}/fd/{fd}").as_ref())
@@ -182,7 +190,7 @@ impl Storage {
         self.on(Operation::Send, file, number.into()).map(drop)
     }
 
-    /// A copy in memory of about the first `bytes` of an open file.
+    /// A copy in memory of the first `bytes` of an open file.
     pub fn copy(&self, file: Handle, bytes: u64) -> io::Result<File> {
         let bytes = bytes.try_into().map_err(io::Error::other)?;
         File::open(self.link_to(Handle(self.on(Operation::Copy, file, bytes)?)))
