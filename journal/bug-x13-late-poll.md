@@ -10,4 +10,4 @@
 
 **Test.** `x13_a_late_poll_still_sees_how_the_move_failed`.
 
-**Still open.** Only the caller's own poll is mended. `virsh domjobinfo --completed` is libvirt's, and says `Completed` of a lost guest, since only a Confirm of success ends its QEMU and leaves its disks alone.
+**Still open.** Only the caller's own poll is mended. `virsh domjobinfo --completed` is libvirt's, and says `Completed` of a lost guest, since only a Confirm of success ends its QEMU and leaves its disks alone (`late-poll.py completed`).

@@ -12,4 +12,4 @@ The lab's test of a restart in postcopy expected the call to fail, and now expec
 
 **Test.** The `x6_` tests in `crates/proxy`, and `a_guest_outlives_the_proxy_and_either_agent_in_postcopy`.
 
-**Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and Nova records the source. Only a supervisor that kept both sockets could hide that.
+**Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and Nova records the source (`wrong-host.py proxy`). Only a supervisor that kept both sockets could hide that.

@@ -16,6 +16,7 @@ link) swap="ln -sf /etc/shadow $W/shared/web.raw" ;;
 *) fail "which?" ;;
 esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" run 303 "$W/armed" "$swap" &
+sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
 fleet a b; await 60 listed web || fail "web is not listed"
 changed=$(stat -c %z "$W/b/etc/shadow"); touch "$W/armed"
 timeout 120 decant vm migrate web --to b 2>&1 | tail -n 4
