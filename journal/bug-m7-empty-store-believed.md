@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/rollout_tests.rs`: `after_a_lost_store_empty_hosts_are_cordoned_…`. `fleet/src/store/mod.rs`: `an_old_or_lost_store_is_found_out_…`. `http/tests/fencing.rs`: `only_a_current_fence_gets_through`.
 
 **Still open.** A host that has rebooted since the loss is no witness, and until a witness is added, a lost store is just like a new one. Outcomes that only the lost store had are gone with it. No fix is possible for either: nothing that the controller can reach has the facts.
+From K34, a move that is under way is not in the store. If its controller and both its hosts forget it at once, it leaves the list with no outcome, though its VM is rightly shown (`known_issue_k34_…`). Storing each order would mend that, for one more write a move; it was not tried.

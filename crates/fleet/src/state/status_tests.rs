@@ -306,3 +306,13 @@ fn a_big_fleets_list_has_only_the_latest_moves_and_the_others_are_found_by_their
     assert_eq!((listed.len(), listed[0].id), (10_001, attempt.id));
     script.fleet.migration(MigrationId(2000)).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "NoSuchMigration")]
+fn known_issue_k34_a_move_gets_an_outcome_though_its_controller_and_both_hosts_forget_it() {
+    let (script, attempt) = Script::draining();
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.reboots("b");
+    script.fleet.migration(attempt.id).unwrap();
+}
