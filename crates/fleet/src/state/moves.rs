@@ -99,6 +99,13 @@ impl MoveRecord {
         let going = match unfinished.max_by_key(|&phase| phase as u8) {
             // A destination cannot tell that its source is waiting for the link.
             Some(Phase::Active) if phases[0] == Some(Phase::Queued) => Phase::Queued,
+            // libvirt's source cannot tell that it has paused the guest.
+            Some(Phase::Active)
+                if phases[1] == Some(Phase::Completed)
+                    && self.attempt.engine == MigrationEngine::Libvirt =>
+            {
+                Phase::Handover
+            }
             furthest => furthest.unwrap_or(Phase::Setup),
         };
         let undecided = is_reachable(&self.attempt.destination)

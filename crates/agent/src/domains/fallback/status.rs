@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use decant_api::agent::{Attempt, FallbackOffer};
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone, Phase, Stats};
-use decant_api::{Problem, ProblemKind};
+use decant_api::{Problem, ProblemKind, VmOutcome};
 use decant_engine::LocalState;
 use decant_libvirt::Domain;
 use decant_vmm::libvirt::DiskOwner;
@@ -270,14 +270,13 @@ impl Moving for Fallback {
         self.ask_to_abort(FailureKind::Cancelled, "cancelled by an operator or the controller");
         self.wait_until(|it| it.is_done() || it.local_state() == LocalState::Held);
         let problem = |kind, message| Err(Problem::new(kind, message));
-        match (self.migration().phase, self.stage()) {
-            (_, Stage::Source(source::Stage::Vanished)) => {
-                problem(ProblemKind::Conflict, "the VM's QEMU has ended on this host")
+        let Migration { phase, failure, .. } = self.migration();
+        match (self.stage(), failure.map(|failure| failure.vm_outcome)) {
+            (Stage::Destination(destination::Stage::Abandoned), _)
+            | (_, Some(VmOutcome::Stayed)) => Ok(()),
+            _ if phase.is_over() || phase == Phase::Handover => {
+                problem(ProblemKind::Conflict, "libvirt may have handed the VM over already")
             }
-            (Phase::Completed | Phase::Handover, _) | (_, Stage::Source(source::Stage::Held)) => {
-                problem(ProblemKind::Conflict, "libvirt has handed the VM over already")
-            }
-            (phase, _) if phase.is_over() => Ok(()),
             _ => problem(ProblemKind::Unavailable, "libvirt has not ended the migration yet"),
         }
     }
@@ -291,5 +290,57 @@ pub fn mark(migration: &mut Migration, milestone: Milestone) {
     if migration.timeline.iter().all(|mark| mark.milestone != milestone) {
         let at_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         migration.timeline.push(Mark { milestone, at_us });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_api::VmSpec;
+
+    use super::*;
+
+    fn after(stages: &[source::Stage], directory: &tempfile::TempDir) -> Fallback {
+        let attempt = Attempt {
+            id: MigrationId(1),
+            ticket: String::new(),
+            vm: VmSpec::new("web", 128, "libvirt"),
+            epoch: 1,
+            source: "a".into(),
+            destination: "b".into(),
+            parameters: Default::default(),
+        };
+        let domain = Domain { name: "web".into(), uuid: decant_libvirt::Uuid([1; 16]) };
+        let start = (Stage::Source(source::Stage::Sending), Notes::default());
+        let (path, changes) = (directory.path().join("1.json"), watch::Sender::new(()));
+        let fallback = Fallback::create(&attempt, domain, start, path, changes).unwrap();
+        for stage in stages {
+            fallback.enter(Stage::Source(*stage), (FailureKind::Host, "why".into())).unwrap();
+        }
+        fallback
+    }
+
+    #[test]
+    fn a_cancel_is_accepted_only_if_the_vm_is_known_to_stay() {
+        use source::Stage::*;
+        let directory = tempfile::tempdir().unwrap();
+        after(&[Keeping, Kept], &directory).cancel().unwrap();
+        for stages in [&[Held][..], &[Held, Leaving, Left], &[Leaving, Left], &[Vanished]] {
+            assert_eq!(after(stages, &directory).cancel().unwrap_err().kind, ProblemKind::Conflict);
+        }
+    }
+
+    #[test]
+    fn an_earlier_releases_record_of_a_held_copy_stays_held() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = after(&[source::Stage::Held], &directory).path;
+        let mut record: serde_json::Value =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let known = ["migration", "uuid", "copy", "disk_owners", "is_renewing_leases"];
+        record.as_object_mut().unwrap().retain(|key, _| known.contains(&key.as_str()));
+        assert_eq!(record.as_object().unwrap().len(), known.len());
+        files::write(&path, &record).unwrap();
+        let loaded = Fallback::load(path, watch::Sender::new(())).unwrap();
+        assert_eq!(loaded.stage(), Stage::Source(source::Stage::Held));
+        assert_eq!(loaded.notes().handover, Handover::ByLibvirt);
     }
 }

@@ -1,0 +1,19 @@
+#!/bin/bash
+# fallback-power-cut.sh precopy|finish: the source of libvirt's own migration loses power, and comes back.
+# In precopy the VM dies with it, and should start again by its autostart. After Finish it runs on b, and a should forget it.
+CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b
+nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 hold 306 "$W/struck" &
+[ "$CASE" = finish ] || FILL=100 slowly='--bandwidth 8mbit'
+boot a web "" "<iothreads>1</iothreads>"; v a autostart web >/dev/null
+fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait $slowly || fail "the order"
+if [ "$CASE" = finish ]; then await 120 runs b web; else await 120 phase active; fi || fail "the move did not get there"
+power_off a; power_on a; start_agent a
+if [ "$CASE" = finish ]; then
+    await 10 runs a web && fail "a second copy runs, which is worse than this script looks for"
+    [ -z "$(state a web)" ] || bug "a keeps a definition of the VM that has left, though with no autostart"
+else
+    await 10 test -L "$W/a/etc/libvirt/qemu/autostart/web.xml" || bug "the VM has stayed on a, and has lost its autostart"
+fi
+fine "a is as it should be"
