@@ -11,7 +11,7 @@ The decisions are two tables without I/O, in `agent/src/domains/fallback/handove
 Making the agent the migration's client, as the engine is, would have given one mechanism for every QEMU. But a destination would then pass XML that it cannot vet to its libvirtd, on the word of a host's certificate.
 
 **Cost.** The pause grows by a few calls to the destination's libvirtd, and lasts for as long as the destination's agent is down. A failure after the last page keeps the guest paused until the controller has the destination's word.
-Under an old QEMU every pause includes that QEMU's exit and a round trip to the controller, and a lost source needs `vm resolve`. The API has three new routes, and `is_elsewhere` in a resolve.
+Under an old QEMU every pause includes that QEMU's exit and a round trip to the controller, and a lost source needs `vm resolve`. The API has four new routes, and `is_elsewhere` in a resolve.
 With a destination or a controller that lacks them, libvirt still resumes the guest, behind the bar, and a domain under an old QEMU is refused.
 
 **Test.** `handover::tests` explores every order of steps and faults, and finds the second copy if the bar is left out. `checks/findings/libvirt/fallback-faults.sh` runs the faults on real hosts.

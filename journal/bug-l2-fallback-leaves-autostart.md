@@ -7,7 +7,8 @@
 **Fix.** The source turns autostart off, durably, before Perform, and on again if the VM stays. The entry stays `leaving` until the definition is gone and its directory synced.
 libvirt's log of the domain tells a later agent that the migration ended QEMU. When the controller discards a held copy it says whether the VM is whole elsewhere, and then the definition goes within the job.
 A definition stays if the domain has come back, or if it was changed; a change during the move cancels the move. A destination that discards its copy puts its own definition back.
+If the source's QEMU ends in mid-move, as in a power cut, a file in `/var/lib/libvirt/decant-leaving` remembers the definition. The controller passes on the destination's word, and the source gives the autostart back or removes the definition.
 
-**Cost.** A source that loses power during the move does not start the domain at its boot. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
+**Cost.** A source that loses power during the move does not start the domain at that boot, and is put right only if the controller that saw the move still leads. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
 
-**Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`.
+**Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`; `fallback-power-cut.sh`.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # fallback-power-cut.sh precopy|finish: the source of libvirt's own migration loses power, and comes back.
-# In precopy the VM dies with it, and should start again by its autostart. After Finish it runs on b, and a should forget it.
+# In precopy the VM dies with it, and must keep its autostart. After Finish it runs on b, and a must forget it.
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
@@ -11,9 +11,8 @@ fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait $slowly
 if [ "$CASE" = finish ]; then await 120 runs b web; else await 120 phase active; fi || fail "the move did not get there"
 power_off a; power_on a; start_agent a
 if [ "$CASE" = finish ]; then
-    await 10 runs a web && fail "a second copy runs, which is worse than this script looks for"
-    [ -z "$(state a web)" ] || bug "a keeps a definition of the VM that has left, though with no autostart"
+    await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" && [ -z "$(state a web)" ] || bug "a keeps a definition of the VM that has left"
 else
-    await 10 test -L "$W/a/etc/libvirt/qemu/autostart/web.xml" || bug "the VM has stayed on a, and has lost its autostart"
+    await 120 test -L "$W/a/etc/libvirt/qemu/autostart/web.xml" || bug "the VM has stayed on a, and has lost its autostart"
 fi
 fine "a is as it should be"

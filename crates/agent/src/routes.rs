@@ -10,7 +10,8 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
     Accepted, Attempt, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder, IncomingDisks,
-    IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Watermark,
+    IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Tidy,
+    Watermark,
 };
 use decant_api::disks::Image;
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -51,6 +52,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::OFFER_FALLBACK, offer_fallback)
         .on(route::INCOMING_FALLBACK, incoming_fallback)
         .on(route::OUTGOING_FALLBACK, outgoing_fallback)
+        .on(route::TIDY, tidy)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
         .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
@@ -245,6 +247,17 @@ async fn outgoing_fallback(
     Json(it): Json<FallbackOrder>,
 ) -> Reply<Migration> {
     access.run(move |agent| agent.outgoing_offered(&it)).await
+}
+
+async fn tidy(
+    access: CommandAccess,
+    Path(id): Path<MigrationId>,
+    Json(it): Json<Tidy>,
+) -> Result<(), ErrorResponse> {
+    access
+        .run(move |agent| agent.fallbacks().map(|all| all.tidy(id, it.is_elsewhere)))
+        .await
+        .map(drop)
 }
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {

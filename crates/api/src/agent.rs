@@ -270,6 +270,13 @@ pub struct FallbackOrder {
     pub offer: FallbackOffer,
 }
 
+/// Tells the source of libvirt's own migration, whose QEMU ended in mid-move, how the destination fared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tidy {
+    /// True removes the source's definition. False gives it its autostart back.
+    pub is_elsewhere: bool,
+}
+
 /// A destination's answer to another host, which has no report to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {

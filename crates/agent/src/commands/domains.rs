@@ -256,7 +256,7 @@ impl Agent {
         self.config.vmm.libvirt.as_ref().ok_or_else(no_libvirt)
     }
 
-    fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
+    pub fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
         self.fallbacks.as_ref().ok_or_else(no_libvirt)
     }
 }

@@ -22,6 +22,7 @@ impl Leader {
             Order::Patch { host } => self.patch(host),
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
+                    Repair::Tidy(id, tidy) => agent.tidy(*id, tidy).await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });

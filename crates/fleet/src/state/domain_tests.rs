@@ -169,7 +169,7 @@ fn a_copy_that_libvirts_migration_left_held_is_resolved_by_the_other_hosts_word(
         let resolved =
             fallback_with(source, Some(destination)).2.into_iter().find_map(|it| match it {
                 Repair::Resolve(_, resolve) => Some((resolve.resume, resolve.is_elsewhere)),
-                Repair::Cancel(_) => None,
+                _ => None,
             });
         assert_eq!(resolved, verdict, "{source:?}, {destination:?}");
     }

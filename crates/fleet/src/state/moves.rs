@@ -171,6 +171,17 @@ impl MoveRecord {
         }
     }
 
+    /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
+    pub fn has_left_its_source(&self) -> Option<bool> {
+        let destination = self.destination.as_ref()?;
+        let was_sent = self.source.as_ref().is_some_and(|view| view.phase == Phase::Completed);
+        match destination.failure.as_ref().map(|failure| failure.vm_outcome) {
+            None if destination.phase == Phase::Completed => Some(true),
+            Some(VmOutcome::Stayed) if !was_sent => Some(false),
+            _ => None,
+        }
+    }
+
     /// Whether libvirt may yet bring the domain to a destination that would leave it paused.
     pub fn is_unattended(&self) -> bool {
         let has_given_up = self.destination.as_ref().is_some_and(|view| view.failure.is_some());
@@ -276,6 +287,8 @@ pub(super) struct MoveRecords {
     all: BTreeMap<MigrationId, MoveRecord>,
     /// The moves that may still change, so that a step need not look at the rest.
     open: BTreeSet<MigrationId>,
+    /// libvirt's own migrations whose source may have lost its QEMU before it saw to the definition.
+    untidy: BTreeSet<MigrationId>,
     /// The moves with no final outcome yet.
     unsettled: BTreeSet<MigrationId>,
     /// Outcomes from the store, of attempts that no agent has reported in this term.
@@ -426,7 +439,15 @@ impl MoveRecords {
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
     pub fn observe(&mut self, host: &str, view: Migration) -> bool {
         let (phase, rate) = (view.phase, view.stats.path_rate);
+        let has_exited =
+            view.failure.as_ref().is_some_and(|it| it.kind == FailureKind::GuestExited);
+        let is_untidy =
+            has_exited && view.engine == MigrationEngine::Libvirt && view.source == host;
+        let id = view.id;
         let earlier = self.entry(&view).side(host).replace(view);
+        if is_untidy && earlier.as_ref().is_none_or(|it| it.phase != phase) {
+            self.untidy.insert(id);
+        }
         earlier.is_none_or(|it| it.phase != phase || rates_differ(it.stats.path_rate, rate))
     }
 
@@ -434,6 +455,9 @@ impl MoveRecords {
     /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
+        if record.attempt.engine == MigrationEngine::Libvirt && host == record.attempt.source {
+            self.untidy.insert(id);
+        }
         // The outcome is in doubt: the move may have gone further than the host's last report.
         let vm_outcome = VmOutcome::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
@@ -442,6 +466,16 @@ impl MoveRecords {
             view.failure = Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
             record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
         }
+    }
+
+    /// The moves whose source is due a [`Repair::Tidy`](super::Repair::Tidy). A later move overrules it.
+    pub fn untidy(&self) -> impl Iterator<Item = &MoveRecord> {
+        let records = self.untidy.iter().filter_map(|id| self.all.get(id));
+        records.filter(|it| self.last_epoch(&it.attempt.vm) == it.attempt.epoch)
+    }
+
+    pub fn tidied(&mut self, id: MigrationId) {
+        self.untidy.remove(&id);
     }
 
     /// Moves an attempt that no agent lists to the bounded history, and drops the oldest there.
@@ -462,6 +496,7 @@ impl MoveRecords {
                 changes.record(Change::Outcome(old, None));
             }
             self.open.remove(&old);
+            self.untidy.remove(&old);
             self.unsettled.remove(&old);
         }
     }

@@ -65,7 +65,12 @@ impl Fleet {
                 self.settle_outcomes();
                 self.retire_if_unlisted(*id);
             }
-            Order::Repair { .. } => self.repairing.retain(|other| other != order),
+            Order::Repair { repair, .. } => {
+                if let Repair::Tidy(id, _) = repair {
+                    self.moves.tidied(*id);
+                }
+                self.repairing.retain(|other| other != order)
+            }
             Order::Patch { .. } => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use decant_api::agent::Resolve;
+use decant_api::agent::{Resolve, Tidy};
 use decant_api::{MigrationEngine, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
@@ -19,6 +19,8 @@ pub enum Repair {
     Cancel(MigrationId),
     /// Resolve this VM's held copy, or remove a dead one.
     Resolve(String, Resolve),
+    /// Tell a source whose QEMU ended in libvirt's own migration what became of the VM.
+    Tidy(MigrationId, Tidy),
 }
 
 impl Fleet {
@@ -42,6 +44,10 @@ impl Fleet {
             let resolve = Resolve { epoch: copy.epoch, resume, is_elsewhere };
             Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), resolve)))
         });
+        let untidy = self.moves.untidy().filter_map(|it| {
+            let tidy = Tidy { is_elsewhere: it.has_left_its_source()? };
+            Some((&it.attempt.source, Repair::Tidy(it.attempt.id, tidy)))
+        });
         let mut under_way: HashMap<&str, usize> = HashMap::new();
         for order in &self.repairing {
             if let Order::Repair { host, .. } = order {
@@ -49,7 +55,7 @@ impl Fleet {
             }
         }
         let mut orders = Vec::new();
-        for (host, repair) in orphans.chain(redirected).chain(held) {
+        for (host, repair) in orphans.chain(redirected).chain(held).chain(untidy) {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use decant_api::agent::{
     Accepted, Attempt, Delta, FallbackOffer, FallbackOrder, FencingToken, IncomingDisks,
-    IncomingDomain, Offer, Outgoing, Report, Resolve, Watermark,
+    IncomingDomain, Offer, Outgoing, Report, Resolve, Tidy, Watermark,
 };
 use decant_api::disks::Image;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -85,6 +85,8 @@ routes! {
     /// Send it
     OUTGOING_FALLBACK = POST "/v2/fallback/outgoing",
         fn outgoing_fallback(; takes FallbackOrder) gives Migration;
+    /// See to the definition that it left on its source
+    TIDY = POST "/v2/migrations/{id}/tidy", fn tidy(id: MigrationId; takes Tidy) gives_nothing;
     /// Cancel before the commit
     CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
     /// End precopy now

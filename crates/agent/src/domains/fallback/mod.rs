@@ -5,6 +5,7 @@
 
 mod domain_log;
 mod handover;
+mod leftover;
 mod perform;
 mod progress;
 mod receiver;
@@ -115,6 +116,11 @@ impl Fallbacks {
         let fallback = self.all.lock().get(&id).cloned()?;
         let discard = Verdict::Discard { is_elsewhere: resolve.is_elsewhere };
         Some(fallback.resolve(if resolve.resume { Verdict::Resume } else { discard }))
+    }
+
+    /// Sees to the definition that a move left behind when its QEMU ended here, if it left one.
+    pub fn tidy(&self, id: MigrationId, is_elsewhere: bool) {
+        leftover::tidy(self.libvirt.clone(), id, is_elsewhere);
     }
 
     fn create(

@@ -12,6 +12,7 @@ use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
+use super::leftover;
 use super::perform::hash_definition;
 use super::progress::{Figures, Progress};
 use super::status::{self, Cause, Fallback, Notes};
@@ -54,6 +55,9 @@ impl Sender {
         let notes = self.fallback.notes();
         let (action, then) = next(stage, notes.handover, seen, notes.verdict);
         action.map(|action| self.act(local, action, seen)).transpose()?;
+        if matches!(then, Stage::Kept | Stage::Left) && !notes.is_untouched {
+            leftover::forget(&local.domain);
+        }
         if then != stage {
             DiskOwner::restore_all(&notes.disk_owners);
             self.fallback.enter(status::Stage::Source(then), self.cause(then))?;
@@ -112,7 +116,8 @@ impl Sender {
             return Ok(());
         }
         if hash_definition(&mut local.connection, &local.domain)? == notes.definition_hash {
-            return Ok(self.fallback.note(|notes| notes.stamp = Some(stamp))?);
+            self.fallback.note(|notes| notes.stamp = Some(stamp))?;
+            return Ok(leftover::save(&self.fallback)?);
         }
         // libvirt would send the old definition, and remove the new one.
         self.fallback.ask_to_abort(FailureKind::Host, "its definition was changed during the move");

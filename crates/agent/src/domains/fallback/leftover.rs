@@ -1,0 +1,89 @@
+//! What a source must still do to a definition if its QEMU ends in mid-move, as in a power cut.
+//!
+//! Only the destination knows whether the VM has left, so the controller passes its word on. Until
+//! then the definition stays, with its autostart off. Unlike the move's record, this outlives a reboot.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use decant_api::MigrationId;
+use decant_libvirt::Domain;
+use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::definition::{self, Stamp};
+use serde::{Deserialize, Serialize};
+
+use super::status::Fallback;
+use super::watcher::Trouble;
+use crate::moving::Moving;
+
+/// Has a file for each domain, which its next move replaces.
+const DIRECTORY: &str = "/var/lib/libvirt/decant-leaving";
+
+/// After a boot, libvirtd may come up later than the agent.
+const TRIES: u32 = 120;
+
+#[derive(Serialize, Deserialize)]
+struct Leftover {
+    id: MigrationId,
+    name: String,
+    uuid: String,
+    stamp: Stamp,
+    autostart: bool,
+}
+
+fn path(domain: &Domain) -> PathBuf {
+    Path::new(DIRECTORY).join(format!("{}.json", domain.uuid))
+}
+
+/// Call it before the definition is touched, and whenever its stamp has changed.
+pub fn save(fallback: &Fallback) -> io::Result<()> {
+    let (notes, Domain { name, uuid }) = (fallback.notes(), &fallback.domain);
+    let Some(stamp @ Stamp::File(..)) = notes.stamp else { return Ok(()) };
+    let (id, name, uuid) = (fallback.id(), name.clone(), uuid.to_string());
+    let leftover = Leftover { id, name, uuid, stamp, autostart: notes.autostart };
+    let (path, directory) = (path(&fallback.domain), Path::new(DIRECTORY));
+    let draft = path.with_extension("new");
+    fs::create_dir_all(directory)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(&serde_json::to_vec(&leftover)?).and_then(|()| file.sync_all())?;
+    fs::rename(draft, path)?;
+    directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+/// The move has left the definition as it should be.
+pub fn forget(domain: &Domain) {
+    _ = fs::remove_file(path(domain));
+}
+
+/// In the background: removes the definition if the VM `is_elsewhere`, or gives it its autostart back.
+pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
+    let tidy = move || {
+        let Some(Leftover { name, uuid, stamp, autostart, .. }) = find(id) else { return Ok(()) };
+        let (domain, mut connection) = (Domain { name, uuid: uuid.parse()? }, libvirt.connect()?);
+        if is_elsewhere {
+            definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+        } else if autostart {
+            definition::set_autostart(&mut connection, &domain, true)?;
+        }
+        forget(&domain);
+        Ok::<_, Trouble>(())
+    };
+    std::thread::spawn(move || {
+        for tries_left in (0..TRIES).rev() {
+            match tidy() {
+                Ok(()) => return,
+                Err(error) if tries_left == 0 => {
+                    tracing::warn!(%id, error, "cannot tidy a definition")
+                }
+                Err(_) => std::thread::sleep(Duration::from_secs(1)),
+            }
+        }
+    });
+}
+
+fn find(id: MigrationId) -> Option<Leftover> {
+    let read = |file: fs::DirEntry| serde_json::from_slice(&fs::read(file.path()).ok()?).ok();
+    fs::read_dir(DIRECTORY).ok()?.flatten().filter_map(read).find(|it: &Leftover| it.id == id)
+}
