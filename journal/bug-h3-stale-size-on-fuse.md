@@ -4,10 +4,10 @@
 
 **Cause.** The destination's kernel cached the size when QEMU opened the image, and the guest grew it afterwards.
 
-**Fix.** While the devices load, which is after the source's flush and before the commit, the storage helper calls `statx(AT_STATX_FORCE_SYNC)` on each file that QEMU has open. A failure fails the move. Domains get the same. A block device's size is compared before the move.
+**Fix.** While the devices load, which is after the source's flush and before the commit, the storage helper calls `statx(AT_STATX_FORCE_SYNC)` on each file that QEMU has open. A failure fails the move. Domains get the same, and under the fallback just before the destination resumes them. A block device's size is compared before the move.
 
 **Cost.** A child process and a round trip to the storage for each image, beside the load, in the downtime.
 
 **Test.** `the_destination_sees_an_image_that_has_grown_since_its_launch`.
 
-**Still open.** FUSE with `writeback_cache` ignores its server's sizes. QEMU's own migration, which the fallback uses, has no step at which to ask.
+**Still open.** FUSE with `writeback_cache` ignores its server's sizes. Nobody asks where libvirt resumes the guest: with an old source, or when the proxy leaves a move to it.

@@ -10,4 +10,4 @@
 
 **Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `vmm/tests/qemu/disks.rs`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
 
-**Still open.** Where the source can make no marker and the mounts share no locks, the inode's number and birth time decide, and a replica of the server would pass. A migration that the proxy leaves to libvirt gets no proof.
+**Still open.** Where the source can make no marker and the mounts share no locks, the inode's number and birth time decide, and a replica of the server would pass (`known_issue_l6_…`). A migration that the proxy leaves to libvirt gets no proof.

@@ -4,10 +4,8 @@
 
 **Cause.** The fallback asked for the copy, and nothing looked at the place.
 
-**Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).
+**Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back. A claim lapses if the file, or a device's first MiB, changes after the domain has gone ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).
 
 **Cost.** A place with no claim is read to its end, for up to 90 s. A copy that an earlier release or `virsh` left must be removed, or vouched for by a definition. A new file, `/var/lib/libvirt/decant/claims.json`.
 
 **Test.** `libvirt/fallback-overwrites-disk.sh` and `libvirt/local-disk-places.sh` in `checks/findings`.
-
-**Still open.** A device has no modification time, so its claim stands even if someone has since written other data to it, and no domain names it.

@@ -41,7 +41,7 @@ impl Marks {
         let expected = if stat.is_device() {
             let bytes = storage.size(storage.open(file, OFlags::RDONLY)?)?;
             Expected::Device { id: device::id(stat.rdev)?, bytes }
-        } else if let Some(marker) = self.put_marker(&real, &stat) {
+        } else if let Some(marker) = self.put_marker(file, &real, &stat) {
             Expected::Marked { name: name_of(&real), marker }
         } else {
             let byte = (1 << 52) + u64::from(rand::random::<u32>());
@@ -59,9 +59,9 @@ impl Marks {
         Ok(expected)
     }
 
-    fn put_marker(&self, real: &Path, image: &Stat) -> Option<u32> {
+    fn put_marker(&self, file: Handle, real: &Path, image: &Stat) -> Option<u32> {
         let marker = rand::random();
-        let made = self.storage.mark(&marker_path(real, marker)).ok()?;
+        let made = self.storage.mark(file, &marker_path(real, marker)).ok()?;
         // A file that is mounted by itself has nothing to do with its directory.
         (self.storage.cached_stat(made).ok()?.mount == image.mount).then_some(marker)
     }
@@ -71,11 +71,11 @@ impl Marks {
         files.sort_by_key(|(_, path)| path != real);
         for (fd, _) in files {
             let Some(file) = self.storage.find_open(self.pid, fd)? else { continue };
-            if self.storage.cached_stat(file).is_ok_and(|it| it.is_same(image)) {
+            if self.storage.cached_stat(file)?.is_same(image) {
                 return Ok(true);
             }
         }
-        self.storage.cached_stat(self.storage.find(real)?).map(|_| false)
+        Ok(false)
     }
 }
 

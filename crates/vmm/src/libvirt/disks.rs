@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
@@ -9,8 +10,13 @@ use decant_libvirt::{Connection, Domain, Error};
 
 use super::places::Places;
 use super::{Libvirt, find_qemu};
+use crate::disks::handover::check_locks;
 use crate::disks::{Marks, verify};
+use crate::qemu::await_sleeping_requests;
 use crate::storage::Storage;
+
+/// As long as the engine waits for a disk.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One of a domain's images on this host.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,6 +144,9 @@ impl Libvirt {
             };
             images.push(Image { path, volume, unlisted: None, expected });
         }
+        // The fallback has no later step at which to look, since QEMU decides when to pause.
+        let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
+        is_fit.and_then(|()| check_locks(qemu.pid())).map_err(|it| text(&it))?;
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
     }

@@ -224,6 +224,11 @@ impl DomainQemu {
         Ok(Some(Self { identity: process.identity()?, is_incoming, process }))
     }
 
+    /// Call it before an arrived guest first runs, or it may read zeros where its images have grown.
+    pub fn refresh_disk_sizes(&self) -> io::Result<()> {
+        crate::disks::handover::refresh_sizes(self.process.pid())
+    }
+
     /// Ends it before it can write anything more.
     pub fn kill(&self) {
         self.process.kill();

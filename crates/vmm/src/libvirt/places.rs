@@ -5,7 +5,7 @@
 //! domain's disk. A claim is a file that outlives a reboot, since a rollout brings domains back.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -34,7 +34,7 @@ struct Claim {
     /// See [`place_id`].
     place: String,
     uuid: String,
-    /// A file's modification time once the domain had gone. Any later write is someone else's.
+    /// Its [`fingerprint`] once the domain had gone. Any later write is someone else's.
     sealed: Option<u64>,
 }
 
@@ -74,10 +74,9 @@ impl<'a> Places<'a> {
             return self.claim(path, domain);
         };
         let (place, uuid) = (place_id(&stat)?, domain.uuid.to_string());
+        let now = fingerprint(self.0, path)?;
         let owner = |claims: &[Claim]| {
-            let is_current = |it: &&Claim| {
-                stat.is_device() || it.sealed.is_none_or(|time| time == stat.modified)
-            };
+            let is_current = |it: &&Claim| it.sealed.is_none_or(|then| then == now);
             claims.iter().filter(|it| it.place == place).find(is_current).map(|it| it.uuid.clone())
         };
         // A definition of this very domain that names the place is an operator's word for it.
@@ -161,11 +160,23 @@ impl Libvirt {
         }
         let storage = Storage::spawn()?;
         for claim in claims.iter_mut().filter(|it| is_due(it)) {
-            let stat = find_image(&storage, &claim.path).ok().map(|it| it.1);
-            claim.sealed = Some(stat.map_or(0, |it| it.modified));
+            claim.sealed = Some(fingerprint(&storage, &claim.path).unwrap_or(0));
         }
         save(&claims)
     }
+}
+
+/// A file's modification time. A device has none, so it is a hash (FNV-1a) of its first MiB, where
+/// any other use would put a partition table or a superblock.
+fn fingerprint(storage: &Storage, path: &Path) -> io::Result<u64> {
+    let (file, stat) = find_image(storage, path)?;
+    if !stat.is_device() {
+        return Ok(storage.cached_stat(file)?.modified);
+    }
+    let mut start = Vec::new();
+    storage.copy(storage.open(file, OFlags::RDONLY)?, 1 << 20)?.read_to_end(&mut start)?;
+    let mix = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
+    Ok(start.iter().fold(0xcbf2_9ce4_8422_2325, mix))
 }
 
 fn create(path: &Path, format: &str, bytes: u64) -> io::Result<()> {

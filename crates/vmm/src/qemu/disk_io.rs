@@ -71,12 +71,20 @@ fn await_calls(
     Ok(())
 }
 
+/// Like [`await_requests`] for a QEMU whose threads are not known, so only sleeping ones count.
+pub fn await_sleeping_requests(pid: i32, timeout: Duration) -> io::Result<()> {
+    let others = threads::list(pid)?.into_iter().filter(|it| !is_in_request(*it));
+    await_requests(pid, &Vec::from_iter(others.map(|it| it.id)), timeout)
+}
+
 /// Whether a thread is asleep in a disk request, to tell why QEMU does not answer.
 pub fn is_waiting_for_storage(pid: i32) -> bool {
+    threads::list(pid).into_iter().flatten().any(is_in_request)
+}
+
+fn is_in_request(thread: Thread) -> bool {
     let is_disk_io = |call| READS.contains(&call) || WRITES.contains(&call);
-    let mut threads = threads::list(pid).into_iter().flatten();
-    threads
-        .any(|thread| matches!(thread.activity(), Ok(Activity::Blocked(call)) if is_disk_io(call)))
+    matches!(thread.activity(), Ok(Activity::Blocked(call)) if is_disk_io(call))
 }
 
 fn may_be_in(calls: &[libc::c_long], thread: Thread) -> io::Result<bool> {

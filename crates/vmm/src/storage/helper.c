@@ -8,6 +8,7 @@
 #include <poll.h>
 #include <signal.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/fsuid.h>
@@ -17,7 +18,6 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <stdio.h>
 #include <unistd.h>
 
 enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, MARK, TAKE, SEND, COPY, CHOWN };
@@ -27,13 +27,15 @@ enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, MARK, TAKE, SEN
 
 static struct { int64_t operation, fd, number; char path[4096]; } request;
 static struct { int64_t result; uint64_t words[10]; } reply;
-static struct marker { struct marker *next; char *path; } *markers;
+static struct marker { struct marker *next; char *path; int image, handle; } *markers;
 
 static long describe(int fd, int flags)
 {
-    /* Asking for mtime would make NFS write back the whole file first. */
     unsigned mask = STATX_TYPE | STATX_INO | STATX_SIZE | STATX_BTIME | STATX_MNT_ID | STATX_UID | STATX_GID;
     struct statx file;
+    /* Asking the server for mtime would make NFS write back the whole file first. */
+    if (flags & AT_STATX_DONT_SYNC)
+        mask |= STATX_MTIME;
     if (statx(fd, "", AT_EMPTY_PATH | flags, mask, &file) < 0)
         return -1;
     uint64_t words[] = {
@@ -52,15 +54,38 @@ static long describe(int fd, int flags)
     return 0;
 }
 
-static long mark(const char *path)
+/* NFS with `root_squash` lets only QEMU's user at an image. With -1 it is root again. */
+static void act_as_owner_of(int fd)
 {
-    int fd = open(path, O_RDONLY | O_CREAT | O_EXCL, 0444);
+    struct statx file = { .stx_uid = getuid(), .stx_gid = getgid() };
+    int error = errno;
+    if (fd >= 0)
+        statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID | STATX_GID, &file);
+    setfsgid(file.stx_gid), setfsuid(file.stx_uid);
+    errno = error;
+}
+
+static int open_beside(int image, const char *path, int flags)
+{
+    int fd = open(path, flags, 0444);
+    if (fd < 0 && errno == EACCES && (flags & O_ACCMODE) == O_RDONLY) {
+        act_as_owner_of(image);
+        fd = open(path, flags, 0444);
+        act_as_owner_of(-1);
+    }
+    return fd;
+}
+
+static long mark(int image, const char *path)
+{
+    int fd = open_beside(image, path, O_RDONLY | O_CREAT | O_EXCL);
     if (fd < 0)
         return -1;
+    close(fd);
     struct marker *marker = malloc(sizeof *marker);
-    *marker = (struct marker){ markers, strdup(path) };
+    *marker = (struct marker){ markers, strdup(path), image, open(path, O_PATH) };
     markers = marker;
-    return fd;
+    return marker->handle;
 }
 
 /* Standard output is a socket. The receiver gives `fd` that `number`. */
@@ -80,7 +105,7 @@ static long send_descriptor(int fd, int number)
 
 static long copy(int fd, int64_t limit)
 {
-    static char buffer[1 << 20];
+    static char buffer[64 << 10];
     long memory = memfd_create("copy", 0), length = 0;
     while (memory >= 0 && limit > 0 && (length = read(fd, buffer, MIN(limit, (int64_t)sizeof buffer))) > 0) {
         if (write(memory, buffer, length) != length)
@@ -90,19 +115,13 @@ static long copy(int fd, int64_t limit)
     return length < 0 ? -1 : memory;
 }
 
-/* NFS with `root_squash` may let only an image's owner read it. */
-static long reopen(int fd, int flags, char *path)
+/* The results are those of `Locked`. */
+static long test_lock(int fd, int64_t byte)
 {
-    struct statx file;
-    sprintf(path, "/proc/self/fd/%d", fd);
-    long opened = open(path, flags);
-    if (opened >= 0 || errno != EACCES || (flags & O_ACCMODE) != O_RDONLY ||
-        statx(fd, "", AT_EMPTY_PATH, STATX_UID, &file) < 0)
-        return opened;
-    int own = setfsuid(file.stx_uid);
-    opened = open(path, flags);
-    setfsuid(own);
-    return opened;
+    struct flock lock = { .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1 };
+    if (fcntl(fd, F_OFD_GETLK, &lock) < 0)
+        return -1;
+    return lock.l_type == F_UNLCK ? 0 : lock.l_start == byte && lock.l_len == 1 ? 2 : 1;
 }
 
 static long serve(int fd, int64_t number, char *path)
@@ -113,12 +132,12 @@ static long serve(int fd, int64_t number, char *path)
     case FIND: return syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how);
     case FIND_OPEN: return open(path, O_PATH);
     case STAT: return describe(fd, number);
-    case OPEN: return reopen(fd, number, path);
+    case OPEN: sprintf(path, "/proc/self/fd/%d", fd); return open_beside(fd, path, number);
     case READ: return pread(fd, reply.words, sizeof reply.words, 0);
     case SIZE: return lseek(fd, 0, SEEK_END);
     case LOCK: return fcntl(fd, F_OFD_SETLK, &lock);
-    case TEST_LOCK: lock.l_type = F_WRLCK; return fcntl(fd, F_OFD_GETLK, &lock) < 0 ? -1 : lock.l_type == F_UNLCK ? 0 : 1 + (lock.l_start == number && lock.l_len == 1);
-    case MARK: return mark(path);
+    case TEST_LOCK: return test_lock(fd, number);
+    case MARK: return mark(fd, path);
     case TAKE: return (fd = syscall(SYS_pidfd_open, fd, 0)) < 0 ? -1 : syscall(SYS_pidfd_getfd, fd, number, 0);
     case SEND: return send_descriptor(fd, number);
     case COPY: return copy(fd, number);
@@ -141,8 +160,13 @@ int main(void)
         if (write(STDIN_FILENO, &reply, sizeof reply) != sizeof reply)
             break;
     }
-    /* NFS would only rename a file that is still open. */
-    close_range(3, ~0U, 0);
-    for (; markers; markers = markers->next)
-        unlink(markers->path);
+    for (; markers; markers = markers->next) {
+        /* NFS would only rename a file that is still in use. */
+        close(markers->handle);
+        if (unlink(markers->path) < 0) {
+            act_as_owner_of(markers->image);
+            unlink(markers->path);
+            act_as_owner_of(-1);
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! would keep the agent's locks and ports from every later agent. So the agent names files, and the
 //! helper holds them. A helper that does not answer is left behind.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -12,6 +13,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +25,9 @@ const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/storage-helper"
 
 /// The timeout of one operation.
 const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The paths on which a helper is stuck. They are not asked for again, or helpers would pile up.
+static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 const PATH_BYTES: usize = 4096;
 const REPLY_BYTES: usize = 80;
@@ -51,6 +56,10 @@ pub(crate) struct Storage {
     pid: u32,
     /// `None` once the helper has failed to answer.
     socket: Mutex<Option<Socket>>,
+    /// The path by which each descriptor was found.
+    paths: Mutex<BTreeMap<i64, PathBuf>>,
+    /// The path that it failed to answer for.
+    stuck_on: OnceLock<PathBuf>,
 }
 
 /// One of a helper's descriptors.
@@ -67,7 +76,7 @@ pub(crate) struct Stat {
     pub inode: u64,
     /// In nanoseconds, or 0 if the file system does not tell.
     pub born: u64,
-    /// In nanoseconds. On a network file system it may be out of date.
+    /// In nanoseconds. Only [`Storage::cached_stat`] tells.
     pub modified: u64,
     pub mount: u64,
     pub user: u32,
@@ -101,18 +110,25 @@ impl Storage {
         command.arg0("decant-storage").env_clear();
         let child = command.stdin(OwnedFd::from(theirs)).stdout(output).stderr(Stdio::null());
         let child = child.spawn()?;
-        Ok(Self { pid: child.id(), child: Some(child), socket: Some(Socket::new(socket)).into() })
+        let (socket, (paths, stuck_on)) = (Some(Socket::new(socket)).into(), Default::default());
+        Ok(Self { pid: child.id(), child: Some(child), socket, paths, stuck_on })
     }
 
     /// Pins a file without opening it (`O_PATH`). It follows no link in `/proc`, since those can
     /// lead to another mount namespace, where paths mean other things.
     pub fn find(&self, path: &Path) -> io::Result<Handle> {
-        self.call(Operation::Find, Handle(0), 0, path).map(|(fd, _)| Handle(fd))
+        self.find_with(path, OFlags::empty())
+    }
+
+    fn find_with(&self, path: &Path, flags: OFlags) -> io::Result<Handle> {
+        let (fd, _) = self.call(Operation::Find, Handle(0), flags.bits().into(), path)?;
+        self.paths.lock().insert(fd, path.into());
+        Ok(Handle(fd))
     }
 
     /// Whether anything has that name, if only a link that leads nowhere.
     pub fn has_entry(&self, path: &Path) -> io::Result<bool> {
-        match self.call(Operation::Find, Handle(0), OFlags::NOFOLLOW.bits().into(), path) {
+        match self.find_with(path, OFlags::NOFOLLOW) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
             found => found.map(|_| true),
         }
@@ -180,9 +196,9 @@ impl Storage {
         self.on(Operation::TestLock, file, byte).map(|index| answers[index as usize])
     }
 
-    /// Makes an empty file, which the helper removes when it ends.
-    pub fn mark(&self, path: &Path) -> io::Result<Handle> {
-        self.call(Operation::Mark, Handle(0), 0, path).map(|(fd, _)| Handle(fd))
+    /// Makes an empty file near `image`, which the helper removes when it ends.
+    pub fn mark(&self, image: Handle, path: &Path) -> io::Result<Handle> {
+        self.call(Operation::Mark, image, 0, path).map(|(fd, _)| Handle(fd))
     }
 
     /// Hands an open file over, with the number that its receiver is to give it.
@@ -223,6 +239,7 @@ impl Storage {
         number: i64,
         path: &Path,
     ) -> io::Result<(i64, [u8; REPLY_BYTES])> {
+        let subject = self.paths.lock().get(&file.0).cloned().unwrap_or_else(|| path.into());
         let (path, mut reply) = (path.as_os_str().as_bytes(), [0; 8 + REPLY_BYTES]);
         if path.len() >= PATH_BYTES || path.contains(&0) {
             return Err(io::ErrorKind::InvalidFilename.into());
@@ -230,11 +247,21 @@ impl Storage {
         let mut request = [operation as i64, file.0, number].map(i64::to_ne_bytes).concat();
         request.extend(path.iter().chain(&[0; PATH_BYTES]).take(PATH_BYTES));
         let hung = || io::Error::new(io::ErrorKind::TimedOut, "its storage does not answer");
+        if HUNG.lock().contains(&subject) {
+            return Err(hung());
+        }
         let mut kept = self.socket.lock();
         let mut socket = kept.take().ok_or_else(hung)?;
         socket.allow(TIMEOUT);
-        let answered = socket.write_all(&request).and_then(|()| socket.read_exact(&mut reply));
-        answered.map_err(|it| if it.kind() == io::ErrorKind::TimedOut { hung() } else { it })?;
+        match socket.write_all(&request).and_then(|()| socket.read_exact(&mut reply)) {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                if subject.is_absolute() && !subject.starts_with("/proc") {
+                    HUNG.lock().insert(self.stuck_on.get_or_init(|| subject).clone());
+                }
+                return Err(hung());
+            }
+            answered => answered?,
+        }
         *kept = Some(socket);
         let (result, data) = reply.split_first_chunk().expect("the reply begins with it");
         match i64::from_ne_bytes(*result) {
@@ -246,10 +273,18 @@ impl Storage {
 
 impl Drop for Storage {
     fn drop(&mut self) {
-        self.socket.lock().take();
         let mut child = self.child.take().expect("it is taken only here");
+        // One that answers is left to remove its markers. A wait for NFS can be killed.
+        if self.socket.lock().take().is_none() {
+            _ = child.kill();
+        }
+        let stuck_on = self.stuck_on.take();
+        let reap = move || {
+            _ = child.wait();
+            stuck_on.map(|path| HUNG.lock().remove(&path))
+        };
         // Without a thread it stays a zombie, which does less harm than waiting for it.
-        _ = std::thread::Builder::new().name("reap-storage".into()).spawn(move || child.wait());
+        _ = std::thread::Builder::new().name("reap-storage".into()).spawn(reap);
     }
 }
 

@@ -9,7 +9,7 @@ use decant_vmm::{Installation, Launcher, Vmm};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
 use serde_json::json;
 
-use crate::fuse;
+use crate::fuse::{self, Storage};
 use crate::support::{Guest, Home};
 
 fn with_disk() -> Guest {
@@ -77,12 +77,37 @@ fn a_disk_that_was_replaced_under_its_guest_is_refused() {
 /// As on NFS, the two have different device numbers. These also share no locks, and take no marker.
 #[test]
 fn two_clients_of_one_server_have_the_same_disk() {
-    let (guest, home, other) = (with_disk(), Home::new(), tempfile::tempdir().unwrap());
-    let _mounts = [guest.storage(), other.path()].map(fuse::mount);
+    let server = Storage::default();
+    verify_between([&server, &server]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a replica was taken for the disk")]
+fn known_issue_l6_a_replica_passes_where_no_marker_or_lock_can_be_seen() {
+    let outcome = verify_between([&Storage::default(), &Storage::default()]);
+    assert!(outcome.is_err(), "a replica was taken for the disk");
+}
+
+/// With the source as a client of the first server, and the destination of the second.
+fn verify_between([first, second]: [&Storage; 2]) -> Result<(), String> {
+    let (guest, other) = (with_disk(), tempfile::tempdir().unwrap());
+    let (_mounts, home) = ([first.mount(guest.storage()), second.mount(other.path())], Home::new());
     let source = guest.launch(&home, false, &[]).unwrap();
     let (_marks, image) = mark(&guest, &*source).unwrap();
-    verify_with(&guest, &image, other.path(), guest.storage()).unwrap();
-    drop((source, home));
+    verify_with(&guest, &image, other.path(), guest.storage())
+}
+
+#[test]
+#[should_panic(expected = "the writer stays paused")]
+fn known_issue_h11_a_reader_that_starts_in_the_pause_keeps_the_writer_paused() {
+    let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
+    let writer = guest.launch(&home, false, &[]).unwrap();
+    writer.resume().unwrap();
+    writer.check_before_pause().unwrap();
+    writer.pause().unwrap();
+    guest.settings["disks"][0]["read_only"] = true.into();
+    let _reader = guest.launch(&of_reader, false, &[]);
+    assert!(writer.resume().is_ok(), "the writer stays paused");
 }
 
 #[test]

@@ -66,12 +66,17 @@ pub struct Storage {
 }
 
 pub fn mount(directory: &Path) -> (BackgroundSession, Storage) {
-    let (mut config, storage) = (Config::default(), Storage::default());
-    config.acl = SessionACL::All;
-    (fuser::spawn_mount(storage.clone(), directory, &config).unwrap(), storage)
+    let storage = Storage::default();
+    (storage.mount(directory), storage)
 }
 
 impl Storage {
+    pub fn mount(&self, directory: &Path) -> BackgroundSession {
+        let mut config = Config::default();
+        config.acl = SessionACL::All;
+        fuser::spawn_mount(self.clone(), directory, &config).unwrap()
+    }
+
     pub fn let_size_be_cached(&self) {
         self.cache_seconds.store(3600, SeqCst);
     }

@@ -80,6 +80,16 @@ fn a_hung_request_to_linux_aio_is_waited_for_without_a_drain() {
     assert_waits(vmm, storage.reads.hang(), |vmm| vmm.await_device_writes());
 }
 
+#[test]
+#[should_panic(expected = "the pause waits for the storage")]
+fn known_issue_h2_a_request_that_begins_to_hang_after_the_check_freezes_the_guest() {
+    let Booted { vmm, storage, .. } = &boot_on_fuse("write", "none");
+    vmm.check_before_pause().unwrap();
+    let (_hang, (done, paused), source) = (storage.flushes.hang(), mpsc::channel(), vmm.clone());
+    std::thread::spawn(move || done.send(source.pause()));
+    assert!(paused.recv_timeout(Duration::from_secs(2)).is_ok(), "the pause waits for the storage");
+}
+
 fn assert_waits(vmm: &Arc<dyn Vmm>, hang: Hang, wait: fn(&dyn Vmm) -> Result<(), Error>) {
     let ((done, waited), waiter) = (mpsc::channel(), vmm.clone());
     std::thread::spawn(move || done.send(wait(&*waiter)));

@@ -132,7 +132,10 @@ impl Receiver {
                 Some(xml) => local.connection.define(xml).map(|()| definition::sync())??,
                 None => drop(definition::undefine_inactive(&mut local.connection, domain, None)?),
             },
-            Action::Resume => local.resume(&self.fallback)?,
+            Action::Resume => {
+                self.qemu.iter().try_for_each(DomainQemu::refresh_disk_sizes)?;
+                local.resume(&self.fallback)?;
+            }
             Action::Settle => {
                 let (notes, connection) = (self.fallback.notes(), &mut local.connection);
                 if notes.handover != Handover::ByLibvirt {
