@@ -7,7 +7,8 @@
 **Fix.** The destination defines between Finish and Resume, as libvirt's own migration does, so a move that fails any earlier has nothing to undo. It records what it replaces first, and puts that back if the guest never runs.
 Both ends record a *stamp* of the definition's file, its inode and time, and remove only that writing of it, and only from a domain that is not active. The source compares again just before the pause, and fails the move. A later edit is kept, and logged.
 
-**Cost.** The define, with libvirt's `fsync`, is now in the pause. A definition that the destination's libvirt refuses shows only then: the VM stays, and the cause is in the destination's log. The record has two new fields, and old records load.
+**Cost.** The define, with libvirt's `fsync`, is now in the pause. With [the bar](bug-l9-source-runs-after-commit.md) and the syncs, an idle domain's reported downtime went from a median of 91 ms to 128, in 16 moves each, side by side at a load of about 150. It was not measured on a quiet machine.
+A definition that the destination's libvirt refuses shows only then: the VM stays, and the cause is in the destination's log. The record has two new fields, and old records load.
 
 **Test.** In `checks/findings/libvirt`: `late-undefine.sh`, `redefined.sh precopy` and `pause`, `define-interrupted.sh none` and `own`.
 
