@@ -11,4 +11,4 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 
 **Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
 
-**Still open.** A guest in another network namespace is taken for another host's, and an emulated one that libvirt did not start cannot be told from any process. docs/agent.md says so.
+**Still open.** A guest in another network namespace is taken for another host's, and an emulated one that libvirt did not start cannot be told from any process. `known_issue_n1_a_guest_in_another_network_namespace_is_not_seen` shows the first.

@@ -195,6 +195,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the guest is not seen")]
+    fn known_issue_n1_a_guest_in_another_network_namespace_is_not_seen() {
+        let root = root_with_guest("[heap]");
+        fs::create_dir(root.path().join("proc/7/ns")).unwrap();
+        symlink("net:[7]", root.path().join("proc/7/ns/net")).unwrap();
+        let doubt =
+            Strangers::under(root.path(), None, Vec::new()).doubt(|_| false, Instant::now());
+        assert!(doubt.is_some(), "the guest is not seen");
+    }
+
+    #[test]
     fn a_host_is_in_doubt_while_a_domain_is_unlisted_or_libvirtd_is_silent() {
         let root = root_with_domain("web");
         let strangers = Strangers::under(root.path(), Some(Libvirt::default()), Vec::new());

@@ -135,3 +135,16 @@ async fn a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_lat
     prlimit(agent, Resource::Nofile, plenty).unwrap();
     host.until_bare().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the first release refuses this entry")]
+async fn known_issue_h12_a_vm_with_its_own_brownout_goal_keeps_the_first_release_from_starting() {
+    let ([host], _certs) = hosts(["a"]).await;
+    let mut spec = spec("vm", 2);
+    spec.parameters.max_brownout_ms = 7;
+    host.api.start_vm(&spec).await.unwrap();
+    let entry = fs::read(host.home("vm").join("entry")).unwrap();
+    let entry: serde_json::Value = serde_json::from_slice(&entry).unwrap();
+    let goals = entry["spec"]["goals"].as_object().unwrap();
+    assert!(!goals.contains_key("max_brownout_ms"), "the first release refuses this entry");
+}

@@ -82,7 +82,14 @@ impl Command {
         let words = self.arguments.iter().flat_map(|argument| argument.splitn(2, ' '));
         let words: Vec<_> = [self.binary.as_str()].into_iter().chain(words).collect();
         let preload = format!("LD_PRELOAD={PRELOAD_PATH}");
-        Process::spawn(&words, &preload, plan, Some(vcpus), Some(self.sandbox))
+        let process = Process::spawn(&words, &preload, plan, Some(vcpus), Some(self.sandbox))?;
+        // After a rollback, the first release reads the saved state by this path, outside the sandbox.
+        let state = plan.directory.join(STATE);
+        _ = std::os::unix::fs::symlink(
+            format!("/proc/{}/root{}", process.pid(), state.display()),
+            &state,
+        );
+        Ok(process)
     }
 
     fn add_machine(&mut self, vm: &Description, plan: Plan<'_>, bytes: u64) -> io::Result<()> {

@@ -48,3 +48,13 @@ fn state_that_does_not_load_leaves_the_source_fit_to_run() {
     old.await_progress();
     assert!(guest.is_locked());
 }
+
+/// An agent that was rolled back must be able to move the guest away.
+#[test]
+fn the_saved_state_is_where_the_first_release_reads_it() {
+    let (guest, home) = (Guest::reader(), Home::new());
+    let source = guest.boot(&home, &[]);
+    source.pause().unwrap();
+    source.save().unwrap();
+    assert!(std::fs::read(home.path().join("state")).unwrap().starts_with(b"QEVM"));
+}
