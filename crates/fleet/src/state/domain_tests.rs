@@ -284,3 +284,25 @@ fn a_domain_that_an_earlier_release_registered_is_not_taken_for_a_namesake() {
     assert_eq!(states(&script), [VmState::Running]);
     assert_eq!(Vec::from_iter(script.fleet.registry.values().map(|vm| &*vm.host)), ["b"]);
 }
+
+#[test]
+fn a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_has_moved_on() {
+    let engine = Some(MigrationEngine::Libvirt);
+    let mut script = with_a_domain(engine);
+    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    let first = outgoing.attempt.unstarted(Default::default());
+    let arrived = Migration { phase: Phase::Completed, ..first.clone() };
+    let (id, epoch) = (decant_api::MigrationId(1), first.epoch + 1);
+    let second =
+        Migration { id, epoch, source: "b".into(), destination: "c".into(), ..first.clone() };
+    for (host, migrations) in [("a", vec![first.clone()]), ("b", vec![arrived, second])] {
+        script.fleet.handle_report(Report { migrations, ..script.report(host, None, None) });
+    }
+    script.fleet.finished(&Order::Move(outgoing.into()), None);
+    script.reboots("a");
+    let repair = Repair::Tidy(first.id, decant_api::agent::Tidy { is_elsewhere: true });
+    let tidy = Order::Repair { host: "a".into(), repair };
+    assert!(script.step().contains(&tidy));
+    script.fleet.finished(&tidy, None);
+    assert!(!script.step().contains(&tidy));
+}

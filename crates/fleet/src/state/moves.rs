@@ -468,10 +468,15 @@ impl MoveRecords {
         }
     }
 
-    /// The moves whose source is due a [`Repair::Tidy`](super::Repair::Tidy). A later move overrules it.
+    /// The moves whose source is due a [`Repair::Tidy`](super::Repair::Tidy).
     pub fn untidy(&self) -> impl Iterator<Item = &MoveRecord> {
         let records = self.untidy.iter().filter_map(|id| self.all.get(id));
-        records.filter(|it| self.last_epoch(&it.attempt.vm) == it.attempt.epoch)
+        records.filter(|it| {
+            let was_cut_short = it.source.as_ref().is_some_and(|view| view.failure.is_some());
+            // After a later move, autostart no longer belongs on that source.
+            self.last_epoch(&it.attempt.vm) == it.attempt.epoch
+                || was_cut_short && it.has_left_its_source() == Some(true)
+        })
     }
 
     pub fn tidied(&mut self, id: MigrationId) {
