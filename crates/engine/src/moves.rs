@@ -343,6 +343,19 @@ impl Move {
         }
     }
 
+    pub(crate) fn unheard(&self) -> Duration {
+        Duration::from_secs(self.0.state.lock().record.unheard_s.unwrap_or(0))
+    }
+
+    /// Records for how long the source has gone unheard, whenever the whole seconds change.
+    pub(crate) fn set_unheard(&self, unheard: Duration) {
+        let seconds = Some(unheard.as_secs()).filter(|&seconds| seconds > 0);
+        let before = std::mem::replace(&mut self.0.state.lock().record.unheard_s, seconds);
+        if before != seconds {
+            self.save();
+        }
+    }
+
     /// Whether a source may yet ask for the outcome.
     pub(crate) fn is_awaited(&self) -> bool {
         let state = self.0.state.lock();

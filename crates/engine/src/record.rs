@@ -34,13 +34,16 @@ pub struct Record {
     pub migration: Migration,
     /// Whether the source has said that it knows the outcome.
     pub acknowledged: bool,
+    /// For how long restarted agents of the destination have run without ever hearing the source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard_s: Option<u64>,
 }
 
 impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
         let migration = attempt.unstarted(stats);
-        Self { attempt, address, ram: None, regions: Vec::new(), migration, acknowledged: false }
+        Self { attempt, address, ram: None, regions: Vec::new(), migration, acknowledged: false, unheard_s: None }
     }
 }
 

@@ -54,6 +54,8 @@ pub struct Destination {
     was_heard: bool,
     /// The part of the idle time in which frames were on their way in.
     trickled: Duration,
+    /// For how long earlier agents ran without ever hearing the source, until this one hears it.
+    unheard: Option<Duration>,
     /// Whether both kernels cap TCP's backoff. It does not matter until there is a connection.
     is_rto_capped: bool,
     /// How many pages were missing after the last frame.
@@ -83,6 +85,7 @@ impl Destination {
             idle: IdleTimer::new(now),
             was_heard: false,
             trickled: Duration::ZERO,
+            unheard: None,
             is_rto_capped: true,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
@@ -106,6 +109,12 @@ impl Destination {
             handover,
             ..Self::new(parameters, now)
         }
+    }
+
+    /// Gives a recovered attempt what an earlier agent last had as [`unheard`](Self::unheard). Otherwise
+    /// an agent that crashes in a loop would never end a guest whose source is gone.
+    pub fn resume_unheard(&mut self, unheard: Duration) {
+        self.unheard = (self.handover.step() == Step::Running).then_some(unheard);
     }
 
     /// Takes an event for the handover: a failure, the last page, or an answer of the VMM.
@@ -290,6 +299,7 @@ impl Destination {
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
+            self.unheard = None;
         }
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
@@ -300,7 +310,9 @@ impl Destination {
         self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
         let is_overdue = match step {
             Step::Running => self.postcopy_timeout().is_some_and(|limit| {
-                self.idle.has_outlasted(limit) || idle - self.trickled > limit + timeout::SEARCH
+                // Each agent gives the source its time to be heard.
+                let is_long_gone = idle > timeout::TIME_TO_BE_HEARD && self.unheard() > limit + timeout::TIME_TO_BE_HEARD;
+                is_long_gone || self.idle.has_outlasted(limit) || idle - self.trickled > limit + timeout::SEARCH
             }),
             _ => idle > timeout::before_commit(&self.parameters),
         };
@@ -414,6 +426,11 @@ impl Destination {
         self.handover.is_finished()
             && !self.has_action()
             && self.session.as_ref().is_none_or(|session| session.connections().next().is_none())
+    }
+
+    /// For how long restarted agents, this one included, have run without ever hearing the source.
+    pub fn unheard(&self) -> Duration {
+        self.unheard.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
     }
 
     /// Whether the guest runs here, and no page has come for a while.

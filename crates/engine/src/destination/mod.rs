@@ -69,7 +69,8 @@ pub fn recover(
         Err(error) => (None, Some(error.into())),
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
-    let destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
+    let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
+    destination.resume_unheard(this.unheard());
     if destination.is_finished() {
         this.publish(&destination.status());
         this.save();

@@ -155,6 +155,7 @@ impl Runner {
             }
             destination.on_tick(Instant::now());
         });
+        self.this.set_unheard(self.machine.with(|destination| destination.unheard()));
         self.update_stats();
     }
 

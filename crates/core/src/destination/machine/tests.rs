@@ -29,6 +29,13 @@ impl Rig {
         Self { destination, control, now }
     }
 
+    fn restart(&mut self) {
+        let (parameters, unheard) = (self.destination.parameters, self.destination.unheard());
+        self.destination = Destination::recover(parameters, Step::Running, true, None, self.now);
+        self.destination.resume_unheard(unheard);
+        self.destination.handle(Input::Resumed, self.now);
+    }
+
     fn dial(&mut self, stream: usize) -> ConnectionId {
         self.destination.on_hello(1, Lane::Bulk(StreamId(stream as u32)), true).unwrap()
     }
@@ -107,4 +114,32 @@ fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellati
         destination.poll_action()
     });
     assert_eq!(actions, [Action::Record(Step::Renounced), Action::KillGuest].map(Some));
+}
+
+#[test]
+fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
+    // It restarts every 5 s, and the source is last heard by the agent that starts at `heard_s`.
+    let lifetime = |heard_s: u64| {
+        let rig = Rig::new(30);
+        let began = rig.now;
+        rig.lifetime(|rig| {
+            let age = rig.now - began;
+            if age.as_millis().is_multiple_of(5000) {
+                rig.restart();
+                if age.as_secs() == heard_s {
+                    rig.destination.on_hello(2, Lane::Control, true).unwrap();
+                }
+            }
+        })
+    };
+    assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [38.0, 68.0]);
+}
+
+/// Such a source may leave one postcopy waiting until another has ended, so its pings count as progress.
+#[test]
+#[should_panic(expected = "the guest waits for ever")]
+fn known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest_waiting() {
+    let mut rig = Rig::new(30);
+    rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
+    rig.lifetime(Rig::ping);
 }
