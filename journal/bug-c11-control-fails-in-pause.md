@@ -4,9 +4,9 @@
 
 **Cause.** A ping timed out after 1 s, and so did the pause. The device state was sent once, and not kept.
 
-**Fix.** In the pause the control connection's ping times out like a batch, from 0.3 s, plus the state's time to go. The state is kept until a later ping is answered, and goes again
-if another connection takes over. The guest waits for that for 1.5 s from the first failure, but not at all if no connection is left. The simulator has lost its excuse.
+**Fix.** In the pause's first second the control connection's ping times out like a batch, from 0.3 s, plus the state's time to go. The state is kept until a later ping is answered, and goes again
+if another connection takes over. The guest waits for that until it has been paused for 1.5 s, but not at all if no connection is left. The simulator has lost its excuse.
 
-**Cost.** A paused guest whose connections pass only small packets resumes after about 2 s in place of 1. A state of over 7 MB leaves no time to notice a silent cut, and the guest then stays as before.
+**Cost.** A paused guest whose connections pass only small packets resumes after 1.5 s in place of 1. A state of over 7 MB leaves no time to notice a silent cut, and the guest then stays as before.
 
 **Test.** `core/src/source/machine/tests.rs`: `the_device_state_goes_again_when_the_control_connection_fails_in_the_pause`.

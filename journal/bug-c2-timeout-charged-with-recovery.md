@@ -5,11 +5,12 @@
 **Cause.** The destination killed the guest once no page had come for the timeout. TCP's retransmission, a dial and the search all counted, and so did the wait for the commit.
 The docs called it a limit, and both checkers excused it: the lab's the last second, and the simulator any kill within 8 s of a fault.
 
-**Fix.** The timeout is the silence that is survived, and recovery comes on top: 2.7 s for a source to be heard, and 20 s for one that is heard to get a page through. Any byte counts
+**Fix.** The timeout is the silence that is survived, and recovery comes on top: 2.2 s for a source to be heard, and 20 s for one that is heard to get a page through. Any byte counts
 as hearing, by the kernel's own count. Time in which a frame is trickling in does not use up those 20 s, for at most 5 minutes. A source that hears its destination
-leaves the decision to it. Both checkers now excuse a death only after a silence of the whole timeout, and the simulator checks that the kill is at most 3 s late.
+leaves the decision to it, and one that hears nothing redials sooner. In precopy too, a source that hears its destination has 10 s for the search, however short the timeout.
+ Both checkers now excuse a death only after a silence of the whole timeout, and the simulator checks that the kill is at most 3 s late.
 
-**Cost.** A lost host is reported 2.7 s later, and a path that drops large packets 20 s later. So is a full tmpfs. The lab's checkers allow 3 s more for the kill, and the
+**Cost.** A lost host is reported 2.2 s later, and a path that drops large packets 20 s later. So is a full tmpfs. A timeout under 1.5 s counts as 1.5 s, since one stuck handshake takes 3 s. The lab's checkers allow 3 s more for the kill, and the
 faults that are meant to outlast the timeout are 3 s longer.
 
 **Test.** `core/src/destination/machine/tests.rs`: `a_silent_source_has_the_whole_timeout_and_then_time_to_be_heard`, `a_source_that_is_heard_has_time_to_search_but_not_for_ever`,

@@ -7,7 +7,7 @@
 **Fix.** Each host says in its format whether its kernel caps the RTO. Unless both do, the timeout counts twice. Both matter, since a stuck pong holds up the next ping.
 The test has its cut of 22 s back on every kernel. In the lab's checker the backoff still explains a guest's wait, which no agent can shorten, but no loss.
 
-**Cost.** On such kernels, and with a peer of an earlier release, a lost host is reported after twice the timeout: 63 s by default. The handshake has a new optional key, `caps_rto`.
+**Cost.** On such kernels, and with a peer of an earlier release, a lost host is reported after twice the timeout: 62 s by default. The handshake has a new optional key, `caps_rto`.
 
 **Test.** `core/src/destination/machine/tests.rs`: `a_kernel_that_cannot_cap_its_backoff_has_the_timeout_twice`; `core/src/source/machine/tests.rs`:
 `a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard`. A fifth of the simulator's runs have no cap.

@@ -5,10 +5,10 @@
 **Cause.** The time waited was kept only in the agent's memory.
 
 **Fix.** A restarted agent that has not heard the source keeps the seconds in the record, and the next adds its own to them. Hearing anything clears them. Each agent
-still gives the source 2.7 s to be heard, and the first restart still begins afresh, since a wrong kill cannot be undone.
+still gives the source 2.2 s to be heard, and the first restart still begins afresh, since a wrong kill cannot be undone.
 
 **Cost.** The record has a new optional key, `unheard_s`.
 
 **Test.** `core/src/destination/machine/tests.rs`: `an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears`.
 
-**Still open.** An agent that never lives for 2.7 s ends nothing. It counts as down.
+**Still open.** An agent that never lives for 2.2 s ends nothing. It counts as down.

@@ -23,9 +23,12 @@ pub const CONNECTION: Duration = Duration::from_secs(3);
 /// The idle timeout before the commit, unless the postcopy timeout is shorter.
 pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 
-/// When a silence ends, a live peer is heard within this: after an RTO, or after two pings have timed out
+/// When a silence ends, a live peer is heard within this: after an RTO, or after a ping has timed out
 /// and a connection has been dialled. So a silence is waited out for this much past the postcopy timeout.
-pub const TIME_TO_BE_HEARD: Duration = Duration::from_millis(2700);
+pub const TIME_TO_BE_HEARD: Duration = Duration::from_millis(2200);
+
+/// With any less, one handshake that is stuck until its timeout could cost the guest.
+pub const MIN_POSTCOPY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A source that is heard has this much past the postcopy timeout to find a connection that carries pages.
 pub const SEARCH: Duration = Duration::from_secs(20);
@@ -45,7 +48,7 @@ pub(crate) fn before_commit(parameters: &Parameters) -> Duration {
 /// Unless both kernels cap the RTO, a connection may stay silent after a cut for as long again as the cut.
 pub(crate) fn after_commit(parameters: &Parameters, is_rto_capped: bool) -> Option<Duration> {
     let timeout = Duration::from_millis(parameters.postcopy_timeout_ms?);
-    Some(if is_rto_capped { timeout } else { 2 * timeout })
+    Some(MIN_POSTCOPY_TIMEOUT.max(if is_rto_capped { timeout } else { 2 * timeout }))
 }
 
 /// Measures for how long this host has been awake without seeing progress.
@@ -92,6 +95,11 @@ impl IdleTimer {
     /// The time without progress, as of the last tick.
     pub fn idle(&self) -> Duration {
         self.idle
+    }
+
+    /// The part of that time in which nothing was heard.
+    pub fn silence(&self) -> Duration {
+        self.silence
     }
 
     /// Whether the peer was heard in the latter half of that time. It is then stalled, not silent.

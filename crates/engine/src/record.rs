@@ -43,7 +43,15 @@ impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
         let migration = attempt.unstarted(stats);
-        Self { attempt, address, ram: None, regions: Vec::new(), migration, acknowledged: false, unheard_s: None }
+        Self {
+            attempt,
+            address,
+            ram: None,
+            regions: Vec::new(),
+            migration,
+            acknowledged: false,
+            unheard_s: None,
+        }
     }
 }
 

@@ -311,8 +311,11 @@ impl Destination {
         let is_overdue = match step {
             Step::Running => self.postcopy_timeout().is_some_and(|limit| {
                 // Each agent gives the source its time to be heard.
-                let is_long_gone = idle > timeout::TIME_TO_BE_HEARD && self.unheard() > limit + timeout::TIME_TO_BE_HEARD;
-                is_long_gone || self.idle.has_outlasted(limit) || idle - self.trickled > limit + timeout::SEARCH
+                let is_long_gone = idle > timeout::TIME_TO_BE_HEARD
+                    && self.unheard() > limit + timeout::TIME_TO_BE_HEARD;
+                is_long_gone
+                    || self.idle.has_outlasted(limit)
+                    || idle - self.trickled > limit + timeout::SEARCH
             }),
             _ => idle > timeout::before_commit(&self.parameters),
         };

@@ -26,7 +26,7 @@ const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Or after twice its downtime goal, if that is longer.
 const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 
-/// A paused guest waits this long for another connection to take over from its control connection.
+/// Until the pause has lasted this long, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
 /// The device state is given time to go at 10 MB/s, before a ping that is behind it counts as late.
@@ -130,9 +130,7 @@ pub struct Source {
     /// When the VMM was asked to pause the guest. The downtime is measured from here.
     paused_at: Option<Instant>,
     sent_state: Option<SentState>,
-    /// When the control connection first failed in the pause.
-    interrupted_at: Option<Instant>,
-    /// It has failed since one was last known to have carried the device state.
+    /// The control connection has failed since one was last known to have carried the device state.
     is_interrupted: bool,
     /// When the destination said that the guest runs. The downtime ends here.
     resumed_at: Option<Instant>,
@@ -188,7 +186,6 @@ impl Source {
             stall: None,
             paused_at: None,
             sent_state: None,
-            interrupted_at: None,
             is_interrupted: false,
             resumed_at: None,
             ended_at: None,
@@ -205,7 +202,6 @@ impl Source {
             Input::Connected => self.connection_error = None,
             Input::Disconnected(cause) => {
                 self.connection_error = Some(cause.clone());
-                self.interrupted_at = self.interrupted_at.or(self.paused_at.and(Some(now)));
                 self.is_interrupted = true;
             }
             Input::Heard(Peer::Loaded, _) => self.sent_state = None,
@@ -350,10 +346,13 @@ impl Source {
     /// Runs the short timers. Gives the longest time until the next call.
     pub fn on_timer(&mut self, ping_interval: Duration, now: Instant) -> Duration {
         let state_bytes = self.sent_state.as_ref().map_or(0, |sent| sent.state.len() as u64);
+        let is_early = self.paused_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
         let guest = match self.handover.step() {
             Step::Precopy => Guest::Running,
-            Step::Pausing => Guest::Paused(Duration::from_millis(state_bytes / STATE_BYTES_PER_MS)),
-            _ => Guest::Committed,
+            Step::Pausing if is_early => {
+                Guest::JustPaused(Duration::from_millis(state_bytes / STATE_BYTES_PER_MS))
+            }
+            _ => Guest::Waiting,
         };
         self.sessions.pool_mut().into_iter().for_each(|pool| pool.set_guest(guest));
         self.sessions.on_tick(self.handover.needs_session(), ping_interval, now);
@@ -392,9 +391,9 @@ impl Source {
             self.handle(Input::Failed(hung.unwrap_or(Cause::DiskHung(disk_wait))), now);
         }
         let downtime = self.paused_at.map(|at| now - at);
-        let has_no_way = self.interrupted_at.filter(|_| self.is_interrupted).is_some_and(|at| {
-            now - at > FAILOVER_IN_PAUSE || !self.pool().is_some_and(Pool::may_fail_over)
-        });
+        let may_fail_over = downtime.is_some_and(|it| it < FAILOVER_IN_PAUSE)
+            && self.pool().is_some_and(Pool::may_fail_over);
+        let has_no_way = self.is_interrupted && !may_fail_over;
         if has_no_way && downtime.is_some_and(|it| it >= self.downtime_goal()) {
             self.handle(Input::DowntimeGoalPassed, now);
         }
@@ -423,7 +422,11 @@ impl Source {
                 let limit = timeout::after_commit(&self.parameters, self.is_rto_capped)?;
                 self.idle.has_outlasted(limit)
             }
-            _ => idle > timeout::before_commit(&self.parameters),
+            // A short postcopy timeout does not cut short the search for a connection that works.
+            _ => {
+                self.idle.silence() > timeout::before_commit(&self.parameters)
+                    || idle > timeout::BEFORE_COMMIT
+            }
         };
         is_overdue.then(|| match self.idle.is_peer_alive(now) {
             true => Cause::Stalled(idle),

@@ -61,9 +61,9 @@ impl Rig {
 
 #[test]
 fn a_silent_source_has_the_whole_timeout_and_then_time_to_be_heard() {
-    for timeout in [0, 1, 30] {
+    for timeout in [2, 30] {
         let past_it = Rig::new(timeout).lifetime(|_| {}) - timeout as f64;
-        assert!((2.5..3.0).contains(&past_it), "{past_it}");
+        assert!((2.0..3.0).contains(&past_it), "{past_it}");
     }
 }
 
@@ -71,23 +71,23 @@ fn a_silent_source_has_the_whole_timeout_and_then_time_to_be_heard() {
 fn a_kernel_that_cannot_cap_its_backoff_has_the_timeout_twice() {
     let mut rig = Rig::new(30);
     rig.destination.on_uncapped_rto();
-    assert_eq!(rig.lifetime(|_| {}).round(), 63.0);
+    assert_eq!(rig.lifetime(|_| {}).round(), 62.0);
 }
 
 #[test]
 fn a_source_that_is_heard_has_time_to_search_but_not_for_ever() {
-    assert_eq!(Rig::new(1).lifetime(Rig::ping).round(), 21.0);
+    assert_eq!(Rig::new(2).lifetime(Rig::ping).round(), 22.0);
 }
 
 #[test]
 fn a_frame_that_trickles_in_is_waited_for_but_not_for_ever() {
-    let (mut rig, mut bytes) = (Rig::new(1), 0);
+    let (mut rig, mut bytes) = (Rig::new(2), 0);
     let stream = rig.dial(0);
     let trickle = |rig: &mut Rig| {
         bytes += 1;
         rig.destination.on_bytes(stream, bytes, rig.now);
     };
-    assert_eq!(rig.lifetime(trickle).round(), 301.0);
+    assert_eq!(rig.lifetime(trickle).round(), 302.0);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
             }
         })
     };
-    assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [38.0, 68.0]);
+    assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [37.0, 67.0]);
 }
 
 /// Such a source may leave one postcopy waiting until another has ended, so its pings count as progress.
@@ -142,4 +142,9 @@ fn known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest
     let mut rig = Rig::new(30);
     rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
     rig.lifetime(Rig::ping);
+}
+
+#[test]
+fn even_a_timeout_of_zero_outlasts_a_handshake_that_is_stuck() {
+    assert!(Rig::new(0).lifetime(|_| {}) > timeout::CONNECTION.as_secs_f64() + 0.5);
 }

@@ -104,7 +104,7 @@ fn a_paused_guest_whose_connections_have_all_failed_resumes_after_a_second() {
 
 #[test]
 fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
-    for (is_rto_capped, patience_ms) in [(true, 32_500), (false, 62_500)] {
+    for (is_rto_capped, patience_ms) in [(true, 32_000), (false, 62_000)] {
         let mut rig = Rig::in_precopy(Parameters::default(), is_rto_capped);
         rig.pause();
         rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
@@ -114,4 +114,15 @@ fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
         rig.run(500);
         assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
     }
+}
+
+#[test]
+fn a_short_postcopy_timeout_does_not_end_a_precopy_that_is_still_looking_for_a_connection() {
+    let parameters = Parameters { postcopy_timeout_ms: Some(2000), ..Parameters::default() };
+    let mut rig = Rig::in_precopy(parameters, true);
+    rig.readings.has_unacknowledged = true;
+    rig.run(9000);
+    assert_eq!(rig.outcome(), None);
+    rig.run(1100);
+    assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
 }

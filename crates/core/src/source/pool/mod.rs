@@ -40,7 +40,7 @@ const MIN_STRAGGLER: Duration = Duration::from_millis(20);
 const CRAWL: Duration = Duration::from_millis(100);
 
 const MIN_REDIAL: Duration = Duration::from_millis(100);
-const MAX_REDIAL: Duration = Duration::from_millis(800);
+const MAX_REDIAL: Duration = Duration::from_millis(400);
 
 /// An urgent connection that opens but does not work costs the guest a timeout each time.
 const MAX_URGENT_REDIAL: Duration = Duration::from_secs(6);
@@ -65,10 +65,11 @@ pub enum Action {
 pub(super) enum Guest {
     /// It runs on the source.
     Running,
-    /// It is paused and not committed. A ping may be queued behind its device state for this long.
-    Paused(Duration),
-    /// It has been handed over.
-    Committed,
+    /// There is still time for a failover before the pause times out. A ping may be queued behind the
+    /// device state for this long.
+    JustPaused(Duration),
+    /// It has been paused for longer, or handed over.
+    Waiting,
 }
 
 /// The connections of one session.
@@ -253,8 +254,7 @@ impl Pool {
             let is_batch_late = is_batch_late
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
             let ping_timeout = match self.guest {
-                // The pause itself times out after a second, which must leave time for a failover.
-                Guest::Paused(queued) if id == self.control && self.can_fail_over => {
+                Guest::JustPaused(queued) if id == self.control && self.can_fail_over => {
                     PING_TIMEOUT.min(batch_timeout + queued)
                 }
                 _ => PING_TIMEOUT,
@@ -501,7 +501,11 @@ impl Pool {
         if now >= self.bulk_redial.next {
             let dialing = self.dialing.values().filter(|&&lane| lane != Lane::Urgent).count();
             let live = self.bulk_streams().filter(|(_, it)| !it.is_stalled).count();
-            (live + dialing..self.streams).for_each(|_| self.dial(Lane::Bulk));
+            // If no other connection answers either, a new one is the quickest way to be heard.
+            let is_unheard = self.can_fail_over
+                && self.control_down_since.is_some_and(|since| now - since > MIN_BATCH_TIMEOUT);
+            (live + dialing..self.streams + usize::from(is_unheard))
+                .for_each(|_| self.dial(Lane::Bulk));
         }
     }
 

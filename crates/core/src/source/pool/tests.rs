@@ -203,7 +203,7 @@ fn after_the_pause_the_control_connection_helps_streams_that_crawl_while_it_is_m
     let mut rig = Rig::new();
     rig.deliver(STREAM, 250);
     assert_eq!(rig.carriers(false), [STREAM]);
-    rig.pool.set_guest(Guest::Committed);
+    rig.pool.set_guest(Guest::Waiting);
     assert_eq!(rig.carriers(false), [STREAM, CONTROL]);
     rig.deliver(CONTROL, 10);
     assert_eq!(rig.carriers(false), [STREAM, CONTROL]);
