@@ -156,6 +156,10 @@ fn no_page_is_sent_of_a_source_that_someone_has_resumed_after_the_commit() {
         if frame.copy_of(PAGE) == Some(2) {
             leaked.raise();
         }
+        // On a busy machine the push can overtake the commit, and would leave no page missing.
+        if frame.header.round == Round::FINAL && frame.copy_of(PAGE).is_some() {
+            return Fate::Reset;
+        }
         if is_commit(frame) && !old.was_resumed.swap(true, SeqCst) {
             old.write(PAGE, 2);
             // The session is cut, so that a page that was read before now cannot arrive.
