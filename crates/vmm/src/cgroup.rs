@@ -127,14 +127,6 @@ impl Cgroups {
             true => ("memory.max", "memory.swap.max"),
             false => ("memory.limit_in_bytes", "memory.memsw.limit_in_bytes"),
         };
-        // NFS does not write a cgroup's dirty pages back in time, and the kernel would kill an honest
-        // writer. Above `memory.high` it is slowed instead. The margin is thin, so a leak still ends.
-        let bytes = match is_v2 {
-            true => {
-                set(cgroup, "memory.high", bytes).map(|()| bytes + (bytes / 16).min(256 << 20))?
-            }
-            false => bytes,
-        };
         set(cgroup, memory, bytes)?;
         if cgroup.join(swap).exists() { set(cgroup, swap, bytes) } else { Ok(()) }
     }

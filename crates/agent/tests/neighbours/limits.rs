@@ -65,9 +65,6 @@ async fn an_honest_guest_may_touch_all_its_ram() {
     let spec = VmSpec { settings: json!("touch all RAM"), ..VmSpec::new("vm", 76, "idle") };
     host.api.start_vm(&spec).await.unwrap();
     let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
-    let bytes = |file| fs::read_to_string(cgroup.join(file)).unwrap().trim().parse::<u64>().ok();
-    let (high, max) = (bytes("memory.high"), bytes("memory.max"));
-    assert!(high >= Some((76 + 64) << 20) && high < max, "a writer must be slowed first");
     let charged = fs::read_to_string(cgroup.join("memory.current")).unwrap();
     assert!(charged.trim().parse::<u64>().unwrap() >= 76 << 20, "{charged}");
     assert_eq!(crate::states(&host.api.report().await.unwrap()), [VmState::Running]);
