@@ -5,6 +5,7 @@
 **Cause.** A connection's thread waited for room though its connection had been closed, and the source dialled another.
 
 **Fix.** It stops waiting once either end has closed its connection. Its batch was not acknowledged, so it comes again. The move now times the wait, since no one thread sees all of it.
+The source still dials replacements meanwhile, so the threads can reach the limit of 130 connections for a session. They stop there.
 
 **Cost.** None.
 

@@ -12,3 +12,5 @@ one small page of it that did not hold zeros, and reads that at each scan.
 A page that goes to swap after it was sent is sent again. On hugetlbfs a scan reads 4 KiB of each 2 MiB. Not measured.
 
 **Test.** The three `w6_` tests in `engine/tests/engine/regions/missing.rs`, and `make page-soak`.
+Three soaks with regions and a balloon made 724 moves and found no wrong page; the first lost a VM to [W10](bug-w10-mapping-split-while-opened.md).
+Nor did 206 moves with postcopy forbidden, whose guests expected zeros in every page that they had freed (`BALLOON=2`).
