@@ -143,18 +143,22 @@ fn a_guest_with_many_regions_does_not_abort_the_source() {
 #[test]
 fn a_source_cannot_fill_memory_with_messages_that_it_never_finishes() {
     let pair = Pair::with_pages(Postcopy::Auto, PAGES);
-    let _into = pair.receive();
+    let into = pair.receive();
     let control = join(&pair, Lane::Control);
-    let state = message::encode(&ToDestination::State(vec![1; 64 * MIB]));
-    let (frame, before) = (control.seal(Kind::Message, Round(0), &state), mib("RssAnon:"));
+    let state = message::encode(&ToDestination::State(vec![1; 2 * MIB]));
+    let frame = control.seal(Kind::Message, Round(0), &state);
     let begin = |stream| {
         let mut peer = join(&pair, Lane::Bulk(StreamId(stream)));
         peer.tell(&ToDestination::MoveControl);
+        assert!(await_pong(&mut peer));
         peer.write(&frame[..frame.len() - 1]);
         peer
     };
-    let _peers = Vec::from_iter((0..8).map(begin));
-    until("only one message is held", || mib("RssAnon:").saturating_sub(before) < 200);
+    let mut earlier = begin(0);
+    for stream in 1..4 {
+        std::mem::replace(&mut earlier, begin(stream)).hear_out();
+        assert!(!into.migration().phase.is_over(), "two messages were held until the move ended");
+    }
 }
 
 /// Y3. The first message is small, so that only the one after it is judged by the guest's size.
