@@ -5,7 +5,8 @@
 **Cause.** `Allocate` listed every extent, and a frame that was too long was an assertion.
 
 **Fix.** It lists merged chunks, at most 100,000 stretches. A frame that is too long fails its connection.
+A new session in postcopy also pushed nothing until it had found every hole, which could outlast the timeout. It now looks for 5 s at most, and reads the rest.
 
-**Cost.** None.
+**Cost.** Holes that it had no time for are read, and sent as zero markers.
 
-**Test.** `w7_scattered_holes_…` in `engine/tests/engine/holes.rs`, and `checks/findings/pages/w7-extents.sh`.
+**Test.** `w7_scattered_holes_…` in `engine/tests/engine/holes.rs`, `w7_the_search_…` in `engine/src/source/tests.rs`, and `checks/findings/pages/w7-extents.sh`.

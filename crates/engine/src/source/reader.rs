@@ -108,6 +108,19 @@ impl Reader {
         Ok(PageSet::of(self.all().end, self.all().without(data)))
     }
 
+    /// The same, but for a guest that may have a balloon only those that are found by `deadline`.
+    /// Scattered holes take up to 130 ms a GiB, and reading one of that guest fills nothing.
+    pub fn holes_by(&self, deadline: Instant) -> Result<PageSet, Error> {
+        if self.is_mapped || !self.elide_zeros {
+            return self.holes();
+        }
+        let mut holes = PageSet::empty(self.all().end);
+        for part in self.all().split(512 * CHUNK_PAGES).take_while(|_| Instant::now() < deadline) {
+            part.without(self.ram.data_in(part)?).for_each(|hole| holes.insert(hole));
+        }
+        Ok(holes)
+    }
+
     /// The run that sends one page of the paused guest: a zero marker for a hole, since a read
     /// would allocate it.
     pub fn run_of(&self, page: Page) -> Run {

@@ -138,3 +138,15 @@ fn w2_a_guest_that_is_emptied_while_its_state_is_saved_is_not_handed_over() {
     };
     assert!(outbox.reader.freeze(7, save).is_err());
 }
+
+#[test]
+fn w7_the_search_for_a_balloons_holes_ends_at_its_deadline() {
+    let home = tempfile::tempdir_in("/dev/shm").unwrap();
+    let layout = [("pc.ram", guest::Backing::Memfd, 1025 * CHUNK_PAGES)];
+    let puppet = Puppet::with_regions(&home.path().join("ram"), &layout);
+    [7, chunk(1024).start].into_iter().for_each(|page| puppet.write(page, 1));
+    let reader = Reader::new(&puppet.guest(), ZeroPages::Markers).unwrap();
+    let holes_after = |time| reader.holes_by(std::time::Instant::now() + time).unwrap();
+    assert!(holes_after(Duration::from_secs(3600)) == reader.holes().unwrap());
+    assert!(holes_after(Duration::ZERO).is_empty());
+}
