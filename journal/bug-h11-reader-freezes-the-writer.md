@@ -11,3 +11,5 @@
 **Test.** `a_reader_that_forbids_writes_is_found_before_the_pause`, and `host/h11-reader-freezes-writer.sh` in `checks/findings`.
 
 **Still open.** A reader that starts between that test and the destination's resume still keeps the writer paused until it ends (`known_issue_h11_…`). The fallback is tested only as it starts.
+
+**Second reader.** The tests were read and rerun under load, and pass. No new attack was run.

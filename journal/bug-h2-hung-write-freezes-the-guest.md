@@ -11,3 +11,5 @@
 **Test.** `a_hung_flush_is_waited_for_before_the_pause_while_qemu_runs_on`, `a_hung_request_to_linux_aio_is_waited_for_without_a_drain`, and `host/h11-reader-freezes-writer.sh` for the engine's call.
 
 **Still open.** With Linux AIO or io_uring, one request that hangs while others on its queue complete is not seen, nor is one on SATA or IDE: QEMU shows no more. Nor is a request that begins to hang after the check (`known_issue_h2_…`). The fallback is checked only as it starts, and only in `/proc`, since QEMU decides when to pause.
+
+**Second reader.** The tests were read and rerun under load, and pass. No new attack was run.

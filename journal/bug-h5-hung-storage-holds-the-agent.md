@@ -9,3 +9,5 @@
 **Cost.** A few short processes for each boot and move. One that hangs stays until its storage returns.
 
 **Test.** `only_a_child_process_touches_the_storage`.
+
+**Second reader.** The tests were read and rerun under load, and pass. No new attack was run.

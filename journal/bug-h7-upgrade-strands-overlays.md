@@ -8,4 +8,6 @@
 
 **Cost.** Once it has moved, the VM cannot go to a host of the first release, which knows no `backing`. The source and the controller must be upgraded.
 
-**Test.** `the_chain_that_qemu_has_open_joins_the_settings`; `host/h7-upgrade-strands.sh` needs the first release's binary.
+**Test.** `host/h7-unlisted-chain.sh` in `checks/findings`, and `the_chain_that_qemu_has_open_joins_the_settings`; `host/h7-upgrade-strands.sh` needs the first release's binary.
+
+**Second reader.** No test in `make test` failed without the fix. `h7-unlisted-chain.sh` does: it puts a QEMU like the first release's under the agent, and moves it there and back.

@@ -9,3 +9,5 @@
 **Cost.** None beyond L6's and L7's.
 
 **Test.** `libvirt/fallback-block-device.sh` in `checks/findings`, and `a_local_disk_is_copied_whatever_kind_it_is`. The lab's libvirt has no storage driver, so the three calls that find a volume's path have not been run.
+
+**Second reader.** The plan was read and the reproduction rerun, and nothing was found.

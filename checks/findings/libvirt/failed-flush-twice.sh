@@ -16,8 +16,7 @@ io() { local log=$W/$1/var/log/libvirt/qemu/web.log n; n=$(wc -l <"$log")
     sleep 0.5; tail -n +$((n + 1)) "$log" | grep -av 'ops;\|tainted'; }
 touch "$W/full"; io a "write -P 0x4e 0 4096" | grep ^wrote || fail "the write"; io a "read -v 0 16"
 for _ in 1 2; do
-    await 60 listed web || fail "web is not listed"
-    decant vm migrate web --to b 2>&1 | tee "$W/outcome"; rm -f "$W/full"
+    migrate web b; rm -f "$W/full"
     ! runs b web || bug "the move completed, though a write was lost and the guest does not know"
     grep -q 'cannot flush' "$W/outcome" || fail "the move failed for another reason"
 done

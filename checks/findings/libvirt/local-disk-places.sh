@@ -7,7 +7,7 @@ device=$(disk $file); on a qemu-io -c 'write -P 0x61 0 1M' $file >/dev/null || f
 boot a web "$device"
 fleet a b
 holds() { on "$1" qemu-io -r -U -c "read -P $2 0 1M" $file >"$W/read" && ! grep -q 'verification failed' "$W/read"; }
-move() { await 60 listed web || fail "web is not listed"; decant vm migrate web --to "$1" 2>&1 | tail -n 1; runs "$1" web; }
+move() { migrate web "$1"; runs "$1" web; }
 fresh() { on b rm -f $file; on b qemu-img create -q -f qcow2 $file 16M || fail qemu-img; }
 
 fresh; on b qemu-io -c 'write -P 0xab 0 1M' $file >/dev/null

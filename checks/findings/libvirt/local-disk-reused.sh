@@ -11,6 +11,7 @@ decant vm migrate web --to b && await 60 listed web || fail "the first move"
 claims=$W/a/var/lib/libvirt/decant/claims.json
 [ ! -e "$claims" ] || await 60 grep -q '"sealed": [0-9]' "$claims" || bug "the file is never sealed"
 on a qemu-io -c 'write -P 0xab 0 1M' $file >/dev/null || fail qemu-io
-decant vm migrate web --to a
+migrate web a
 ! runs a web || bug "the other data was overwritten"
+grep -q 'holds other data' "$W/outcome" || fail "the move failed for another reason"
 fine "the move back was refused"

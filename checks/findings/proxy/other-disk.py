@@ -1,10 +1,13 @@
 #!/usr/bin/env -S python3 -B
-"""The destination has a copy of the disk at its path. Neither the engine nor libvirt may take the guest there."""
+"""The destination has a copy of the disk at its path. Neither the engine nor libvirt may take the guest there.
+
+With `libvirt`, the domain is one that the proxy leaves to libvirt."""
 from rig import *
+import sys
 
 def test():
     a, b = Host("a"), Host("b")
-    a.boot_guest(mib=32)
+    a.boot_guest(mib=32, disk_more="<shareable/>" if sys.argv[1:] == ["libvirt"] else "")
     b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")
     migrate = lambda: a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
     say(migrate())

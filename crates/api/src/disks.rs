@@ -67,6 +67,11 @@ pub enum Expected {
         /// Its size.
         bytes: u64,
     },
+    /// The host's own copy of a file that the VM only reads, with the same contents.
+    Identical {
+        /// The SHA-256 of the whole file, in hexadecimal.
+        sha256: String,
+    },
     /// A place that holds nobody else's data, since the disk will be copied into it.
     Vacant {
         /// The disk's format.

@@ -24,10 +24,14 @@ pub struct Disk {
     pub format: String,
     /// Whether the guest may write it.
     pub is_writable: bool,
+    /// Whether QEMU ignores every flush (`cache='unsafe'`).
+    pub ignores_flushes: bool,
     /// Its own image, unless that is on the network or the drive is empty.
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
     pub below: Vec<Source>,
+    /// Its own image's external data file.
+    data_file: Option<Source>,
 }
 
 /// Where an image is.
@@ -59,9 +63,18 @@ impl Disk {
             target: attribute("target", "dev").unwrap_or_default().into(),
             format: attribute("driver", "type").unwrap_or("raw").into(),
             is_writable: children(disk, "readonly").next().is_none(),
+            ignores_flushes: attribute("driver", "cache") == Some("unsafe"),
             image: own.and_then(Source::read),
+            data_file: (own.into_iter().flat_map(|it| children(it, "dataStore")))
+                .flat_map(|it| children(it, "source"))
+                .find_map(Source::read),
             below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
         }
+    }
+
+    /// Whether the guest's writes go to that one of its [sources](Self::sources).
+    pub fn writes_to(&self, source: &Source) -> bool {
+        self.is_writable && self.image.iter().chain(&self.data_file).any(|it| it == source)
     }
 
     /// Its image, and then those below.

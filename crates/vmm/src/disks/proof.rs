@@ -6,6 +6,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 
 use decant_api::disks::Expected;
 use rustix::fs::{FileType, OFlags};
@@ -16,6 +17,9 @@ use crate::storage::{Handle, Locked, Stat, Storage, open_files};
 /// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
 const NETWORK: [&str; 11] =
     ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
+
+/// Seconds for reading an image to its end. The controller waits for 120.
+pub(crate) const READ_TIMEOUT: &str = "90";
 
 /// The source's markers and locks for one attempt. Dropping it removes them.
 pub struct Marks {
@@ -50,13 +54,17 @@ impl Marks {
             Expected::Unmarked { lock, inode: network_inode(storage, &stat)? }
         };
         // Only now: making the marker has made an NFS client check the names that it has cached.
-        if !self.is_open(&real, &find_image(storage, path)?.1)? {
-            return Err(io::Error::other(
-                "it has been replaced, and the VM still has the old file open; \
-                 put that back, or restart the VM",
-            ));
-        }
-        Ok(expected)
+        self.check_open(&real, &find_image(storage, path)?.1).map(|()| expected)
+    }
+
+    /// As [`Self::add`], for a file that the VM only reads, and of which each host has its own.
+    pub(crate) fn hash(&self, path: &Path) -> Result<Expected, String> {
+        let hash = || {
+            let (file, stat) = find_image(&self.storage, path)?;
+            self.check_open(&self.storage.real_path(file)?, &stat)?;
+            io::Result::Ok(Expected::Identical { sha256: sha256(&self.storage, file)? })
+        };
+        hash().map_err(|error| format!("`{}`: {error}", path.display()))
     }
 
     fn put_marker(&self, file: Handle, real: &Path, image: &Stat) -> Option<u32> {
@@ -66,16 +74,19 @@ impl Marks {
         (self.storage.cached_stat(made).ok()?.mount == image.mount).then_some(marker)
     }
 
-    fn is_open(&self, real: &Path, image: &Stat) -> io::Result<bool> {
+    fn check_open(&self, real: &Path, image: &Stat) -> io::Result<()> {
         let mut files = open_files(self.pid)?;
         files.sort_by_key(|(_, path)| path != real);
         for (fd, _) in files {
             let Some(file) = self.storage.find_open(self.pid, fd)? else { continue };
             if self.storage.cached_stat(file)?.is_same(image) {
-                return Ok(true);
+                return Ok(());
             }
         }
-        Ok(false)
+        Err(io::Error::other(
+            "it has been replaced, and the VM still has the old file open; \
+             put that back, or restart the VM",
+        ))
     }
 }
 
@@ -109,6 +120,10 @@ fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Op
         }
         Expected::Device { .. } | Expected::Vacant { .. } => false,
         _ if stat.is_device() => false,
+        Expected::Identical { sha256: theirs } => {
+            let other = "has other contents here than on the source; give both the same file";
+            return Ok((sha256(storage, file)? != *theirs).then(|| other.into()));
+        }
         Expected::Marked { name, marker } => {
             let real = storage.real_path(file)?;
             let found = match storage.find(&marker_path(&real, *marker)) {
@@ -129,7 +144,38 @@ fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Op
         }
     };
     let other = "is not the file that the VM has open on its source; mount the same storage there";
-    Ok((!is_proven).then(|| other.into()))
+    if !is_proven {
+        return Ok(Some(other.into()));
+    }
+    let stale = "can grow, but this host's FUSE mount has `writeback_cache`, and so would never \
+                 learn its new size; mount it without that";
+    Ok(would_miss_growth(storage, file, &stat)?.then(|| stale.into()))
+}
+
+/// With `writeback_cache`, the kernel never takes a file's size from a FUSE server. No mount option
+/// shows that mode, so a write to a scratch file has to.
+fn would_miss_growth(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
+    let kind = storage.file_system(image)?.unwrap_or_default();
+    if !kind.starts_with("fuse") && kind != "virtiofs" {
+        return Ok(false);
+    }
+    let scratch = marker_path(&storage.real_path(file)?, rand::random());
+    let caches_writes = match storage.caches_writes(file, &scratch) {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+        answer => answer.unwrap_or(false),
+    };
+    Ok(caches_writes && storage.head(storage.open(file, OFlags::RDONLY)?)?.starts_with(b"QFI\xfb"))
+}
+
+fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
+    let mut command = Command::new("timeout");
+    command.args([READ_TIMEOUT, "sha256sum", &storage.link_to(file)]).stdin(Stdio::null());
+    let output = command.output()?;
+    match (output.status.code(), output.stdout.get(..64)) {
+        (Some(0), Some(hash)) => Ok(String::from_utf8_lossy(hash).into()),
+        (Some(124), _) => Err(io::Error::other("it is too big to compare; use a shared one")),
+        _ => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+    }
 }
 
 /// Finds a file or a block device, and has this kernel learn its present size.

@@ -1,4 +1,4 @@
-//! A domain's disks in a move: each is shared and proven so, or is copied, or bars the move.
+//! A domain's disks in a move: each is proven to be shared or identical, is copied, or bars the move.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
@@ -26,6 +26,8 @@ struct Located {
     path: PathBuf,
     /// The format, if libvirt's own migration copies it.
     copied_as: Option<String>,
+    /// Whether it is a local file that is only read, so that one with the same contents will do.
+    is_compared: bool,
 }
 
 /// The images that a move of a domain has to account for.
@@ -82,23 +84,32 @@ impl Libvirt {
         for disk in &disks {
             for source in disk.sources() {
                 let Some(path) = path_of(source)? else { continue };
-                let is_copied = disk.is_writable
-                    && disk.image.as_ref() == Some(source)
-                    && is_within(&path, &self.local_directories);
+                let is_local = is_within(&path, &self.local_directories);
+                let is_copied = is_local && disk.is_writable && disk.image.as_ref() == Some(source);
+                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
                 let (target, source) = (disk.target.clone(), source.clone());
                 let copied_as = is_copied.then(|| disk.format.clone());
-                images.push(Located { target, source, path, copied_as });
+                images.push(Located { target, source, path, copied_as, is_compared });
                 // The copy is of all that the guest sees, so it needs no backing file.
                 if is_copied {
                     break;
                 }
             }
         }
-        let mut shared = images.iter().filter(|it| it.copied_as.is_none());
-        let refusal = shared.find_map(|it| {
-            let is_device = matches!(it.source, Source::Device(_)) || it.path.starts_with("/dev");
-            self.check_shared(&it.path, is_device).err()
-        });
+        let mut shared = images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
+        let refusal = shared
+            .find_map(|it| self.check_shared(&it.path, is_device(&it.source, &it.path)).err());
+        let is_copied = |disk: &Disk| {
+            images.iter().any(|it| it.target == disk.target && it.copied_as.is_some())
+        };
+        let unflushed =
+            disks.iter().find(|it| it.is_writable && it.ignores_flushes && !is_copied(it));
+        let refusal = refusal.or(unflushed.map(|Disk { target, .. }| {
+            format!(
+                "its disk {target} has `cache='unsafe'`, so nothing can make sure that the guest's \
+                 writes have left this host; restart it with another cache mode"
+            )
+        }));
         Ok(DiskPlan { images, sizes: BTreeMap::new(), refusal })
     }
 
@@ -107,8 +118,8 @@ impl Libvirt {
         let shown = path.display();
         if is_within(path, &self.local_directories) {
             Err(format!(
-                "{shown} is in `local_directories`, but backing files and read-only disks are not \
-                 copied; use one in `directories`, or `virsh blockpull` or eject it"
+                "{shown} is in `local_directories`, but can be neither copied nor compared; \
+                 use one in `directories`, or `virsh blockpull` or eject it"
             ))
         } else if is_device || is_within(path, &self.directories) {
             Ok(())
@@ -128,8 +139,12 @@ impl Libvirt {
         plan.refusal.clone().map_or(Ok(()), Err)?;
         let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
         let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
-        for Located { target, source, path, copied_as } in plan.images.iter().cloned() {
+        // A disk that it has had here and no longer has is no copy that may be overwritten.
+        Places::release_all(domain).map_err(|it| text(&it))?;
+        for Located { target, source, path, copied_as, is_compared } in plan.images.iter().cloned()
+        {
             let expected = match copied_as {
+                None if is_compared => marks.hash(&path)?,
                 None => marks.add(&path)?,
                 Some(format) => {
                     // So that the domain may come back to the copy that it leaves behind.
@@ -163,14 +178,14 @@ impl Libvirt {
             };
             let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
             let path = found.ok_or_else(|| format!("{} is on the network here", path.display()))?;
-            if let Expected::Vacant { format, bytes } = expected {
-                if !is_within(&path, &self.local_directories) {
-                    return Err(format!("{} is not in `local_directories` here", path.display()));
-                }
-                copies.push((path, format, *bytes));
-            } else {
+            if !matches!(expected, Expected::Vacant { .. } | Expected::Identical { .. }) {
                 self.check_shared(&path, matches!(expected, Expected::Device { .. }))?;
-                verify(&storage, &path, expected)?;
+            } else if !is_within(&path, &self.local_directories) {
+                return Err(format!("{} is not in `local_directories` here", path.display()));
+            }
+            match expected {
+                Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
+                _ => verify(&storage, &path, expected)?,
             }
         }
         copies.into_iter().try_for_each(|(path, format, bytes)| {
@@ -179,6 +194,10 @@ impl Libvirt {
             reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
         })
     }
+}
+
+fn is_device(source: &Source, path: &Path) -> bool {
+    matches!(source, Source::Device(_)) || path.starts_with("/dev")
 }
 
 /// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
@@ -231,14 +250,33 @@ mod tests {
     }
 
     #[test]
-    fn every_image_that_is_not_copied_must_be_shared() {
+    fn a_local_file_that_is_only_read_is_compared() {
         for disk in [
             &over("/shared/a", "/local/base"),
+            "<source file='/local/a.iso'/><readonly/>",
+            "<source protocol='rbd'/><backingStore><source file='/local/base'/></backingStore>",
+        ] {
+            let plan = plan(disk);
+            assert!(plan.refusal.is_none() && plan.images.last().unwrap().is_compared, "{disk}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_ignores_flushes_moves_only_if_it_is_copied_or_read_only() {
+        let refusal = |disk| plan(&format!("<driver cache='unsafe'/>{disk}")).refusal;
+        assert!(refusal("<source file='/shared/a'/>").unwrap().contains("unsafe"));
+        assert!(refusal("<source protocol='rbd'/>").is_some());
+        assert_eq!(refusal("<source file='/shared/a'/><readonly/>"), None);
+        assert_eq!(refusal("<source file='/local/a'/>"), None);
+    }
+
+    #[test]
+    fn every_other_image_must_be_shared() {
+        for disk in [
             &over("/shared/a", "/shared/../elsewhere/base"),
             "<source file='/elsewhere/a'/>",
-            "<source file='/local/a.iso'/><readonly/>",
+            "<source dev='/dev/vg0/a'/><readonly/>",
             "<source file='/shared/a'><dataStore><source file='/local/data'/></dataStore></source>",
-            "<source protocol='rbd'/><backingStore><source file='/local/base'/></backingStore>",
         ] {
             assert!(plan(disk).refusal.is_some(), "{disk}");
         }

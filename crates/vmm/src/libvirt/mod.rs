@@ -44,6 +44,7 @@ use std::sync::Arc;
 use decant_libvirt::vetting::Policy;
 use decant_libvirt::{Connection, Domain};
 use serde::Deserialize;
+use serde_json::json;
 
 pub use self::arrival::Arrival;
 pub use self::belongings::BELONGINGS_EXTENSION;
@@ -52,6 +53,7 @@ pub use self::disk_owners::DiskOwner;
 pub use self::disks::DiskPlan;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
+use crate::storage::Storage;
 use crate::{Error, Process, Vmm, is_tested_qemu};
 
 /// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
@@ -225,8 +227,25 @@ impl DomainQemu {
     }
 
     /// Call it before an arrived guest first runs, or it may read zeros where its images have grown.
-    pub fn refresh_disk_sizes(&self) -> io::Result<()> {
-        crate::disks::handover::refresh_sizes(self.process.pid())
+    ///
+    /// Finish may have activated the disks, and then QEMU has kept the size that the kernel had. So
+    /// they are made inactive again, and QEMU looks anew as it resumes.
+    pub fn refresh_disk_sizes(&self, libvirt: &mut Connection, domain: &Domain) -> io::Result<()> {
+        crate::disks::handover::refresh_sizes(self.process.pid())?;
+        let mut qmp = |name, with| libvirt.qmp(domain, name, with).map_err(io::Error::other);
+        let nodes = qmp("query-named-block-nodes", json!({ "flat": true }))?;
+        let (nodes, storage) = (nodes.as_array().into_iter().flatten(), Storage::spawn()?);
+        for node in nodes.filter(|it| it["drv"] == "file" && it["active"] == true) {
+            let path = Path::new(node["file"].as_str().unwrap_or_default());
+            let bytes = match storage.find(path).and_then(|it| storage.cached_stat(it)) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                file => file.map_or(0, |it| it.bytes),
+            };
+            if node["image"]["virtual-size"].as_u64().is_some_and(|known| known < bytes) {
+                return qmp("blockdev-set-active", json!({ "active": false })).map(drop);
+            }
+        }
+        Ok(())
     }
 
     /// Ends it before it can write anything more.

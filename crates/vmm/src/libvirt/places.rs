@@ -4,8 +4,10 @@
 //! place must be unused, and either blank or *claimed*: known to hold an earlier copy of the same
 //! domain's disk. A claim is a file that outlives a reboot, since a rollout brings domains back.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -17,13 +19,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Libvirt;
-use crate::disks::{find_image, place_id};
+use super::resolved::read_header;
+use crate::disks::{READ_TIMEOUT, find_image, place_id};
 use crate::storage::{Handle, Stat, Storage};
 
 const CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
 
-/// Seconds for reading a place to its end. The controller waits for 120.
-const READ_TIMEOUT: &str = "90";
+/// libvirt follows no longer chain of backing files.
+const MAX_CHAIN: usize = 200;
 
 /// Held from reading the claims until they are saved.
 static LOCK: Mutex<()> = Mutex::new(());
@@ -49,6 +52,13 @@ impl<'a> Places<'a> {
     pub fn claim(&self, path: &Path, domain: &Domain) -> io::Result<()> {
         let (_lock, stat) = (LOCK.lock(), find_image(self.0, path)?.1);
         record(load()?, path, &stat, domain)
+    }
+
+    /// Forgets the places that have held this domain's disks.
+    pub fn release_all(domain: &Domain) -> io::Result<()> {
+        let (_lock, claims, uuid) = (LOCK.lock(), load()?, domain.uuid.to_string());
+        let (own, others): (Vec<_>, _) = claims.into_iter().partition(|it| it.uuid == uuid);
+        if own.is_empty() { Ok(()) } else { save(&others) }
     }
 
     /// Makes sure that there is a place for the domain's disk at `path`, and claims it.
@@ -100,26 +110,36 @@ impl<'a> Places<'a> {
         path: &Path,
         place: Option<&Stat>,
     ) -> io::Result<Vec<Domain>> {
-        let is_it = |other: &Path| match (other == path, place) {
-            (false, Some(place)) => {
-                match self.0.find(other).and_then(|it| self.0.cached_stat(it)) {
-                    Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
-                    other => Ok(other.is_ok_and(|it| it.is_same(place))),
-                }
-            }
-            (is_it, _) => Ok(is_it),
-        };
         let mut users = Vec::new();
         for domain in libvirt.all_domains().map_err(io::Error::other)? {
+            // One helper would run out of descriptors on a host with many domains.
+            let storage = Storage::spawn()?;
+            let is_it = |other: &Path| match (other == path, place) {
+                (false, Some(place)) => {
+                    let other = storage.find(other).and_then(|it| storage.cached_stat(it));
+                    Ok(unless_hung(other)?.is_some_and(|it| it.is_same(place)))
+                }
+                (is_it, _) => io::Result::Ok(is_it),
+            };
             for of_definition in [false, true] {
                 let disks = match libvirt.disks(&domain, of_definition) {
                     Err(error) if error.is_no_domain() => continue,
                     disks => disks.map_err(io::Error::other)?,
                 };
-                for source in disks.iter().flat_map(|disk| disk.sources()) {
+                for disk in &disks {
                     // A volume of a pool that is not active has no path. Its data still protects it.
-                    if libvirt.path_of(source).ok().flatten().map_or(Ok(false), |it| is_it(&it))? {
-                        users.push(domain.clone());
+                    let paths = disk.sources().filter_map(|it| libvirt.path_of(it).ok().flatten());
+                    let mut paths = Vec::from_iter(paths);
+                    // A definition leaves its backing files to the images' headers.
+                    while of_definition
+                        && disk.format == "qcow2"
+                        && let Some(last) = paths.last().filter(|_| paths.len() < MAX_CHAIN)
+                        && let Some(Some(backing)) = unless_hung(backing_of(&storage, last))?
+                    {
+                        paths.push(backing);
+                    }
+                    for other in &paths {
+                        users.extend(is_it(other)?.then(|| domain.clone()));
                     }
                 }
             }
@@ -133,6 +153,10 @@ impl<'a> Places<'a> {
         let header = self.0.head(self.0.open(file, OFlags::RDONLY)?)?;
         // `nb_snapshots`, in QEMU's `docs/interop/qcow2.rst`.
         let has_snapshots = format == "qcow2" && header.get(60..64) != Some(&[0; 4]);
+        // `qemu-img` would follow its name as root, and the copy would land there.
+        if format == "qcow2" && header.get(79).is_some_and(|features| features & 1 << 2 != 0) {
+            return Err(io::Error::other(format!("it has an external data file; {REMEDY}")));
+        }
         let driver = if self.0.stat(file)?.is_device() { "host_device" } else { "file" };
         let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
         if format == "qcow2" {
@@ -164,6 +188,27 @@ impl Libvirt {
         }
         save(&claims)
     }
+}
+
+/// A file that is missing or unreadable is not the place, but one that hangs may be.
+fn unless_hung<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
+}
+
+/// The backing file that an image names if it is qcow2, however odd it is otherwise.
+fn backing_of(storage: &Storage, image: &Path) -> io::Result<Option<PathBuf>> {
+    let header = read_header(storage, find_image(storage, image)?.0)?;
+    let name = || {
+        let fields = header.strip_prefix(b"QFI\xfb")?.get(4..)?;
+        let (at, rest) = fields.split_first_chunk()?;
+        let (at, length) = (u64::from_be_bytes(*at), u32::from_be_bytes(*rest.first_chunk()?));
+        let name = header.get(at as usize..)?.get(..length as usize)?;
+        (at != 0 && length != 0).then(|| image.with_file_name(OsStr::from_bytes(name)))
+    };
+    Ok(name())
 }
 
 /// A file's modification time. A device has none, so it is a hash (FNV-1a) of its first MiB, where

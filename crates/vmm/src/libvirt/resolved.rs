@@ -147,7 +147,7 @@ fn follow(storage: &Storage, path: &Path) -> io::Result<(PathBuf, Option<Handle>
     }
 }
 
-fn read_header(storage: &Storage, file: Handle) -> io::Result<Vec<u8>> {
+pub(super) fn read_header(storage: &Storage, file: Handle) -> io::Result<Vec<u8>> {
     let mut header = Vec::new();
     let mut copy = storage.copy(storage.open(file, OFlags::RDONLY)?, HEADER_BYTES)?;
     copy.read_to_end(&mut header).map(|_| header)

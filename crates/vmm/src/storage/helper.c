@@ -20,7 +20,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, MARK, TAKE, SEND, COPY, CHOWN };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -68,7 +68,7 @@ static void act_as_owner_of(int fd)
 static int open_beside(int image, const char *path, int flags)
 {
     int fd = open(path, flags, 0444);
-    if (fd < 0 && errno == EACCES && (flags & O_ACCMODE) == O_RDONLY) {
+    if (fd < 0 && errno == EACCES && ((flags & O_ACCMODE) == O_RDONLY || flags & O_EXCL)) {
         act_as_owner_of(image);
         fd = open(path, flags, 0444);
         act_as_owner_of(-1);
@@ -76,16 +76,39 @@ static int open_beside(int image, const char *path, int flags)
     return fd;
 }
 
+/* Makes a file that is removed when this process ends. */
+static int make_beside(int image, const char *path, int flags)
+{
+    int fd = open_beside(image, path, flags | O_CREAT | O_EXCL);
+    if (fd < 0)
+        return -1;
+    struct marker *marker = malloc(sizeof *marker);
+    *marker = (struct marker){ markers, strdup(path), image, -1 };
+    markers = marker;
+    return fd;
+}
+
 static long mark(int image, const char *path)
 {
-    int fd = open_beside(image, path, O_RDONLY | O_CREAT | O_EXCL);
+    int fd = make_beside(image, path, O_RDONLY);
     if (fd < 0)
         return -1;
     close(fd);
-    struct marker *marker = malloc(sizeof *marker);
-    *marker = (struct marker){ markers, strdup(path), image, open(path, O_PATH) };
-    markers = marker;
-    return marker->handle;
+    return markers->handle = open(path, O_PATH);
+}
+
+static long caches_writes(int image, const char *path)
+{
+    enum { CACHESTAT = 451 };
+    struct { uint64_t cached, dirty, in_writeback, evicted[2]; } pages = { 0 };
+    int fd = make_beside(image, path, O_WRONLY);
+    if (fd < 0)
+        return -1;
+    /* A write-back can come between the two calls. */
+    for (int tries = 3; tries && !pages.dirty && pwrite(fd, "", 1, 0) == 1; tries--)
+        syscall(CACHESTAT, fd, (uint64_t[2]){ 0, 0 }, &pages, 0);
+    close(fd);
+    return pages.dirty != 0;
 }
 
 /* Standard output is a socket. The receiver gives `fd` that `number`. */
@@ -142,6 +165,7 @@ static long serve(int fd, int64_t number, char *path)
     case SEND: return send_descriptor(fd, number);
     case COPY: return copy(fd, number);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
+    case CACHES_WRITES: return caches_writes(fd, path);
     }
     errno = ENOSYS;
     return -1;

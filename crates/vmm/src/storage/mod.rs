@@ -48,6 +48,7 @@ enum Operation {
     Send,
     Copy,
     Chown,
+    CachesWrites,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -74,6 +75,7 @@ pub(crate) struct Stat {
     /// The device that the file stands for, if it does.
     pub rdev: u64,
     pub inode: u64,
+    pub bytes: u64,
     /// In nanoseconds, or 0 if the file system does not tell.
     pub born: u64,
     /// In nanoseconds. Only [`Storage::cached_stat`] tells.
@@ -164,10 +166,10 @@ impl Storage {
 
     fn stat_with(&self, file: Handle, flags: AtFlags) -> io::Result<Stat> {
         let (_, reply) = self.call(Operation::Stat, file, flags.bits().into(), Path::new(""))?;
-        let [mode, device, rdev, inode, _size, born, modified, mount, user, group] =
+        let [mode, device, rdev, inode, bytes, born, modified, mount, user, group] =
             std::array::from_fn(|index| u64::from_ne_bytes(reply.as_chunks().0[index]));
         let (kind, user, group) = (FileType::from_raw_mode(mode as u32), user as u32, group as u32);
-        Ok(Stat { kind, device, rdev, inode, born, modified, mount, user, group })
+        Ok(Stat { kind, device, rdev, inode, bytes, born, modified, mount, user, group })
     }
 
     pub fn open(&self, file: Handle, flags: OFlags) -> io::Result<Handle> {
@@ -201,6 +203,11 @@ impl Storage {
         self.call(Operation::Mark, image, 0, path).map(|(fd, _)| Handle(fd))
     }
 
+    /// Makes a scratch file near `image`, and says whether a write to it stays in the page cache.
+    pub fn caches_writes(&self, image: Handle, path: &Path) -> io::Result<bool> {
+        self.call(Operation::CachesWrites, image, 0, path).map(|(answer, _)| answer != 0)
+    }
+
     /// Hands an open file over, with the number that its receiver is to give it.
     pub fn send(&self, file: Handle, number: RawFd) -> io::Result<()> {
         self.on(Operation::Send, file, number.into()).map(drop)
@@ -224,7 +231,8 @@ impl Storage {
         Ok(mount.and_then(|line| line.split_once(" - ")?.1.split(' ').next().map(String::from)))
     }
 
-    fn link_to(&self, file: Handle) -> String {
+    /// A path by which another process can open a file.
+    pub fn link_to(&self, file: Handle) -> String {
         format!("/proc/{}/fd/{}", self.pid, file.0)
     }
 

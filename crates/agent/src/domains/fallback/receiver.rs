@@ -133,7 +133,9 @@ impl Receiver {
                 None => drop(definition::undefine_inactive(&mut local.connection, domain, None)?),
             },
             Action::Resume => {
-                self.qemu.iter().try_for_each(DomainQemu::refresh_disk_sizes)?;
+                if let Some(qemu) = &self.qemu {
+                    qemu.refresh_disk_sizes(&mut local.connection, domain)?;
+                }
                 local.resume(&self.fallback)?;
             }
             Action::Settle => {

@@ -1,0 +1,29 @@
+#!/bin/bash
+# growing-image.sh engine|fallback [writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
+# lib/client.py explains the options.
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b
+mkdir "$W/server" "$W/shared/fuse"
+devices=$(disk "$W/server/disk" | sed "s,$W/server,/srv/vms/fuse,")
+[ "$1" = engine ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdb)
+for h in a b; do
+    exec {fd}<>/dev/fuse; on $h mount -ni -t fuse -o fd=$fd,rootmode=40000,user_id=0,group_id=0,allow_other server /srv/vms/fuse || fail mount
+    python3 "$LIB/client.py" $fd "$W/server" "${@:2}" & exec {fd}>&-
+done
+FILL=64 boot a web "$devices"
+fleet a b; await 60 listed web || fail "web is not listed"
+io() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null; }
+throttle a 10mbit
+decant vm migrate web --to b --postcopy never >"$W/outcome" 2>&1 & move=$!
+sent() { nsenter -t "${INIT[a]}" -n tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'; }
+is_copying() { [ "$(sent)" -gt 2000000 ] || ! kill -0 $move; }
+await 120 is_copying || fail "no precopy"
+io a "write -P 0x4e 0 1M" && runs a web || fail "the write"
+throttle a 10gbit; wait $move; tail -n 2 "$W/outcome"
+if ! runs b web; then
+    [ -n "$2" ] && grep -q writeback_cache "$W/outcome" || fail "the move failed"
+    fine "the move was refused"
+fi
+io b "read -v 1048560 16" || fail "the read"
+grep -aq '^000ffff0:.*NNNN' "$W/b/var/log/libvirt/qemu/web.log" || bug "the guest reads zeros where it has written"
+fine "the guest reads what it has written"
