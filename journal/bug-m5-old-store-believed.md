@@ -9,3 +9,5 @@
 **Cost.** Two new records, `gaps` and `witnesses`. An agent that was silent for 256 terms may raise a false alarm.
 
 **Test.** `fleet/src/store/mod.rs`: `an_old_or_lost_store_is_found_out_however_many_terms_have_passed`.
+
+**Second reader.** Controllers of this release took turns with those of 1d217ea, and of the first release, for nine terms on one file and on one etcd, with moves and boots in each. None took the store for an old one.

@@ -12,3 +12,5 @@
 
 **Still open.** A host that has rebooted since the loss is no witness, and until a witness is added, a lost store is just like a new one. Outcomes that only the lost store had are gone with it. No fix is possible for either: nothing that the controller can reach has the facts.
 From K34, a move that is under way is not in the store. If its controller and both its hosts forget it at once, it leaves the list with no outcome, though its VM is rightly shown (`known_issue_k34_…`). Storing each order would mend that, for one more write a move; it was not tried.
+
+**Second reader.** A store that was put back a second time before `host confirm`, with the same sole witness, left a host open that had been called drained. Such a claim now closes empty hosts and pauses the rollout once in each term, which a liar can do too (`fleet/tests/fake_agents.rs`: `a_store_that_is_old_again_…`).

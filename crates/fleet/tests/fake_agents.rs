@@ -155,6 +155,26 @@ async fn a_host_whose_term_keeps_rising_ends_only_one_term() {
 }
 
 #[tokio::test]
+async fn a_store_that_is_old_again_before_the_hosts_are_confirmed_closes_empty_hosts_once_more() {
+    let (api, [a, _], _store) = start().await;
+    let is_closed = async || api.host("b").await.ok().filter(|host| host.cordoned);
+    a.report.lock().watermark.term = 2;
+    let is_next = |kind: &_| *kind == EventKind::Leading { term: 3 };
+    eventually(async || api.events().await.ok()?.into_iter().find(|it| is_next(&it.kind))).await;
+    eventually(is_closed).await;
+    eventually(async || api.uncordon("b").await.ok()).await;
+
+    a.report.lock().watermark.term = 4;
+    eventually(is_closed).await;
+
+    // It may lie, so it closes no host a third time in this term.
+    api.uncordon("b").await.unwrap();
+    let asked = a.report.lock().watermark.clock_us;
+    eventually(async || (a.report.lock().watermark.clock_us > asked + 3).then_some(())).await;
+    assert!(is_closed().await.is_none());
+}
+
+#[tokio::test]
 async fn a_hook_that_outlasts_its_term_is_heard_by_the_next() {
     let (api, [a, _], directory) = start().await;
     let policy = Policy { reboot: false, patch_timeout_ms: 120_000, ..Policy::default() };

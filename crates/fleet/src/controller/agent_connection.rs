@@ -154,6 +154,7 @@ impl AgentConnection {
         if seen > limit {
             return Err(Unreachable::FalseTerm(seen));
         } else if term.read(|fleet| fleet.is_witness(&self.host)) {
+            term.update(|fleet| fleet.handle_repeated_claim());
             return Err(Unreachable::RepeatedClaim(seen));
         }
         let _ = term.stale_term.set((seen, self.host.clone()));

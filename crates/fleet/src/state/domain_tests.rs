@@ -1,7 +1,7 @@
 //! libvirt's domains, which others start and stop, and which may have no engine to move them.
 
 use decant_api::agent::{Attempt, Report};
-use decant_api::controller::MigrateVm;
+use decant_api::controller::{MigrateVm, ResolveVm};
 use decant_api::{
     DomainSettings, Failure, FailureKind, Migration, MigrationEngine, Phase, Vm, VmOutcome, VmState,
 };
@@ -305,4 +305,49 @@ fn a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_
     assert!(script.step().contains(&tidy));
     script.fleet.finished(&tidy, None);
     assert!(!script.step().contains(&tidy));
+}
+
+#[test]
+fn a_destroy_that_names_a_host_in_mid_move_spares_a_copy_outside_that_move() {
+    let mut script = two_webs(["1", "1"]);
+    let order = MigrateVm { destination: Some("c".into()), parameters: None };
+    script.fleet.migrate_vm("web@b", order).unwrap();
+    let outgoing = script.fleet.moves.open().next().unwrap().attempt.epoch;
+    lists(&mut script, "a", vec![domain("a", "1", None, VmState::Paused)]);
+    lists(
+        &mut script,
+        "b",
+        vec![Vm { epoch: outgoing, ..domain("b", "1", None, VmState::Leaving) }],
+    );
+    lists(
+        &mut script,
+        "c",
+        vec![Vm { epoch: outgoing, ..domain("c", "1", None, VmState::Incoming) }],
+    );
+    let (target, _) = script.fleet.select("web@b", |_| true).unwrap();
+    assert_eq!(script.fleet.holders(&target), ["b", "c"]);
+}
+
+#[test]
+fn of_two_held_copies_a_resolve_takes_the_one_on_the_host_that_it_names() {
+    let mut script = two_webs(["1", "1"]);
+    for host in ["a", "b"] {
+        lists(&mut script, host, vec![domain(host, "1", None, VmState::Held)]);
+    }
+    let discard = |vm: &str| script.fleet.resolve_vm(vm, ResolveVm { resume: false });
+    for host in ["a", "b"] {
+        assert_eq!(discard(&format!("web@{host}")).unwrap().0.host, host);
+    }
+    assert!(matches!(discard("web"), Err(Error::Ambiguous { .. })));
+    assert!(discard("web@c").is_err());
+}
+
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn known_issue_m3_a_move_that_decant_did_not_order_raises_no_alarm_before_its_source_is_scanned() {
+    let mut script = with_a_domain(None);
+    for state in [VmState::Incoming, VmState::Running] {
+        lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", None, state) }]);
+    }
+    assert_eq!(script.fleet.overview(0).unhealthy_vms, [], "a false alarm");
 }

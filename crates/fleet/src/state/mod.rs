@@ -71,6 +71,8 @@ pub struct Fleet {
     rollout: Option<RolloutIntent>,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
+    /// See [`Self::handle_repeated_claim`].
+    has_heeded_repeated_claim: bool,
     /// Whether a hook patches the hosts that are handed over.
     has_hook: bool,
     moves: MoveRecords,
@@ -102,6 +104,7 @@ impl Fleet {
             destroying: Vec::new(),
             rollout: intent.rollout,
             witnesses: intent.witnesses,
+            has_heeded_repeated_claim: false,
             has_hook: false,
             moves: MoveRecords::new(intent.outcomes),
             backoff: Backoff::default(),

@@ -11,8 +11,8 @@ use super::{Error, Fleet};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
     pub(super) spec: VmSpec,
-    /// Set if only this host's copy is meant. Any other may be the one that must live.
-    only_on: Option<String>,
+    /// Set if only these hosts' copies are meant. Any other may be the one that must live.
+    only_on: Option<Vec<String>>,
 }
 
 impl Target {
@@ -26,7 +26,7 @@ impl Target {
     }
 
     pub(super) fn is_on(&self, host: &str) -> bool {
-        self.only_on.as_ref().is_none_or(|only| only == host)
+        self.only_on.as_ref().is_none_or(|only| only.iter().any(|it| it == host))
     }
 }
 
@@ -55,10 +55,7 @@ impl Fleet {
         words: &str,
         suits: impl Fn(&Vm) -> bool,
     ) -> Result<(Target, Vm), Error> {
-        let (name, host) = match words.rsplit_once('@') {
-            Some((name, host)) if !self.is_listed(words) => (name, Some(host)),
-            _ => (words, None),
-        };
+        let (name, host) = self.name_and_host(words);
         let listed = self.best_copies(|it| it == name);
         let mut meant: Vec<&Vm> = listed.iter().map(Cow::as_ref).collect();
         meant.retain(|vm| host.is_none_or(|host| vm.host == host));
@@ -77,13 +74,43 @@ impl Fleet {
                 return Err(Error::Ambiguous { vm: name.into(), hosts });
             }
         };
+        let (mut hosts, runs_twice) = (vec![vm.host.clone()], runs_twice(&listed, vm));
         // The two copies of a move are one VM, whichever host is named.
-        let is_moving = self.moves.open().any(|it| {
-            it.attempt.vm == name && it.involves(&vm.host) && !self.merged(it).phase.is_over()
-        });
-        let is_one_copy = runs_twice(&listed, vm) || host.is_some() && !is_moving;
-        let only_on = is_one_copy.then(|| vm.host.clone());
+        for it in self.moves.open().filter(|it| it.attempt.vm == name && it.involves(&vm.host)) {
+            if !runs_twice && !self.merged(it).phase.is_over() {
+                hosts.extend([it.attempt.source.clone(), it.attempt.destination.clone()]);
+            }
+        }
+        let only_on = (runs_twice || host.is_some()).then_some(hosts);
         Ok((Target { spec: vm.spec.clone(), only_on }, vm.clone()))
+    }
+
+    /// Finds the held copy that `NAME` or `NAME@HOST` means, listed or not. libvirt's own migration
+    /// can leave one on each of its hosts, and only the operator knows which must go.
+    pub(super) fn select_held(&self, words: &str) -> Result<&Vm, Error> {
+        let (name, host) = self.name_and_host(words);
+        let is_meant = |it: &&Vm| {
+            it.spec.name == name && it.state == VmState::Held && host.is_none_or(|on| it.host == on)
+        };
+        let held: Vec<_> = self.copies().filter(is_meant).collect();
+        let is_latest =
+            |it: &&Vm| !held.iter().any(|to| is_same_vm(&it.spec, &to.spec) && to.epoch > it.epoch);
+        match &held.iter().copied().filter(is_latest).collect::<Vec<_>>()[..] {
+            [] if self.is_listed(name) => Err(Error::NotHeld(words.into())),
+            [] => Err(Error::NoSuchVm(words.into())),
+            [copy] => Ok(copy),
+            all => {
+                let hosts = all.iter().map(|it| it.host.clone()).collect();
+                Err(Error::Ambiguous { vm: name.into(), hosts })
+            }
+        }
+    }
+
+    fn name_and_host<'a>(&self, words: &'a str) -> (&'a str, Option<&'a str>) {
+        match words.rsplit_once('@') {
+            Some((name, host)) if !self.is_listed(words) => (name, Some(host)),
+            _ => (words, None),
+        }
     }
 
     pub(super) fn is_listed(&self, name: &str) -> bool {

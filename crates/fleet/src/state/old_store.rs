@@ -9,6 +9,21 @@ use crate::planner::Patch;
 impl Fleet {
     /// Notes that the agent of `witness` remembers a save, in `term`, that the store lacks.
     pub fn handle_old_store(&mut self, witness: &str, term: u64) {
+        self.close_what_may_reboot();
+        // Last, since the next term takes this record to mean that the rest is saved.
+        self.witnesses.insert(witness.into(), term);
+        self.changes.record(Change::Witnesses(self.witnesses.clone()));
+    }
+
+    /// Notes that a [witness](Self::is_witness) calls the store old once more. It may have been put
+    /// back twice. Or the host lies, so this acts only once in a term.
+    pub fn handle_repeated_claim(&mut self) {
+        if !std::mem::replace(&mut self.has_heeded_repeated_claim, true) {
+            self.close_what_may_reboot();
+        }
+    }
+
+    fn close_what_may_reboot(&mut self) {
         let _ = self.pause_rollout(
             "the store is older than what agents remember; check which hosts are being patched",
         );
@@ -16,13 +31,10 @@ impl Fleet {
             self.amend(&name, |intent| intent.outdated = true);
             self.close_if_it_may_reboot(&name);
         }
-        // Last, since the next term takes this record to mean that the rest is saved.
-        self.witnesses.insert(witness.into(), term);
-        self.changes.record(Change::Witnesses(self.witnesses.clone()));
     }
 
-    /// Whether a host has called the store old since the operator last confirmed the hosts. It is
-    /// not believed again, or one lying host could keep every controller from leading.
+    /// Whether a host has called the store old since the operator last confirmed the hosts. It may
+    /// not end another term, or one lying host could keep every controller from leading.
     pub fn is_witness(&self, host: &str) -> bool {
         self.witnesses.contains_key(host)
     }

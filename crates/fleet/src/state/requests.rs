@@ -329,13 +329,7 @@ impl Fleet {
     /// destination may have the commit in hand, and resume the VM when it wakes. Nor may a discard
     /// take the pages that a destination still needs.
     pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(Vm, Resolve), Error> {
-        let is_held = |copy: &&Vm| copy.state == VmState::Held;
-        let held_of = |vm: &Vm| {
-            let copies = self.copies().filter(is_held).filter(|it| is_same_vm(&it.spec, &vm.spec));
-            copies.max_by_key(|copy| copy.epoch)
-        };
-        let (_, listed) = self.select(vm, |vm| held_of(vm).is_some())?;
-        let held = held_of(&listed).ok_or_else(|| Error::NotHeld(vm.into()))?;
+        let held = self.select_held(vm)?;
         let vm = held.spec.name.clone();
         let is_rival =
             |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);

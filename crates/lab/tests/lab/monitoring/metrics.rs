@@ -11,7 +11,9 @@ use decant_lab::sandbox::DIRECTORY;
 use decant_lab::testbed::{Options, Store, Testbed};
 use serde_json::Value;
 
-use super::{Curl, DOCS, await_phase, certs, crawling, monitor, operator, run, start_moving};
+use super::{
+    Curl, DOCS, PARTLY_BUSY, await_phase, certs, crawling, monitor, operator, run, start_moving,
+};
 use crate::support::{BUSY, boot, eventually, fleet, options, sandboxed, two_hosts};
 
 /// Starts it from the example, with the lab's addresses, and less patience. It ends with the sandbox.
@@ -64,7 +66,7 @@ fn names_in(document: &str) -> BTreeSet<String> {
 #[test]
 fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
     sandboxed(|| {
-        let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
+        let testbed = &*boot(fleet(&two_hosts(5.0, PARTLY_BUSY)));
         let controller = Curl::controller(testbed, &monitor());
         start_prometheus(testbed);
         await_true("sum(up) == 3");

@@ -96,7 +96,13 @@ fn run(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// With these, a move stays in precopy for minutes, unless it is told otherwise.
+/// [`BUSY`](crate::support::BUSY), with memory beside it that is never written.
+const PARTLY_BUSY: &str = "guest = { memory_mib = 128, group = [
+    { threads = 2, rate = 30000, write = 0.9, zero = 0.1, region = [0.5, 0.75] },
+] }";
+
+/// With these, a move stays in precopy for minutes, unless it is told otherwise. Its guest must have
+/// cold memory: once only hot memory is left, precopy rightly gives up on a guest that outruns it.
 fn crawling() -> Parameters {
     Parameters { bandwidth: Some(125_000), ..Parameters::default() }
 }

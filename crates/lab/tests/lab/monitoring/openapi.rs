@@ -9,7 +9,7 @@ use decant_api::Phase;
 use decant_trust::Principal;
 use serde_json::{Value, json};
 
-use super::{Answer, Curl, DOCS, await_phase, crawling, operator};
+use super::{Answer, Curl, DOCS, PARTLY_BUSY, await_phase, crawling, operator};
 use crate::support::{BUSY, boot, eventually, fleet, sandboxed, two_hosts};
 
 const NONE: Value = Value::Null;
@@ -123,7 +123,7 @@ fn escape(key: &str) -> String {
 #[test]
 fn the_controller_is_as_its_document_says() {
     sandboxed(|| {
-        let testbed = &*boot(fleet(&two_hosts(5.0, BUSY)));
+        let testbed = &*boot(fleet(&two_hosts(5.0, PARTLY_BUSY)));
         let mut api = Checker::new("controller", Curl::controller(testbed, &operator()));
         api.call("PUT /v2/hosts/c", json!({ "address": "127.0.0.1:1", "rack": "r" }));
         for verb in ["cordon", "drain", "uncordon"] {
@@ -202,6 +202,17 @@ fn an_agent_is_as_its_document_says() {
         let domain = json!({ "attempt": attempt("4", &other, ("b", "a")), "offer": offer });
         api.exchange("POST /v2/incoming-domain", domain.clone(), 400);
         api.exchange("POST /v2/incoming-granted", domain, 403);
+        let offer = json!({ "is_barred": true, "autostart": false, "checkpoints": [] });
+        let order = |attempt: Value| json!({ "outgoing": { "attempt": attempt, "address": "127.0.0.1:1" }, "offer": offer });
+        let (leaving, coming) =
+            (attempt("5", &vm["spec"], ("a", "b")), attempt("6", &other, ("b", "a")));
+        api.exchange("POST /v2/fallback/offer", leaving.clone(), 400);
+        api.exchange("POST /v2/fallback/outgoing", order(leaving.clone()), 409);
+        api.exchange("POST /v2/fallback/incoming", order(coming.clone()), 400);
+        api.exchange("POST /v2/migrations/5/tidy", json!({ "is_elsewhere": false }), 400);
+        let images = api.call("POST /v2/disks", leaving);
+        api.call("POST /v2/incoming-disks", json!({ "attempt": coming, "images": images }));
+        api.call("DELETE /v2/disks/5", NONE);
         // Nobody listens there, so it is still trying to connect.
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
         api.call("POST /v2/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
