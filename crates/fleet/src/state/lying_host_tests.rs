@@ -327,3 +327,26 @@ fn one_hosts_refusal_does_not_rule_out_the_others_of_its_release() {
     script.says("a", Some((Running, 2)), Some(view));
     assert_ne!(script.expect_move().destination, first.destination);
 }
+
+#[test]
+#[should_panic(expected = "the liar is sent a VM")]
+fn known_issue_m10_a_host_that_claims_room_which_it_lacks_is_sent_no_vm() {
+    let mut script = Script::new();
+    script.add("c");
+    let report = Report { capacity_mib: 1 << 30, ..script.report("c", None, None) };
+    script.fleet.handle_report(report);
+    assert_eq!(
+        script.fleet.plan_move("vm", None).unwrap().destination,
+        "b",
+        "the liar is sent a VM"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the liar keeps the name")]
+fn known_issue_m10_a_host_that_invents_a_vm_does_not_keep_its_name_from_being_booted() {
+    let mut script = Script::without_the_vm();
+    script.says("b", Some((Running, 9)), None);
+    let start = decant_api::controller::StartVm { spec: spec(), host: Some("a".into()) };
+    script.fleet.start_vm(start).expect("the liar keeps the name");
+}

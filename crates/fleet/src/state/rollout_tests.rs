@@ -286,3 +286,22 @@ fn known_issue_k29_a_hook_that_its_controller_died_before_starting_is_run_by_the
     script.says("b", None, None);
     assert_eq!(handovers(&mut script), ["b"], "its hook is never run");
 }
+
+#[test]
+#[should_panic(expected = "nobody tells it of the hook's end")]
+fn known_issue_m2_with_no_reboot_the_next_controller_learns_how_a_hook_ended() {
+    let mut script = Script::new();
+    script.fleet.adopt_hooks();
+    let policy = Policy { reboot: false, ..Policy::default() };
+    script.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    // The hook ends well, but its parent has died.
+    let mut script = script.with_a_new_controller();
+    script.fleet.adopt_hooks();
+    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    script.step();
+    script.now_ms += policy.patch_timeout_ms;
+    script.step();
+    assert_eq!(stage(&script), Stage::Patched, "nobody tells it of the hook's end");
+}

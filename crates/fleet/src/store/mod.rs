@@ -285,6 +285,23 @@ mod tests {
         assert!(!leadership.is_behind(&before) && !leadership.is_behind(&after));
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "it is taken for a new store")]
+    async fn known_issue_m7_a_lost_store_is_found_out_by_a_host_that_has_rebooted() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [store, memory] = ["store", "term"].map(|name| directory.path().join(name));
+        let Watermark { term, store_revision, .. } = term(&store, 1).await;
+        std::fs::write(&memory, format!("[{term},{store_revision}]")).unwrap();
+        let remembered = || decant_http::FenceGate::new("boot".into(), memory.clone()).watermark();
+        std::fs::remove_file(&store).unwrap();
+        let (leadership, _) = Store::embedded(&store).unwrap().lead().await.unwrap();
+        assert!(leadership.is_behind(&remembered()));
+
+        // An agent's `state_dir` is on a tmpfs.
+        std::fs::remove_file(&memory).unwrap();
+        assert!(leadership.is_behind(&remembered()), "it is taken for a new store");
+    }
+
     /// Controllers of two releases may share etcd, so each must read what the other writes.
     #[test]
     fn records_of_earlier_releases_load_and_are_written_back_unchanged() {
