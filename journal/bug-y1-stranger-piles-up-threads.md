@@ -8,8 +8,12 @@ the five files of the certificate directory under one lock, which was slower tha
 
 **Fix.** A connection counts until its thread is done with it, and the listener waits while 576 do. No file is read for a connection that has sent nothing, and the files are read
 before the lock is taken. Under the same flood the agent now has about 50 threads.
+Addresses that have never authenticated, and have each made 64 attempts, share 100 handshakes a second, of which they can save 2,048. Their other connections are closed with no thread.
 
 **Cost.** Pending connections can take 1,410 descriptors; the 1,280 of before was no true bound. While the listener waits, new connections stay in the kernel's queue.
+A peer that shares its address with a flood, and has not authenticated since the agent started, is rationed with it.
 
-**Test.** `strangers_whose_threads_cannot_end_…` and `a_stranger_that_sends_nothing_…` in `crates/engine/tests/engine/crowds.rs`;
+**Test.** `y1_a_stranger_that_keeps_connecting_…`, `strangers_whose_threads_cannot_end_…` and `a_stranger_that_sends_nothing_…` in `crates/engine/tests/engine/crowds.rs`;
 `a_connection_does_not_wait_while_another_reads_the_files` in `crates/trust/tests/handshake.rs`.
+
+**Second reader.** The three reproductions passed five times. But a stranger that kept its connections open, and sent ClientHellos or single bytes, still killed the guest in postcopy, 2 of 2: a busy host started only about 1,000 threads a second, so the kernel's queue filled and dropped the source's SYNs. With the ration both runs complete, under up to 16,000 connections a second.

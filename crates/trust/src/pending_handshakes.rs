@@ -14,6 +14,12 @@ const ADDRESSES_PER_PEER: usize = 8;
 const MAX_COUNTED: usize = 1 << 16;
 const COUNTING_PERIOD: Duration = Duration::from_secs(600);
 
+/// An address that has made more attempts than this, and has never authenticated, is *rationed*.
+const FREE_ATTEMPTS: u64 = 64;
+/// All such addresses together get one handshake in this time, and can save up so many.
+const RATION_INTERVAL: Duration = Duration::from_millis(10);
+const RATION_BURST: u32 = 2048;
+
 /// A bounded set of unauthenticated connections, each known by a handle `T`.
 ///
 /// When it is full, a connection from an address that has never authenticated is evicted: the
@@ -29,13 +35,30 @@ pub struct PendingHandshakes<T> {
     /// Connections made by each address since `counting_since`.
     attempts: HashMap<IpAddr, u64>,
     counting_since: Instant,
+    /// When the rationed handshakes so far will have been paid for.
+    rationed_until: Instant,
 }
 
 impl<T> PendingHandshakes<T> {
     /// Holds at most `capacity` connections.
     pub fn new(capacity: usize) -> Self {
         let (waiting, known, attempts) = Default::default();
-        Self { capacity, waiting, known, attempts, counting_since: Instant::now() }
+        let now = Instant::now();
+        Self { capacity, waiting, known, attempts, counting_since: now, rationed_until: now }
+    }
+
+    /// Whether a new connection is worth a handshake. A listener that spent one on each of a flood's
+    /// would fall behind, and the kernel's full queue would then drop its peers' connections too.
+    pub fn admits(&mut self, from: IpAddr, now: Instant) -> bool {
+        let is_frequent = self.attempts.get(&from).is_some_and(|it| *it >= FREE_ATTEMPTS);
+        if !is_frequent || self.known.contains_key(&from) {
+            return true;
+        }
+        let has_ration = self.rationed_until < now + RATION_INTERVAL * RATION_BURST;
+        if has_ration {
+            self.rationed_until = self.rationed_until.max(now) + RATION_INTERVAL;
+        }
+        has_ration
     }
 
     /// Forgets the connections that have authenticated, or gone.
@@ -111,6 +134,18 @@ mod tests {
         pending.authenticated(address(0), &Principal::Host("a".into()));
         (0..16).for_each(|_| assert_eq!(pending.enter(address(0), "honest"), None));
         assert!((1..70_000).all(|it| pending.enter(address(it), "flood") != Some("honest")));
+    }
+
+    #[test]
+    fn y1_a_flood_shares_one_ration_which_binds_no_peer_and_no_newcomer() {
+        let (mut pending, now) = (PendingHandshakes::new(4), Instant::now());
+        pending.authenticated(address(0), &Principal::Host("a".into()));
+        let mut admitted = |from, count, now| {
+            let mut enter = |from| pending.admits(from, now).then(|| pending.enter(from, ()));
+            (0..count).filter_map(|_| enter(address(from))).count()
+        };
+        assert_eq!([1, 2, 0].map(|from| admitted(from, 5000, now)), [64 + 2048, 64, 5000]);
+        assert_eq!(admitted(1, 5000, now + Duration::from_secs(1)), 100);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use decant_api::MigrationId;
@@ -54,6 +55,9 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
             std::thread::sleep(TICK);
             continue;
         };
+        if !pending.lock().admits(from.ip(), Instant::now()) {
+            continue;
+        }
         take.send(()).expect("this thread has a receiver");
         let (pending, taken) = (pending.clone(), taken.clone());
         let slot = Slot { pending, from: from.ip(), socket: Arc::new(handle), taken };

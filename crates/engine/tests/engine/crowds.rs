@@ -159,6 +159,20 @@ fn strangers_whose_threads_cannot_end_do_not_pile_them_up() {
     assert_eq!(count_receiving_threads(), LOBBY + EVICTED);
 }
 
+/// Each handshake costs a thread, and a busy host cannot start those as fast as a stranger connects.
+#[test]
+fn y1_a_stranger_that_keeps_connecting_gets_a_hundred_handshakes_a_second() {
+    let (began, pair) = (Instant::now(), Pair::new(Postcopy::Auto));
+    let is_answered = |_: &u32| {
+        let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+        peer.greet(&hello(&pair.attempt, Lane::Control));
+        peer.reply().is_some()
+    };
+    let answered = (0..5000).filter(is_answered).count();
+    let allowed = 64 + 2048 + 1 + began.elapsed().as_millis() / 10;
+    assert!(answered as u128 <= allowed, "{answered} were answered in {:?}", began.elapsed());
+}
+
 #[test]
 fn a_stranger_that_sends_nothing_makes_the_port_read_no_file() {
     let (pair, _dir) = pair_with_hung_certificates();
