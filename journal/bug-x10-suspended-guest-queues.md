@@ -10,3 +10,5 @@ It keeps its own bandwidth limit, and switches over once nothing is left to send
 **Cost.** The moves that it passes wait for it.
 
 **Test.** `x10_a_suspended_guest_goes_ahead_of_an_older_move_that_does_not_converge`.
+
+**Second reader.** Ran `paused-in-queue.py` again, and suspended a resting move's guest beside two other moves. Each ended within 3 s.

@@ -10,3 +10,5 @@ and after rests that double from 10 s. Eight are kept for a guest that is suspen
 **Cost.** A big guest's pause can exceed its caller's limit by the scan. A guest that calms down late is noticed only after the next rest, and after some 25 grants only a suspend or postcopy ends the move.
 
 **Test.** The two `x11_` tests in `engine/src/source/policy`, and the one in `engine/tests/engine/progress.rs`.
+
+**Second reader.** Let three moves rest at once. A fourth passed them, and then a suspend, a postcopy and an abort each ended one of them, with no wrong page.

@@ -10,3 +10,5 @@ Users other than root have 64 connections each and 128 in all, and share two pla
 **Cost.** A user with many ids can keep other users, but not root, from connecting, as at libvirtd's own socket. One who holds both places makes the large messages of others wait.
 
 **Test.** The two `x12_` tests in `crates/proxy`.
+
+**Second reader.** Read the code for other things that an unauthenticated caller can pile up, and ran `greedy-caller.py` again: 67 MiB and 130 threads. It held.

@@ -8,8 +8,10 @@
 A proxy that does not know a move passes an abort on to the agent, which refuses it after the commit.
 The lab's test of a restart in postcopy expected the call to fail, and now expects it to succeed.
 
-**Cost.** Until that move has ended, the caller's other calls on that connection fail, though libvirtd may be back. A call that the proxy does not look into, and that libvirtd had not answered, fails only at the close.
+**Cost.** Until that move has ended, the caller's other calls on that connection fail, though libvirtd may be back.
 
 **Test.** The `x6_` tests in `crates/proxy`, and `a_guest_outlives_the_proxy_and_either_agent_in_postcopy`.
 
 **Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and Nova records the source (`wrong-host.py proxy`). Only a supervisor that kept both sockets could hide that.
+
+**Second reader.** A call that libvirtd had left unanswered hung until the close. If that was Nova's Suspend, its monitor could not poll, and would have recorded the source. Such calls now fail at once (`x6_a_call_that_libvirtd_left_unanswered_fails_at_once`).

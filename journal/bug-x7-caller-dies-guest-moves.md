@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `x7_a_move_that_is_being_set_up_does_not_hold_up_the_cancelling_of_the_next`.
+
+**Second reader.** Read the code for other orders of hang-up and set-up, and ran `hang-up.py` again. It held.

@@ -7,6 +7,8 @@ use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Malformed};
 use decant_libvirt::{Domain, Parameter, Uuid, flags};
 
+/// A kind of message.
+pub(crate) const REPLY_WITH_FDS: u32 = 5;
 /// libvirt's `VIR_NET_MESSAGE_NUM_FDS_MAX`.
 const MAX_DESCRIPTORS: u32 = 32;
 /// libvirt's `REMOTE_DOMAIN_MIGRATE_PARAM_LIST_MAX`.
@@ -133,7 +135,6 @@ impl Handle {
 /// How many descriptors follow a message.
 pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
     const CALL_WITH_FDS: u32 = 4;
-    const REPLY_WITH_FDS: u32 = 5;
     if !matches!(message.kind, CALL_WITH_FDS | REPLY_WITH_FDS) {
         return Ok(0);
     }

@@ -50,6 +50,8 @@ pub struct Session {
     probes: Arc<Slots>,
     /// By procedure and serial. `None` once libvirtd has gone.
     awaited: Mutex<Option<BTreeMap<(u32, u32), OnReply>>>,
+    /// The caller's own calls that libvirtd has yet to answer, by serial.
+    unanswered: Mutex<BTreeMap<u32, Procedure>>,
     /// The event and the domain of each callback that libvirtd has accepted, by its ID.
     callbacks: Mutex<BTreeMap<u32, (u32, Option<Uuid>)>>,
     /// The jobs that this caller started, each until it has polled its end. Otherwise Nova has to
@@ -68,6 +70,7 @@ impl Session {
             jobs,
             probes: Slots::new(MAX_PROBES),
             awaited: Some(BTreeMap::new()).into(),
+            unanswered: Mutex::default(),
             callbacks: Mutex::default(),
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
@@ -107,6 +110,11 @@ impl Session {
         for ((number, _), on_reply) in awaited.into_iter().flatten() {
             on_reply(self, gone(Procedure::remote(number)));
         }
+        // The thread that waits for one of these may be the one that polls.
+        let unanswered = std::mem::take(&mut *self.unanswered.lock());
+        for (serial, procedure) in unanswered {
+            self.caller.send(&Message { serial, ..gone(procedure) }, &[]);
+        }
         own.iter().for_each(|job| job.await_answer());
         let is_awaited = |own: &mut Option<BTreeMap<_, Arc<Job>>>| {
             own.iter().flatten().any(|(_, job)| job.is_polled())
@@ -117,7 +125,12 @@ impl Session {
 
     /// Sends libvirtd a message, or answers in its place once it has gone.
     fn pass_on(&self, message: &Message, descriptors: &[OwnedFd]) {
-        if self.awaited.lock().is_some() {
+        let note = |_: &_| {
+            if message.kind == Message::CALL {
+                self.unanswered.lock().insert(message.serial, message.procedure);
+            }
+        };
+        if self.awaited.lock().as_ref().inspect(note).is_some() {
             self.libvirtd.send(message, descriptors);
         } else if message.procedure == PING {
             self.caller.send(&Message { procedure: PONG, ..message.clone() }, &[]);
@@ -143,6 +156,9 @@ impl Session {
             {
                 message.body = replies::job_completed(callback, &handle, status).finish();
             }
+        }
+        if matches!(message.kind, Message::REPLY | call::REPLY_WITH_FDS) {
+            self.unanswered.lock().remove(&message.serial);
         }
         Some(message)
     }

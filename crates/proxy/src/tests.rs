@@ -157,6 +157,23 @@ fn x6_a_caller_hears_the_end_of_a_committed_move_though_libvirtd_has_gone() {
     assert_eq!(Message::read(&rig.caller).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
 }
 
+/// Nova suspends a guest on the thread that polls its move.
+#[test]
+fn x6_a_call_that_libvirtd_left_unanswered_fails_at_once() {
+    const SUSPEND: u32 = 34;
+    let rig = Rig::new();
+    let _agent = rig.begin(1);
+    call(212, domain(1).u32(0)).write(&rig.caller).unwrap();
+    rig.answer(212, 0, Encoder::default().u32(1));
+    assert_eq!(rig.reply(212), Ok(1));
+    call(SUSPEND, domain(1)).write(&rig.caller).unwrap();
+    Message::read(&rig.libvirtd).unwrap();
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    rig.expect_cancel(Err("it has committed"));
+    assert_eq!(rig.reply(SUSPEND), Err(9));
+    assert_eq!(rig.poll(1, None), Ok(2));
+}
+
 #[test]
 fn x6_a_new_proxy_refuses_to_abort_a_move_that_has_committed() {
     const ABORT: u32 = 164;

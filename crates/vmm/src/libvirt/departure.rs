@@ -221,6 +221,14 @@ impl Departure {
         confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })
     }
 
+    /// After Confirm libvirt says that the last job completed, but only to the first who asks.
+    fn forget_job(&self) -> Result<(), Error> {
+        self.copy.ask("be ended", |connection, domain| match connection.job(domain, true) {
+            Err(decant_libvirt::Error::Refused { .. }) => Ok(()),
+            outcome => outcome.map(drop),
+        })
+    }
+
     /// `virsh define` and `virsh edit` take no job, so the job does not keep them out.
     fn stamp_definition(&self, job: &mut Job) -> Result<(), Error> {
         let stamp = Some(Stamp::of(&self.copy.domain)?);
@@ -417,6 +425,9 @@ impl Mover for Departure {
         self.confirm(undefines)?;
         if self.may_run_elsewhere() {
             self.copy.await_cleanup()?;
+            if end == End::Dead {
+                self.forget_job()?;
+            }
         }
         // QEMU may have ended without Confirm, or libvirtd in the middle of it.
         if undefines && self.copy.undefine()? {
