@@ -12,3 +12,5 @@ The docs now say whom a host trusts.
 **Test.** `an_arriving_domain_takes_no_tap_and_no_written_file_of_another` in `vmm/src/libvirt/offer.rs`; the cases of `interfaces` in `crates/libvirt/tests/xml.rs`.
 
 **Still open.** No destination can keep a host from a disk on storage that the host itself has mounted, or limit a host that may use its libvirtd. `interfaces` allows all until it is set. What a host can tell the controller is not changed here.
+
+**Second reader.** Domains with a common bridge, backing file and CD are not refused, and moved past each other. Nothing new was found.

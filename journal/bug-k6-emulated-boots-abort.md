@@ -13,3 +13,5 @@ Ordinary boots fail too rarely to compare: 40 with and 40 without all passed.
 **Cost.** Nothing of decant's. The lab's one domain that has devices plugged in while it runs can still meet the race, at those few changes of the map.
 
 **Test.** `crates/nested/tests/boot.rs`. The lab's Linux guest fails its own verdict if it set its devices up on several CPUs, or if one did not start.
+
+**Second reader.** Read the change: no assertion was lost, and the guests have two more.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `crates/lab/tests/lab/paging.rs`.
+
+**Second reader.** Read the change: the test asserts all that it did.

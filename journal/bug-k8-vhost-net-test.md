@@ -9,3 +9,5 @@
 **Cost.** No test moves a domain with a real vhost-net device, unless the machine's own KVM can run Linux.
 
 **Test.** `checks/findings/known/vhost-net-refused.sh`.
+
+**Second reader.** Read the new test: it asserts the refusal, which engine moved each domain, and that neither guest saw a wrong page.

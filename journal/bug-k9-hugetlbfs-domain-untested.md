@@ -9,3 +9,5 @@
 **Cost.** That guest does not write during the move. Writes on hugetlbfs are left to the engine's `hugetlbfs_regions_on_debians_kernel`.
 
 **Test.** `a_domain_on_hugetlbfs_moves_to_and_fro`, in `make libvirt-soak`.
+
+**Second reader.** Read the test, and did not run it. It asserts the engine, remote faults, huge pages on arrival and every filled page.

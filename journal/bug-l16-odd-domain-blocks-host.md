@@ -9,3 +9,5 @@
 **Cost.** None. The odd domain itself blocks a drain until it is mended, or moved with `virsh migrate`.
 
 **Test.** `checks/findings/libvirt/odd-domain.sh`.
+
+**Second reader.** `odd-domain.sh` fails with the binary of before the fix.

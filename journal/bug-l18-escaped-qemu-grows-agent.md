@@ -9,3 +9,5 @@
 **Cost.** Such a domain, as one with two cards of 256 MiB, goes by libvirt.
 
 **Test.** That script, and `l18_qemu_cannot_choose_how_much_the_agent_copies`.
+
+**Second reader.** Ran the reproduction again: the agent took 25 MiB.

@@ -10,3 +10,5 @@ That holds for the running XML, the definition and checkpoints, and for libvirt'
 **Cost.** Comments in a definition's `<metadata>` do not move. Under sanlock the destination takes the leases of the XML, and not those of the cookie.
 
 **Test.** `l3_no_edit_turns_a_comment_into_markup`, `xml_is_written_afresh_…` and `a_cookie_keeps_…` in `crates/libvirt/tests/xml.rs`; the fuzz target `domain`; `hostile-source.sh splice`.
+
+**Second reader.** Tried 30,000 nested elements, a DAC label of root and a cgroup partition that climbs, and ran the fuzz target for four minutes (2.8 million inputs). It held. The tests of the writer and the cookie fail when those are broken on purpose.

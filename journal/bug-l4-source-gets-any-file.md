@@ -18,4 +18,8 @@ A caller of the proxy that makes the next definition from the running XML, as No
 **Test.** `l4_what_libvirt_would_read_otherwise_is_refused` in `crates/libvirt/tests/xml.rs`, the tests in `resolved.rs`, `hostile-source.sh` and `swapped-link.sh`.
 
 **Still open.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
-Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. A `nosymfollow` mount for the time of Prepare would not do either: libvirt opens a log again when it rotates it, and changes owners at every start and stop of any domain. Only a lasting mount closes it, and that is the operator's.
+Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. A `nosymfollow` mount for the time of Prepare would not do either: libvirt opens a log again when it rotates it, and changes owners at every start and stop of any domain. Only a lasting mount closes it, and that is the operator's: one that the agent made would break every domain that uses a link.
+Nor is a definition's chain pinned, so a header that is changed later is followed at the domain's next start, on any mount.
+
+**Second reader.** Tried both ways out. With `nosymfollow` only during the move, a link that was swapped in afterwards had libvirt change the owner of `/etc/shadow` when the domain stopped. `relabel='no'` kept that from a disk, but libvirt still wrote the guest's console into `/etc/shadow` through a swapped log. A domain that never moved does the same harm, so no check of decant's can close this.
+q35 and i440FX domains in the manner of `virt-install`, with relative backing files, a live snapshot and shared CDs, pass vetting and move to and fro. The tests in `resolved.rs` fail when it is broken on purpose.
