@@ -1,6 +1,6 @@
 #!/bin/bash
-# growing-image.sh engine|fallback [writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
-# lib/client.py explains the options.
+# growing-image.sh engine|fallback [checkpoints|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
+# With `checkpoints` the domain has one, whose bitmap is appended in the pause. lib/client.py explains the other options.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 mkdir "$W/server" "$W/shared/fuse"
@@ -13,15 +13,17 @@ done
 FILL=64 boot a web "$devices"
 fleet a b; await 60 listed web || fail "web is not listed"
 io() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null; }
+[ "$2" != checkpoints ] || v a checkpoint-create-as web first || fail "the checkpoint"
 throttle a 10mbit
-decant vm migrate web --to b --postcopy never >"$W/outcome" 2>&1 & move=$!
+timeout 200 decant vm migrate web --to b --postcopy never >"$W/outcome" 2>&1 & move=$!
 sent() { nsenter -t "${INIT[a]}" -n tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'; }
 is_copying() { [ "$(sent)" -gt 2000000 ] || ! kill -0 $move; }
 await 120 is_copying || fail "no precopy"
 io a "write -P 0x4e 0 1M" && runs a web || fail "the write"
 throttle a 10gbit; wait $move; tail -n 2 "$W/outcome"
 if ! runs b web; then
-    [ -n "$2" ] && grep -q writeback_cache "$W/outcome" || fail "the move failed"
+    await 60 runs a web || bug "the guest runs nowhere"
+    [ -n "$2" ] && grep -q "$2" "$W/outcome" || fail "the move failed"
     fine "the move was refused"
 fi
 io b "read -v 1048560 16" || fail "the read"

@@ -5,4 +5,4 @@ pub(crate) mod handover;
 mod proof;
 
 pub use self::proof::Marks;
-pub(crate) use self::proof::{READ_TIMEOUT, find_image, place_id, verify};
+pub(crate) use self::proof::{READ_TIMEOUT, can_grow_on_fuse, find_image, place_id, verify};

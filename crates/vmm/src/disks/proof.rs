@@ -155,16 +155,21 @@ fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Op
 /// With `writeback_cache`, the kernel never takes a file's size from a FUSE server. No mount option
 /// shows that mode, so a write to a scratch file has to.
 fn would_miss_growth(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
-    let kind = storage.file_system(image)?.unwrap_or_default();
-    if !kind.starts_with("fuse") && kind != "virtiofs" {
+    if !can_grow_on_fuse(storage, file, image)? {
         return Ok(false);
     }
     let scratch = marker_path(&storage.real_path(file)?, rand::random());
-    let caches_writes = match storage.caches_writes(file, &scratch) {
-        Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-        answer => answer.unwrap_or(false),
-    };
-    Ok(caches_writes && storage.head(storage.open(file, OFlags::RDONLY)?)?.starts_with(b"QFI\xfb"))
+    match storage.caches_writes(file, &scratch) {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+        answer => Ok(answer.unwrap_or(false)),
+    }
+}
+
+/// Whether an image is qcow2, on a mount where another host's kernel may keep an old size for it.
+pub(crate) fn can_grow_on_fuse(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
+    let kind = storage.file_system(image)?.unwrap_or_default();
+    Ok((kind.starts_with("fuse") || kind == "virtiofs")
+        && storage.head(storage.open(file, OFlags::RDONLY)?)?.starts_with(b"QFI\xfb"))
 }
 
 fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {

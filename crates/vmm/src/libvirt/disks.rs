@@ -1,6 +1,7 @@
 //! A domain's disks in a move: each is proven to be shared or identical, is copied, or bars the move.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use decant_libvirt::{Connection, Domain, Error};
 use super::places::Places;
 use super::{Libvirt, find_qemu};
 use crate::disks::handover::check_locks;
-use crate::disks::{Marks, verify};
+use crate::disks::{Marks, can_grow_on_fuse, find_image, verify};
 use crate::qemu::await_sleeping_requests;
 use crate::storage::Storage;
 
@@ -52,6 +53,23 @@ impl DiskPlan {
             self.sizes.insert(target.clone(), libvirt.capacity(domain, target)?);
         }
         Ok(self)
+    }
+
+    /// Fails if libvirt's own migration cannot hand over checkpoints in these images. The source
+    /// appends their bitmaps in the pause, and Finish reads them before anyone can refresh a size.
+    pub fn check_for_checkpoints(&self) -> io::Result<()> {
+        let storage = Storage::spawn()?;
+        for image in self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared) {
+            let (file, stat) = find_image(&storage, &image.path)?;
+            if can_grow_on_fuse(&storage, file, &stat)? {
+                return Err(io::Error::other(format!(
+                    "it has checkpoints, and `{}` is on FUSE, where libvirt's own migration can \
+                     then leave the guest without its disk; delete them with `virsh checkpoint-delete`",
+                    image.path.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Gives the marked `images` the paths that a caller's XML for the destination has for them.

@@ -40,6 +40,9 @@ pub fn perform(
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
     let offer = offer(&mut connection, domain)?;
     check(&offer, offered)?;
+    if !offer.checkpoints.is_empty() {
+        libvirt.plan_disks(&mut connection, domain)?.check_for_checkpoints()?;
+    }
     let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
