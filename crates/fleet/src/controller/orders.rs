@@ -26,10 +26,12 @@ impl Leader {
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });
-                let error = outcome.await.err().map(tracing::field::display);
+                let error = outcome.await.err();
+                let refusal = error.as_ref().and_then(why_repeat);
+                let error = error.map(tracing::field::display);
                 tracing::info!(host, ?repair, error, "clearing up after a move");
                 sleep(REPAIR_INTERVAL).await;
-                self.update(|fleet| fleet.finished(&order, None));
+                self.update(|fleet| fleet.finished(&order, refusal));
             }
         }
     }
@@ -225,4 +227,12 @@ impl Leader {
             connection.refresh(&self.term).await;
         }
     }
+}
+
+/// `None` if the agent will never take the repair: it is of an earlier release, or has no libvirt.
+fn why_repeat(error: &Error) -> Option<Failure> {
+    use ProblemKind::{Invalid, NotFound};
+    let is_final = matches!(error, Error::Refused(it) if matches!(it.kind, NotFound | Invalid));
+    let (kind, vm_outcome) = (FailureKind::PeerLost, VmOutcome::InDoubt);
+    (!is_final).then(|| Failure { kind, vm_outcome, message: error.to_string() })
 }

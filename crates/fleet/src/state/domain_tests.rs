@@ -303,6 +303,10 @@ fn a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_
     let repair = Repair::Tidy(first.id, decant_api::agent::Tidy { is_elsewhere: true });
     let tidy = Order::Repair { host: "a".into(), repair };
     assert!(script.step().contains(&tidy));
+    let (kind, vm_outcome) = (decant_api::FailureKind::PeerLost, decant_api::VmOutcome::InDoubt);
+    let lost = decant_api::Failure { kind, vm_outcome, message: "no answer".into() };
+    script.fleet.finished(&tidy, Some(lost));
+    assert!(script.step().contains(&tidy), "an order that was lost is not repeated");
     script.fleet.finished(&tidy, None);
     assert!(!script.step().contains(&tidy));
 }

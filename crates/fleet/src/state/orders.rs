@@ -42,7 +42,7 @@ pub struct Boot {
 }
 
 impl Fleet {
-    /// Marks an order as done. `refusal` says why a move did not start.
+    /// Marks an order as done. `refusal` says why a move did not start, or why a repair must be repeated.
     pub fn finished(&mut self, order: &Order, refusal: Option<Failure>) {
         self.needs_step = true;
         match order {
@@ -66,7 +66,7 @@ impl Fleet {
                 self.retire_if_unlisted(*id);
             }
             Order::Repair { repair, .. } => {
-                if let Repair::Tidy(id, _) = repair {
+                if let (Repair::Tidy(id, _), None) = (repair, refusal) {
                     self.moves.tidied(*id);
                 }
                 self.repairing.retain(|other| other != order)

@@ -219,7 +219,7 @@ fn is_device(source: &Source, path: &Path) -> bool {
 }
 
 /// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
-fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
+pub(super) fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
     let mut plain = PathBuf::new();
     for part in path.components() {
         // A relative backing file is shown as `/srv/vms/web/../base`.

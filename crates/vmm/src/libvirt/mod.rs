@@ -31,6 +31,7 @@ mod saver;
 mod steps;
 mod stream;
 mod survey;
+mod unlocked;
 mod veto;
 
 use std::fs::{self, DirBuilder};

@@ -83,6 +83,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "is paused and resumed, though that was never tried")]
+    fn known_issue_k20_a_kvm_domain_whose_disk_has_an_io_thread_is_moved_untried() {
+        let text =
+            "<domain type='kvm'><devices><disk><driver iothread='1'/></disk></devices></domain>";
+        let veto = of_xml(&DomainXml::parse(text).unwrap());
+        assert!(veto.is_some(), "it is paused and resumed, though that was never tried");
+    }
+
+    #[test]
     fn the_migrations_own_certificates_come_first() {
         let settings = "#migrate_tls_x509_cert_dir = \"/no\"\ndefault_tls_x509_cert_dir = \"/all\"\n\
                         migrate_tls_x509_cert_dir='/own' # ours";

@@ -69,7 +69,7 @@ impl Fallbacks {
     /// What the destination must be told of a domain.
     pub fn offer(&self, attempt: &Attempt) -> Result<FallbackOffer, Problem> {
         let mut connection = self.libvirt.connect().map_err(internal)?;
-        perform::offer(&mut connection, &handle_of(&attempt.vm)?).map_err(internal)
+        perform::offer(&self.libvirt, &mut connection, &handle_of(&attempt.vm)?).map_err(internal)
     }
 
     /// Waits for a domain that another host's libvirtd is about to send.

@@ -19,10 +19,15 @@ const DEFAULT_DOWNTIME_MS: u64 = 300;
 const UPGRADE: &str = "upgrade decant on the destination and the controllers";
 
 /// What the destination must know beside what libvirt tells it. Nothing here changes.
-pub fn offer(connection: &mut Connection, domain: &Domain) -> Result<FallbackOffer, Trouble> {
+pub fn offer(
+    libvirt: &Libvirt,
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<FallbackOffer, Trouble> {
     if connection.job(domain, false)?.is_some() {
         return Err("it is busy with another job; see `virsh domjobinfo`".into());
     }
+    libvirt.check_no_lazy_refcounts(connection, domain)??;
     Ok(FallbackOffer {
         is_barred: bar::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
@@ -38,7 +43,7 @@ pub fn perform(
     [uri, migrate_uri]: [String; 2],
 ) -> Result<(), Trouble> {
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
-    let offer = offer(&mut connection, domain)?;
+    let offer = offer(libvirt, &mut connection, domain)?;
     check(&offer, offered)?;
     if !offer.checkpoints.is_empty() {
         libvirt.plan_disks(&mut connection, domain)?.check_for_checkpoints()?;

@@ -35,6 +35,7 @@ pub fn spawn(libvirt: &Libvirt, fallback: Arc<Fallback>, call: Option<Call>) {
         call,
         answer: None,
         first_look: None,
+        edited: None,
     };
     watcher::spawn(libvirt, fallback, is_recovered, move |local| sender.step(local));
 }
@@ -46,6 +47,8 @@ struct Sender {
     call: Option<Call>,
     answer: Option<Result<(), Trouble>>,
     first_look: Option<Instant>,
+    /// A definition that was written during the move. It may hold passwords, so it is in no record.
+    edited: Option<String>,
 }
 
 impl Sender {
@@ -110,15 +113,17 @@ impl Sender {
     }
 
     /// libvirt itself rewrites the definition, unchanged, when it has copied a disk.
-    fn follow_definition(&self, local: &mut Local, notes: &Notes) -> Result<(), Trouble> {
+    fn follow_definition(&mut self, local: &mut Local, notes: &Notes) -> Result<(), Trouble> {
         let stamp = Stamp::of(&local.domain)?;
         if notes.stamp.is_none_or(|known| known == stamp) {
             return Ok(());
         }
         if hash_definition(&mut local.connection, &local.domain)? == notes.definition_hash {
+            self.edited = None;
             self.fallback.note(|notes| notes.stamp = Some(stamp))?;
             return Ok(leftover::save(&self.fallback)?);
         }
+        self.edited = local.connection.definition(&local.domain)?.or(self.edited.clone());
         // libvirt would send the old definition, and remove the new one.
         self.fallback.ask_to_abort(FailureKind::Host, "its definition was changed during the move");
         Ok(())
@@ -141,7 +146,7 @@ impl Sender {
         let (notes, domain) = (self.fallback.notes(), &self.fallback.domain);
         match action {
             _ if notes.is_untouched => {}
-            Action::Release if notes.disk_owners.is_empty() => {}
+            Action::Release if notes.disk_owners.is_empty() || local.must_not_close_disks()? => {}
             Action::Release => {
                 match local.connection.qmp(
                     domain,
@@ -167,7 +172,17 @@ impl Sender {
                 local.end_copy(undefines && definition::is_unchanged(domain, notes.stamp)?)?
             }
             Action::Undefine => {
-                definition::undefine_inactive(&mut local.connection, domain, notes.stamp)?;
+                let connection = &mut local.connection;
+                let is_gone = definition::undefine_inactive(connection, domain, notes.stamp)?;
+                // The cancel came too late, so libvirt has removed what the destination never got.
+                if let Some(xml) = self.edited.as_ref().filter(|_| is_gone) {
+                    tracing::warn!(
+                        vm = domain.name,
+                        "keeping a definition that is newer than the move"
+                    );
+                    connection.define(xml)?;
+                    definition::sync()?;
+                }
             }
         }
         Ok(())

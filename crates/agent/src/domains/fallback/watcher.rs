@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain, Error, State, flags};
-use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::{DomainQemu, Libvirt};
 use serde_json::json;
 
 use super::status::Fallback;
@@ -20,6 +20,7 @@ pub type Trouble = Box<dyn std::error::Error + Send + Sync>;
 pub struct Local {
     pub connection: Connection,
     pub domain: Domain,
+    libvirt: Libvirt,
     /// Whether libvirtd may have died in the middle of pausing or resuming the guest.
     was_interrupted: bool,
 }
@@ -43,7 +44,8 @@ pub fn spawn(
                         let (mut connection, domain) =
                             (libvirt.connect()?, fallback.domain.clone());
                         connection.subscribe()?;
-                        local.insert(Local { connection, domain, was_interrupted })
+                        let libvirt = libvirt.clone();
+                        local.insert(Local { connection, domain, libvirt, was_interrupted })
                     }
                 };
                 if !step(local)? {
@@ -97,11 +99,24 @@ impl Local {
         resumed
     }
 
+    /// Whether this copy would write to the other's disk as it closes it.
+    pub fn must_not_close_disks(&mut self) -> Result<bool, Error> {
+        match self.libvirt.stores_unlocked_bitmaps(&mut self.connection, &self.domain) {
+            // It has such a disk, and cannot read it.
+            Err(Error::Monitor(_)) => Ok(true),
+            answer => answer,
+        }
+    }
+
     /// Ends a paused copy as a migration does: the shared disks keep their owner, and a TPM its state.
     /// The definition goes within the job, so that no start that waits for the job finds it.
-    pub fn end_copy(&mut self, undefines: bool) -> Result<(), Error> {
+    pub fn end_copy(&mut self, undefines: bool) -> Result<(), Trouble> {
+        if self.must_not_close_disks()? {
+            DomainQemu::find(&self.domain)?.iter().for_each(DomainQemu::kill);
+            return Ok(());
+        }
         let job = flags::CHANGE_PROTECTION | flags::UNSAFE;
-        match self.connection.begin(&self.domain, job) {
+        let ended = match self.connection.begin(&self.domain, job) {
             // It has been made unmigratable since.
             Err(Error::Refused { .. }) => self.connection.destroy(&self.domain),
             Err(error) => Err(error),
@@ -109,6 +124,7 @@ impl Local {
                 let undefine = if undefines { flags::UNDEFINE_SOURCE } else { 0 };
                 self.connection.confirm(&self.domain, job | undefine, false)
             }
-        }
+        };
+        Ok(ended?)
     }
 }

@@ -1,0 +1,45 @@
+#!/bin/bash
+# fallback-qcow2-on-lun.sh [qemu9|lazy]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
+# reaches the other host. The connection breaks at Finish, and both QEMUs open the image. The one that loses must not write it as it ends.
+# b gets Finish only after a's libvirt has tried to resume the guest. With qemu9, which has no bar, only the reply is lost.
+# With `lazy` the image has lazy refcounts, and a's libvirt tries only when the guest has written on b.
+CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
+. "$(dirname "$0")/lib/hosts.sh"
+[ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
+host a; TABLE=; host b
+case $CASE in
+qemu9) fault=drop winner=a loser=b; python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;;
+lazy) fault=hold winner=b loser=a options='-o lazy_refcounts=on' ;;
+*) fault=late winner=b loser=a ;;
+esac
+nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 $fault 306 "$W/struck" & relay=$!
+on a qemu-img create -q -f qcow2 $options "$W/lun" 16M; truncate -s 32M "$W/lun"; for h in a b; do block_device $h /var/lun "$W/lun"; done
+FILL=40 boot a web "<disk type='block'><driver type='qcow2' cache='none'/><source dev='/var/lun'/><target dev='vda' bus='virtio'/></disk>"
+guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
+v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
+guest a 'write 8M 64k'
+fleet a b; await 60 listed web || fail "web is not listed"
+[ "$CASE" != lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
+    grep 'lazy refcounts' "$W/said" && runs a web && fine "it is refused, with the reason" || fail "$(cat "$W/said")"; }
+[ "$CASE" = lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
+await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"
+kill -STOP "${AGENT[$loser]}"; v a migrate-setspeed web 10000
+has_given_up() { v a domjobinfo web | grep -q None; }
+await 120 test -e "$W/struck" || fail "Finish was not reached"
+[ $fault = hold ] || await 60 has_given_up || fail "a's libvirt goes on"
+[ $fault != late ] || rm "$W/struck"
+await 60 runs $winner web || fail "it does not run on $winner"
+guest $winner 'write -P 85 0 4M'
+if [ $fault = hold ]; then
+    before=$(cksum <"$W/lun"); end $relay; await 60 has_given_up || fail "a's libvirt goes on"
+    [ "$(cksum <"$W/lun")" = "$before" ] || bug "a's refused resume has written the image that the guest uses on b"
+fi
+before=$(cksum <"$W/lun"); kill -CONT "${AGENT[$loser]}"
+is_alone() { [ -z "$(state $loser web)" ] && listed web "$winner .*running"; }
+await 90 is_alone || bug "web is not on $winner alone"
+after=$(cksum <"$W/lun"); guest $winner flush
+on a qemu-io -r -U -f qcow2 -c 'read -P 85 0 4M' "$W/lun" || bug "the copy that lost has overwritten the guest's data"
+guest $winner 'write 4M 4M'; guest $winner flush
+on a qemu-img check -U "$W/lun" || bug "the copy that lost has corrupted the image"
+[ "$after" = "$before" ] || bug "the copy that lost has written the image"
+fine "it runs on $winner, and its disk is whole"
