@@ -11,3 +11,5 @@
 **Test.** `only_an_emulated_domain_whose_device_uses_an_io_thread_is_kept`.
 
 **Still open.** Under KVM, where an I/O thread interrupts the guest by an irqfd, these domains still go by the fallback. The hang has never been seen there, but could not be tried: the lab's KVM cannot run Linux.
+
+**Second reader.** Could not try KVM either. `known_issue_k20_a_kvm_domain_whose_disk_has_an_io_thread_is_moved_untried` shows that such a domain is let through, and not that it hangs.

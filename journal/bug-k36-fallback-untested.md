@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `progress::tests` for the limits. `checks/findings/libvirt/fallback-faults.sh` has the controller resume a held copy (`lost-finish`) and discard one (`lost-reply`), and an operator resume one (`operator`).
+
+**Second reader.** Read the limits and their tests, reran the scripts, and found nothing.

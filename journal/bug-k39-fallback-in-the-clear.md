@@ -9,3 +9,5 @@
 **Cost.** An operator must give QEMU certificates, or opt out. QEMU's TLS is one more load on its single migration thread, which was not measured.
 
 **Test.** `checks/findings/libvirt/fallback-in-the-clear.sh` listens on the wire. The hosts of those scripts now have such certificates.
+
+**Second reader.** Hosts with no certificates refuse the move before it starts, and name both remedies. `enroll --fallback-plaintext` works on real machines (`newcomer/n6-unseen.sh`, `n9-enroll.sh`).

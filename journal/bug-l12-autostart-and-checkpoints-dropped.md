@@ -9,3 +9,5 @@
 **Cost.** libvirt's own migration refuses a domain that has either, if the destination or the controller is of an earlier release.
 
 **Test.** `checks/findings/libvirt/checkpoints-arrive.sh`, and `fallback-faults.sh none`.
+
+**Second reader.** Of the fallback: a checkpoint in a qcow2 image on a LUN let a broken connection corrupt that image. See [L1](bug-l1-fallback-runs-two-copies.md).

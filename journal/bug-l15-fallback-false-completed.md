@@ -10,3 +10,5 @@ and `in-doubt` while the guest has left its source and the destination is silent
 **Cost.** None.
 
 **Test.** `libvirts_migration_has_completed_only_if_both_hosts_bear_that_out`, and `checks/findings/libvirt/fallback-false-completed.sh`.
+
+**Second reader.** Read the merging of the two hosts' outcomes, reran the script, and found nothing.

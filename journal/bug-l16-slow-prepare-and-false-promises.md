@@ -10,4 +10,7 @@
 
 **Test.** `a_slow_prepare_is_given_a_time_that_grows_with_the_ram`; `checks/findings/libvirt/slow-prepare.sh engine` and `promised-to-nobody.sh`.
 
-**Still open.** What else libvirt refuses, such as a block job or a host device, shows only when the move is tried, with libvirt's reason.
+**Still open.** What else libvirt refuses, such as a block job or a host device, shows only when the move is tried, with libvirt's reason. Nothing falls back when a destination refuses the engine.
+`promised-in-vain.sh block-job` and `destination` show these.
+
+**Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.

@@ -12,3 +12,6 @@ If the source's QEMU ends in mid-move, as in a power cut, a file in `/var/lib/li
 **Cost.** A source that loses power during the move does not start the domain at that boot, and is put right only if the controller that saw the move still leads. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
 
 **Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`; `fallback-power-cut.sh`.
+
+**Second reader.** On 1d217ea `after-confirm` leaves the definition on the source, so it does test this. The controller's word to a rebooted source was sent once, even if it never arrived; it is now repeated
+(`a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_has_moved_on`).

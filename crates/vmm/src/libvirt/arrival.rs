@@ -50,6 +50,22 @@ pub struct Arrival {
     is_loading: AtomicBool,
 }
 
+/// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
+/// libvirtd notices, and until then libvirt's own migration of the domain is refused.
+struct Prepared<'a> {
+    job: Option<Connection>,
+    domain: &'a Domain,
+}
+
+impl Drop for Prepared<'_> {
+    fn drop(&mut self) {
+        if let Some(job) = &mut self.job {
+            // A cancelled Finish always fails.
+            _ = job.finish(self.domain, flags::LIVE, true);
+        }
+    }
+}
+
 impl Arrival {
     /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`.
     pub fn prepare(
@@ -74,9 +90,10 @@ impl Arrival {
             job.prepare(&Begun { xml, cookie }, &uri, flags::LIVE, timeout)?;
             Ok::<_, decant_libvirt::Error>(job)
         };
-        let mut job = start().map_err(|error| failed(&error))?;
+        let mut prepared = Prepared { job: None, domain };
+        let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
-        accepted.check_started(libvirt, &mut job, (domain, &process)).map_err(|it| failed(&it))?;
+        accepted.check_started(libvirt, job, (domain, &process)).map_err(|it| failed(&it))?;
         let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
         let maps = maps.map_err(|_| Error::Exited)?;
         let find = |name: &String| {
@@ -100,7 +117,9 @@ impl Arrival {
         belongings.save(file)?;
         let copy = DomainCopy::create(libvirt, file, record)?;
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
-        Self::start(copy, belongings, Some(job), Some(stream))
+        let this = Self::start(copy, belongings, Some(stream))?;
+        *this.job.lock() = prepared.job.take();
+        Ok(this)
     }
 
     pub(super) fn recover(
@@ -108,13 +127,12 @@ impl Arrival {
         file: &Path,
         record: Record,
     ) -> Result<Arc<Self>, Error> {
-        Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None, None)
+        Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None)
     }
 
     fn start(
         copy: DomainCopy,
         belongings: Belongings,
-        job: Option<Connection>,
         stream: Option<Socket>,
     ) -> Result<Arc<Self>, Error> {
         let copy = Arc::new(copy);
@@ -122,7 +140,7 @@ impl Arrival {
             protection: Protection::start(&copy).map_err(|it| Error::failed("be guarded", it))?,
             copy,
             belongings,
-            job: job.into(),
+            job: None.into(),
             stream: stream.into(),
             refused_since: OnceLock::new(),
             is_loading: false.into(),
