@@ -13,5 +13,6 @@ If the source's QEMU ends in mid-move, as in a power cut, a file in `/var/lib/li
 
 **Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`; `fallback-power-cut.sh`.
 
-**Second reader.** On 1d217ea `after-confirm` leaves the definition on the source, so it does test this. The controller's word to a rebooted source was sent once, even if it never arrived; it is now repeated
+**Second reader.** On 1d217ea `after-confirm` leaves the definition on the source, so it does test this. It also failed once under load: libvirt rewrites the definition when it has copied a disk, and an agent that missed that
+kept the definition as newer than the move. One with the same text, written before QEMU ended, now goes (`unseen-confirm`). The controller's word to a rebooted source was sent once, even if it never arrived; it is now repeated
 (`a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_has_moved_on`).

@@ -8,6 +8,7 @@
 #   source-dies     a's libvirtd dies while it waits for the reply to Finish, and root tries `virsh resume` there with no agent
 #   slow-finish     the reply to Finish is late, and a's agent is restarted meanwhile
 #   after-confirm   a's libvirtd dies when it has ended its QEMU, and before it undefines the domain
+#   unseen-confirm  the same, and a's agent stands still from precopy until then
 #   agents-die      both agents die in precopy, and come back after libvirt has finished
 #   edit            the definition is changed in precopy
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
@@ -23,7 +24,7 @@ lost-reply) fault=(drop 306 "$W/struck") ;;
 slow-finish) fault=(delay 306 "$W/struck") ;;
 source-dies) fault=(hold 306 "$W/struck") ;;
 lost-finish | operator) touch "$W/ready"; fault=(run 306 "$W/ready" "kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2") ;;
-agents-die | edit) FILL=100 slowly='--bandwidth 8mbit' ;&
+agents-die | edit | unseen-confirm) FILL=100 slowly='--bandwidth 8mbit' ;&
 *) fault=(pass) ;;
 esac
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "${fault[@]}" &
@@ -47,6 +48,9 @@ slow-finish)
     struck; end "${AGENT[a]}"; start_agent a; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/a-agent.log) = 2 ]" || fail "no agent"
     sleep 3; rm "$W/struck" ;;
 after-confirm) await 120 test ! -e "$W/armed" || fail "no Confirm"; end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a ;;
+unseen-confirm)
+    copying; kill -STOP "${AGENT[a]}"; touch "$W/armed"; v a migrate-setspeed web 10000
+    await 120 test ! -e "$W/armed" || fail "no Confirm"; end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; kill -CONT "${AGENT[a]}" ;;
 agents-die)
     copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000
     await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" || fail "libvirt did not finish"; start_agent a; start_agent b ;;

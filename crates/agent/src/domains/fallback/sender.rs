@@ -172,8 +172,13 @@ impl Sender {
                 local.end_copy(undefines && definition::is_unchanged(domain, notes.stamp)?)?
             }
             Action::Undefine => {
-                let connection = &mut local.connection;
-                let is_gone = definition::undefine_inactive(connection, domain, notes.stamp)?;
+                let (connection, now) = (&mut local.connection, Stamp::of(domain)?);
+                // libvirt's own rewriting comes just before the end, and may have gone unseen.
+                let is_same =
+                    notes.log_bytes.is_some_and(|it| domain_log::ends_after(domain, it, now))
+                        && hash_definition(connection, domain)? == notes.definition_hash;
+                let stamp = if is_same { Some(now) } else { notes.stamp };
+                let is_gone = definition::undefine_inactive(connection, domain, stamp)?;
                 // The cancel came too late, so libvirt has removed what the destination never got.
                 if let Some(xml) = self.edited.as_ref().filter(|_| is_gone) {
                     tracing::warn!(
