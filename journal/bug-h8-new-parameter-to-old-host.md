@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `agent/src/inventory/tests.rs`: `a_vm_leaves_by_an_attempt_that_lacks_the_parameters_…`.
+
+**Second reader.** Read the fix, and found nothing.

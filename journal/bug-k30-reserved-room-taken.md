@@ -9,3 +9,5 @@
 **Cost.** Such a request may be refused for lack of room while a rollout runs.
 
 **Test.** `fleet/src/state/rollout_tests.rs`: `an_operator_cannot_take_the_room_that_a_rollout_has_reserved`.
+
+**Second reader.** Read the fix, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** A long outage of an agent now raises `DecantVmDown` for each of its VMs.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_is_unknown_once_its_host_has_long_been_silent`.
+
+**Second reader.** Read the fix, and found nothing.

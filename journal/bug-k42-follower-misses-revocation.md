@@ -9,3 +9,5 @@
 **Cost.** A follower must be able to reach agents, as it must to lead.
 
 **Test.** `fleet/tests/etcd.rs`: `a_follower_fetches_the_revocation_list_that_it_missed`.
+
+**Second reader.** Read the fix, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** After a restart of the controller, a host that never came back from its patch blocks `vm start` until it is removed.
 
 **Test.** `fleet/src/state/rollout_tests.rs`: `a_host_that_once_failed_in_a_rollout_is_not_taken_for_empty`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

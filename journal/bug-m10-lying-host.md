@@ -13,3 +13,5 @@ A copy that runs is [always listed](bug-m3-destroy-kills-namesakes.md). A host t
 **Test.** `fleet/src/state/lying_host_tests.rs`: the tests from `a_report_that_lists_a_name_twice_is_rejected` on. `fleet/tests/fake_agents.rs`: `a_host_whose_term_keeps_rising_ends_only_one_term`.
 
 **Still open.** A controller that has never heard a VM's silent host believes a liar's `lost` move, since it looks just like a true one whose source died with the last leader. The VM is shown as `failed`, but is neither cleared away nor booted again (`known_issue_m10_…`). A liar can still claim room that it lacks, and keep a name from being booted (two more `known_issue_m10_…`).
+
+**Second reader.** Read the changes to lists, repairs and witnesses, and ran all seven reproductions again. Found nothing new, and added the tests of what a liar can still claim. A liar has gained [one thing](bug-m7-empty-store-believed.md).

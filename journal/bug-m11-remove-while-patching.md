@@ -9,3 +9,5 @@
 **Cost.** A host that dies in its patch can be removed only after its timeout.
 
 **Test.** `fleet/src/state/rollout_tests.rs`: `a_host_that_is_being_patched_is_not_removed_…`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `fleet/tests/etcd.rs`: `a_watch_that_nobody_reads_does_not_keep_the_lease_of_a_term_that_has_ended`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

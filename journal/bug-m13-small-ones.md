@@ -9,3 +9,5 @@
 **Cost.** A new field in a host's record.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_that_could_not_be_destroyed_is_still_listed_…` and `a_vm_that_could_not_be_reported_or_moved_is_not_booted`. `fleet/src/state/rollout_tests.rs`: `a_new_address_keeps_the_rack` and `a_patch_that_works_lifts_the_cordon_…`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `fleet/src/controller/hook.rs`: `a_hook_is_killed_at_its_limit_though_its_controller_has_gone`. `fleet/tests/fake_agents.rs`: `a_hook_that_outlasts_its_term_is_heard_by_the_next`. `fleet/src/state/rollout_tests.rs`: `a_host_whose_hook_was_not_seen_to_end_stays_closed_…`.
 
 **Still open.** K29: if a controller dies between saving a handover and starting its hook, that host times out unpatched. It stays closed, and the reason is true. A second run would be the worse fault, and no other controller can tell whether there was a first (`known_issue_k29_…`). For the same reason, with `--no-reboot` a hook's end is heard only by the controller that ran it (`known_issue_m2_…`).
+
+**Second reader.** Read the fix and ran its reproduction again, in both modes. Found nothing new, and added the test of what is open with `--no-reboot`.

@@ -9,3 +9,5 @@
 **Cost.** A plain drain of an empty host whose agent is busy for 10 s now exits with 3, where it waited.
 
 **Test.** `fleet/src/state/rollout_tests.rs`: `a_host_whose_moves_keep_failing_…`, `a_host_whose_move_stands_still_…` and `an_empty_host_whose_agent_stays_busy_…`. `fleet/src/simulator/tests.rs`: `a_host_goes_back_to_waiting_when_the_moves_that_make_room_for_it_cannot_start`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** Such hosts need another rollout, and one that was being patched needs an uncordon.
 
 **Test.** `fleet/src/state/rollout_tests.rs`: `after_an_old_store_an_empty_host_gets_no_hook_and_no_vm_wherever_the_rollout_had_it`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** A destination that is gone for good must be removed before a discard, as before a resume.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_held_copy_whose_pages_a_guest_needs_is_not_discarded_and_its_drain_waits`.
+
+**Second reader.** The reproduction passes. With two held copies, a discard could take [the wrong one](bug-m3-destroy-kills-namesakes.md), which is mended.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `http/tests/fencing.rs`: `only_a_controllers_request_makes_a_host_busy`.
+
+**Second reader.** Read the fix and ran its reproduction again, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** About 300 bytes more for each outcome. A move that is shown from the store has its sizes, times and downtime, and no other statistics. One that an earlier release stored has no VM's name.
 
 **Test.** `fleet/src/state/status_tests.rs`: `an_outcome_is_still_told_once_its_hosts_have_rebooted_…`.
+
+**Second reader.** Read the fix, and found nothing.
