@@ -48,13 +48,14 @@ n9)
     echo pages >$ram/arrived
     enroll --fallback-uri 'qemu+ssh://{host}/system' && libvirt_has fallback_uri || found+=" flags"
     enroll --fallback-uri 'qemu+ssh://{host}/system' && ! enroll --fallback-uri 'qemu+tls://{host}/system' || found+=" conflict"
+    ! enroll --storage /srv/vm || found+=" storage"
     [ -e $ram/arrived ] && umount $ram && [ ! -e $ram/1-web/pc.ram ] || found+=" hidden"
     [ -z "$found" ] || bug "$found" ;;
 h13)
     touch $config; stand_in uname 'echo $KERNEL'
     upgrade() { [ ! -e "$W/packaging/debian/preinst" ] || KERNEL=$1 sh "$W/packaging/debian/preinst" upgrade 0.1.0; }
-    upgrade 6.12.9-amd64 && upgrade 6.9.0-rc1 || setup_failed "a good kernel is refused"
-    ! upgrade 6.8.12-amd64 || bug "the package replaces an agent with one that cannot start" ;;
+    upgrade 6.12.9-amd64 && upgrade 6.10.0-rc1 || setup_failed "a good kernel is refused"
+    ! upgrade 6.8.12-amd64 && ! upgrade 6.9.7+bpo-amd64 || bug "the package replaces an agent with one that cannot start" ;;
 *) setup_failed "name a case" ;;
 esac
 fixed "$1"

@@ -102,13 +102,15 @@ fn load_entries(vm_dirs: Vec<VmDir>) -> Result<Vec<(VmDir, Option<Entry>)>, Erro
     let mut copies = Vec::new();
     for vm_dir in vm_dirs {
         let vmm = Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?;
-        let has_ram = vm_dir.ram.exists();
+        let (is_alive, has_ram) = (vmm.is_some_and(|it| it.is_alive()), vm_dir.ram.exists());
         let entry = match vm_dir.entry() {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData && !has_ram => None,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && !is_alive && !has_ram => {
+                None
+            }
             entry => entry.map_err(unusable(&vm_dir.path))?,
         };
         let epoch = entry.as_ref().map(|entry| entry.epoch);
-        copies.push(((vmm.is_some_and(|it| it.is_alive()), has_ram, epoch), vm_dir, entry));
+        copies.push(((is_alive, has_ram, epoch), vm_dir, entry));
     }
     copies.sort_by_key(|(rank, ..)| Reverse(*rank));
     let mut names = BTreeSet::new();

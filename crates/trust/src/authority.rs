@@ -198,8 +198,9 @@ impl Authority {
 fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
     let key = KeyPair::generate()?;
     let own = authority_params().self_signed(&key)?.pem();
-    write(dir, CA_KEY, &key.serialize_pem(), SECRET)?;
-    write(dir, CA, &format!("{predecessors}{own}"), PUBLIC)
+    // The key comes last. Until then the old one signs, and its certificate is still trusted.
+    write(dir, CA, &format!("{predecessors}{own}"), PUBLIC)?;
+    write(dir, CA_KEY, &key.serialize_pem(), SECRET)
 }
 
 fn authority_params() -> CertificateParams {

@@ -164,3 +164,19 @@ fn revocation_works_at_each_step_of_replacing_the_authority() {
     authority.write_trust_files(&fleet.path("c")).unwrap();
     assert_eq!(verifier.expiry_of(&new_b), Err(CertError::Revoked));
 }
+
+/// A directory in the place of a draft fails that write, as a full disk or a kill would.
+#[test]
+fn an_interrupted_replacement_leaves_an_authority_whose_certificates_are_trusted() {
+    for draft in ["ca.pem.new", "ca-key.pem.new"] {
+        let fleet = Fleet::new();
+        let verifier = fleet.load("c");
+        fs::create_dir(fleet.path(draft)).unwrap();
+        assert!(Authority::replace(fleet.0.path()).is_err());
+        fs::remove_dir(fleet.path(draft)).unwrap();
+        assert!(verifier.expiry_of(&fleet.issue("a")).is_ok(), "{draft}");
+
+        Authority::replace(fleet.0.path()).unwrap().write_trust_files(&fleet.path("c")).unwrap();
+        assert!(verifier.expiry_of(&fleet.issue("b")).is_ok(), "{draft}");
+    }
+}

@@ -106,6 +106,19 @@ async fn a_damaged_entry_is_named() {
     assert!(host.vmms()[0].is_alive());
 }
 
+#[tokio::test]
+async fn a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    let vmm = host.vmms().remove(0);
+    fs::write(host.home("vm").join("entry"), "{").unwrap();
+    fs::remove_file(host.files("memory").remove(0)).unwrap();
+    let said = refusal_to_start(&host);
+    assert!(vmm.is_alive(), "recovery killed a running VM");
+    assert!(said.contains("/entry is damaged"), "{said}");
+}
+
 /// The agent cannot list that VM, and a report without it would let a second copy be started.
 #[tokio::test]
 #[should_panic(expected = "one damaged entry stops the whole agent")]

@@ -167,6 +167,21 @@ fn w5_a_read_that_fails_after_the_commit_is_repeated() {
     pair.assert_differs_in(&[]);
 }
 
+/// The page stands for one that is poisoned after the pause.
+#[test]
+fn w5_a_read_that_fails_for_good_after_the_commit_is_given_up_and_the_cause_is_told() {
+    let is_unreadable = Flag::default();
+    let (pair, moves) = start_before(&is_unreadable, Anonymous);
+    protect(&pair.old, 63 * CHUNK_PAGES, libc::PROT_NONE);
+    is_unreadable.raise();
+    for side in [&moves.into, &moves.out] {
+        until("the move ends", || side.migration().phase.is_over());
+        let failure = side.migration().failure.expect("the guest runs without that page");
+        assert!(failure.message.contains("could not be read"), "{failure:?}");
+    }
+    assert!(!pair.new.is_alive());
+}
+
 #[test]
 fn w1_a_guest_with_a_protected_page_stays_and_the_cause_is_told() {
     let [from, to] = [Anonymous, Memfd].map(|backing| [("pc.ram", backing, 5 * CHUNK_PAGES)]);
