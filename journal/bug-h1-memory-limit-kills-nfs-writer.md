@@ -15,6 +15,6 @@ So `memory.high` slows the writer, and starts no writeback. It can only win time
 
 **Cost.** None.
 
-**Test.** `checks/findings/host/h1-nfs-oom.sh` shows it.
+**Test.** `checks/findings/host/h1-nfs-oom.sh` shows it with a real guest, and `known_issue_h1_…` in `make test` with `dd` in a VMM's cgroup.
 
 **Still open.** All of it. Left to try: flush a VMM's disks from a child process when its cgroup's `file_dirty` nears the limit, or bound the mount's dirty pages by its `max_bytes` and `strict_limit`. `cache = "none"` avoids it.

@@ -1,6 +1,7 @@
 //! Each VMM's cgroup. The tests run in a nested machine, whose cgroups are theirs to change.
 
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -100,5 +101,35 @@ fn a_mix_of_cgroup_v1_and_v2_bounds_an_escaped_guest() {
         let parents = ["/run/cpu,cpuacct/decant", "/run/pids/decant", "/sys/fs/cgroup/decant"];
         let cpu_limits = [("cpu.cfs_quota_us", "400000"), ("cpu.shares", "1024")];
         an_escaped_guest_is_bounded(&parents, cpu_limits).await;
+    });
+}
+
+/// The kernel's NFS server exports a tmpfs on loopback, and is told by hand what `rpc.mountd` would tell it.
+const MOUNT_NFS: &str = r#"
+    modprobe -a nfsd nfsv4; mkdir /run/export /run/nfsd /run/nfs
+    mount -t tmpfs export /run/export; mount -t nfsd nfsd /run/nfsd; cd /run/nfsd
+    echo -3 +4 >versions; echo 10 >nfsv4gracetime; echo tcp 2049 >portlist; echo 4 >threads
+    cd /proc/net/rpc
+    echo nfsd 127.0.0.1 2147483647 all >auth.unix.ip/channel
+    echo all /run/export 2147483647 9218 65534 65534 0 >nfsd.export/channel
+    printf '%s\n' 'all 1 \x00000000 2147483647 /run/export' >nfsd.fh/channel
+    mount -i -t nfs4 -o vers=4.2,addr=127.0.0.1,clientaddr=127.0.0.1 127.0.0.1:/ /run/nfs
+    touch /run/nfs/disk
+    echo 0 >/proc/sys/vm/dirty_writeback_centisecs; swapoff -a"#;
+
+/// Expected to fail. `dd` stands for the VMM, in its cgroup. `should_panic` cannot reach into the
+/// nested machine, so this asserts the failure: once H1 is fixed, `dd` must succeed instead.
+#[test]
+fn known_issue_h1_a_vmm_is_killed_for_writing_to_nfs() {
+    nested(async {
+        sh(MOUNT_NFS);
+        let ([mut host], _certs) = crate::hosts(["a"]).await;
+        host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
+        host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
+        let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
+        let write = "echo $$ >cgroup.procs; exec dd if=/dev/zero of=/run/nfs/disk bs=1M count=128";
+        let ended = Command::new("sh").args(["-ec", write]).current_dir(cgroup).status().unwrap();
+        let events = fs::read_to_string(cgroup.join("memory.events")).unwrap_or_default();
+        assert!(ended.signal() == Some(9) && !events.contains("oom_kill 0"), "{ended}: {events}");
     });
 }
