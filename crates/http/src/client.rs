@@ -76,6 +76,8 @@ impl Client {
             .http2_only(true)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
+            // hyper can miss that a connection is no longer idle, and would then never ping.
+            .http2_keep_alive_while_idle(true)
             .build(connector.clone());
         Self { http, connector, token: None, timeout: REQUEST_TIMEOUT }
     }

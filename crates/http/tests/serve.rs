@@ -1,6 +1,7 @@
 //! A real server and real clients, on loopback.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use axum::Router;
 use axum::routing::{delete, get};
@@ -140,4 +141,26 @@ async fn a_server_that_vanishes_is_explained_without_a_link_to_a_library() {
     };
     let message = tokio::join!(client.destroy_vm("vm"), vanish).0.unwrap_err().to_string();
     assert!(!message.contains("docs.rs"), "{message}");
+}
+
+/// A client that pings only while it has a request out can miss that it has one, and then waits
+/// two minutes for a dead server. So it must ping always.
+#[tokio::test]
+async fn a_client_hangs_up_on_a_silent_server_though_it_has_no_request_out() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ControllerClient::new(listener.local_addr().unwrap(), None);
+    let accept = async {
+        let mut server = listener.accept().await.unwrap().0;
+        // More than the preface, so the connection is in the client's pool.
+        server.read_exact(&mut [0; 64]).await.unwrap();
+        server
+    };
+    let mut server = tokio::select! {
+        biased;
+        server = accept => server,
+        outcome = client.destroy_vm("vm") => panic!("{outcome:?}"),
+    };
+    let mut heard = Vec::new();
+    let hang_up = tokio::time::timeout(Duration::from_secs(60), server.read_to_end(&mut heard));
+    assert!(hang_up.await.is_ok(), "the client never hung up");
 }
