@@ -1,14 +1,25 @@
 #!/bin/bash
-# The source loses power when the destination has every page, just before it would end its copy and remove its definition.
+# power-cut-leaves-source-definition.sh [end|new-controller|pause]: the source loses power, and comes back.
+# At the end, the destination has every page, and a must forget the VM, also if the controller is restarted meanwhile.
+# At the pause, autostart has just been turned off. The VM dies with a, and must get it back.
+CASE=${1:-end} LIMIT=500
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 TABLE="socket = \"$W/relay.sock\"" host a; host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
 boot a web; v a autostart web >/dev/null
 fleet a b; await 60 listed web || fail "web is not listed"
-echo "307: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}" >"$W/steps"
+[ $CASE = pause ] && call=34 || call=307
+echo "$call: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}" >"$W/steps"
 decant vm migrate web --to b --no-wait >/dev/null 2>&1
-await 120 test ! -s "$W/steps" && runs b web || fail "it did not move"
-power_off a; power_on a; start_agent a; ip neigh flush all
-is_gone() { [ -z "$(v a list --all --name)" ]; }
-await 20 is_gone || bug "the VM runs on b, and a keeps a definition of it, which is $(state a web)"
+await 120 test ! -s "$W/steps" && { [ $CASE = pause ] || await 60 runs b web; } || fail "it did not move"
+power_off a
+if [ $CASE = new-controller ]; then end $CONTROLLER; decant controller --config "$W/controller.toml" >>"$W/controller.log" 2>&1 & fi
+power_on a; start_agent a; ip neigh flush all; on b ip neigh flush all
+if [ $CASE = pause ]; then
+    await 120 test -L "$W/a/etc/libvirt/qemu/autostart/web.xml" || bug "the VM never left a, and has lost its autostart"
+    fine "a has its autostart back"
+fi
+is_gone() { local names; names=$(v a list --all --name) && [ -z "$names" ]; }
+await 120 is_gone || bug "the VM runs on b, and a keeps a definition of it, which is $(state a web)"
+v b dominfo web | grep -q 'Persistent: *yes' || bug "no host has a definition"
 fine "a has no definition"

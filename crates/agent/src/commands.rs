@@ -48,6 +48,8 @@ pub struct Agent {
     /// The latest offer of each domain, until its attempt begins. Lock it before the host.
     offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
     disks: disks::Pending,
+    /// What the last survey found, so that a report waits for no disk. Lock it after the host.
+    leftovers: Mutex<Vec<(MigrationId, String)>>,
     vm_locks: VmLocks,
     strangers: Strangers,
     is_stopping: AtomicBool,
@@ -77,6 +79,7 @@ impl Agent {
             fallbacks,
             offers,
             disks: Default::default(),
+            leftovers: Default::default(),
             vm_locks,
             memory_stats,
             totals,
@@ -172,6 +175,7 @@ impl Agent {
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             migrations,
+            untidy: self.untidy(&host.inventory),
             memory_stats: self.memory_stats.lock().clone(),
         }
     }

@@ -9,9 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder, IncomingDisks,
-    IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Tidy,
-    Watermark,
+    Accepted, Attempt, CHECKPOINTS_FEATURE, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder,
+    IncomingDisks, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report,
+    Resolve, Tidy, Watermark,
 };
 use decant_api::disks::Image;
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -123,10 +123,14 @@ async fn watch(ReadAccess(agent): ReadAccess) -> Response {
     lines(reports(agent))
 }
 
-async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
+fn knows(headers: &HeaderMap, feature: &str) -> bool {
     let features = headers.get(FEATURES_HEADER).and_then(|value| value.to_str().ok());
-    let knows = |feature| features.is_some_and(|list| list.split(',').any(|it| it == feature));
-    let (knows_paused, knows_queued) = (knows(PAUSED_FEATURE), knows(QUEUED_FEATURE));
+    features.is_some_and(|list| list.split(',').any(|it| it == feature))
+}
+
+async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
+    let [knows_paused, knows_queued] =
+        [PAUSED_FEATURE, QUEUED_FEATURE].map(|it| knows(&headers, it));
     let mut last = Report::default();
     lines(reports(agent).map(move |mut report| {
         for vm in report.vms.iter_mut().filter(|vm| vm.state == VmState::Paused && !knows_paused) {
@@ -203,8 +207,12 @@ async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<
     access.run(move |agent| agent.incoming(&attempt)).await
 }
 
-async fn offer(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Offer> {
-    access.run(move |agent| agent.offer(&attempt)).await
+async fn offer(
+    access: CommandAccess,
+    headers: HeaderMap,
+    Json(attempt): Json<Attempt>,
+) -> Reply<Offer> {
+    access.run(move |agent| agent.offer(&attempt, knows(&headers, CHECKPOINTS_FEATURE))).await
 }
 
 async fn incoming_domain(

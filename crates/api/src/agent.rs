@@ -35,6 +35,10 @@ pub const PAUSED_FEATURE: &str = "paused";
 /// The feature of understanding [`Phase::Queued`]. A controller that lacks it is told `setup`.
 pub const QUEUED_FEATURE: &str = "queued";
 
+/// The feature of passing [`Offer::checkpoints`] on. A controller that lacks it is offered no domain
+/// that has any.
+pub const CHECKPOINTS_FEATURE: &str = "checkpoints";
+
 /// An agent's full report of its host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
@@ -72,6 +76,9 @@ pub struct Report {
     pub unlisted: Option<String>,
     /// The host's migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
+    /// The moves that left a domain's definition here, and do not know what became of the VM.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub untidy: Vec<MigrationId>,
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
@@ -102,6 +109,7 @@ impl Delta {
             vms,
             unlisted: new.unlisted.clone(),
             migrations,
+            untidy: new.untidy.clone(),
             memory_stats: new.memory_stats.clone(),
             ..*new
         };
@@ -270,7 +278,7 @@ pub struct FallbackOrder {
     pub offer: FallbackOffer,
 }
 
-/// Tells the source of libvirt's own migration, whose QEMU ended in mid-move, how the destination fared.
+/// Tells a domain's source, whose QEMU ended in mid-move, how the destination fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tidy {
     /// True removes the source's definition. False gives it its autostart back.

@@ -7,7 +7,9 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE};
+use decant_api::agent::{
+    CHECKPOINTS_FEATURE, FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE,
+};
 use decant_api::{Problem, ProblemKind, v1};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
@@ -110,7 +112,7 @@ impl Client {
         if body == "null" {
             body.clear();
         }
-        let features = [PAUSED_FEATURE, QUEUED_FEATURE].join(",");
+        let features = [PAUSED_FEATURE, QUEUED_FEATURE, CHECKPOINTS_FEATURE].join(",");
         let mut request = Request::builder().header(FEATURES_HEADER, features);
         if let Some(token) = &self.token {
             request = request.header(TOKEN_HEADER, token);

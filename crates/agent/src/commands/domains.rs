@@ -6,16 +6,17 @@ use std::time::Duration;
 use decant_api::agent::{
     Attempt, FallbackOffer, FallbackOrder, IncomingDomain, Offer, Outgoing, Resolve,
 };
-use decant_api::{Migration, MigrationEngine, Problem, ProblemKind, VmSpec};
+use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_engine::{Guest, Move};
 use decant_libvirt::flags;
 use decant_vmm::Kind;
+use decant_vmm::libvirt::definition::Stamp;
 use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey, bar, definition};
 
 use super::Agent;
 use crate::discovery::Baseline;
-use crate::domains::{DomainMove, Fallbacks, handle_of};
-use crate::inventory::{CopyState, Entry, RequestError};
+use crate::domains::{DomainMove, Fallbacks, handle_of, leftover};
+use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::moving::{from_engine, internal};
 
 /// Events bring nearly every change at once, and scans at this interval find the rest.
@@ -31,6 +32,9 @@ impl Agent {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
             let outcome = agent.survey(libvirt, &mut survey);
             agent.host.lock().set_knows_domains(outcome.is_ok());
+            // While libvirtd is away, nothing could be done about them.
+            let leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
+            *agent.leftovers.lock() = leftovers;
             if outcome == Ok(true) {
                 agent.seal_places(libvirt);
             }
@@ -59,14 +63,25 @@ impl Agent {
         baseline.reconcile(&mut self.fresh_host(), &found)
     }
 
+    /// See [`decant_api::agent::Report::untidy`]. A move or a held copy sees to its own definition.
+    pub(super) fn untidy(&self, inventory: &Inventory) -> Vec<MigrationId> {
+        let is_at_rest = |it: &Entry| it.state == CopyState::Running || it.has_failed();
+        let is_left = |name: &String| inventory.entries.get(name).is_none_or(is_at_rest);
+        self.leftovers.lock().iter().filter(|(_, name)| is_left(name)).map(|it| it.0).collect()
+    }
+
     /// Describes a domain for the destination of `attempt`, and remembers what was said.
-    pub fn offer(&self, attempt: &Attempt) -> Result<Offer, Problem> {
+    pub fn offer(&self, attempt: &Attempt, relays_checkpoints: bool) -> Result<Offer, Problem> {
         let name = &attempt.vm.name;
         let _vm_lock = self.vm_locks.lock(name);
         self.check_host_name(&attempt.source)?;
         Self::admit_outgoing(&self.fresh_host(), attempt)?;
         let offer =
             Departure::offer(self.libvirt()?, &handle_of(&attempt.vm)?).map_err(internal)?;
+        if !relays_checkpoints && !offer.checkpoints.is_empty() {
+            let why = "its checkpoints would be lost; upgrade the controller, or delete them";
+            return Err(Problem::new(ProblemKind::Invalid, why));
+        }
         let mut offers = self.offers.lock();
         offers.retain(|name, _| self.host.lock().inventory.entries.contains_key(name));
         offers.insert(name.clone(), (attempt.id, offer.clone()));
@@ -199,7 +214,11 @@ impl Agent {
         let forgotten =
             || Problem::new(ProblemKind::Conflict, "this agent made no offer for the move");
         let (_, offer) = offer.ok_or_else(forgotten)?;
+        // Before Begin compares the definition with the one that was offered.
+        let domain = handle_of(&attempt.vm)?;
+        let stamp = Stamp::of(&domain).map_err(internal)?;
         let departure = Departure::begin(self.libvirt()?, &offer, &file).map_err(internal)?;
+        leftover::save(attempt.id, &domain, stamp, offer.autostart).map_err(internal)?;
         Ok((departure.clone(), Guest { vmm: departure, ram: file }))
     }
 

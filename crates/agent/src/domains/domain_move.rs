@@ -9,6 +9,7 @@ use decant_engine::{LocalState, Move};
 use decant_vmm::libvirt::{End, Mover};
 use tokio::sync::watch;
 
+use super::leftover;
 use crate::moving::Moving;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -35,6 +36,9 @@ impl DomainMove {
         std::thread::spawn(move || {
             if let Some(end) = followed.await_end() {
                 Self::conclude(&*followed.mover, end);
+                if is_source && end != End::Dead {
+                    leftover::forget_move(followed.id());
+                }
             }
             followed.is_concluded.store(true, Ordering::Release);
             changes.send_replace(());

@@ -6,6 +6,7 @@
 
 mod domain_move;
 mod fallback;
+pub mod leftover;
 
 use decant_api::{Problem, ProblemKind, VmSpec};
 use decant_libvirt::Domain;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, FallbackOrder, IncomingDisks, IncomingDomain, Outgoing};
-use decant_api::{Failure, FailureKind, MigrationEngine, ProblemKind, Vm, VmOutcome};
+use decant_api::{Failure, FailureKind, MigrationEngine, Problem, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -131,6 +131,13 @@ impl Leader {
         let Attempt { vm, source, destination, .. } = attempt;
         let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
             let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
+            // The release that verifies disks is the first that takes checkpoints.
+            if !offer.checkpoints.is_empty() && !self.read(|it| it.verifies_disks(destination)) {
+                let why = format!(
+                    "its checkpoints would be lost; upgrade `{destination}`, or delete them"
+                );
+                return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
+            }
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images: Vec::new() };
             let more = decant_api::prepare_timeout(vm.memory_mib);
             self.ask(destination, async |agent| {

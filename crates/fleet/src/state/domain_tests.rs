@@ -355,3 +355,35 @@ fn known_issue_m3_a_move_that_decant_did_not_order_raises_no_alarm_before_its_so
     }
     assert_eq!(script.fleet.overview(0).unhealthy_vms, [], "a false alarm");
 }
+
+#[test]
+fn a_source_that_asks_hears_what_became_of_the_vm_though_the_controller_is_new() {
+    use VmOutcome::{Lost, Stayed};
+    for (vm_outcome, runs_on_b, asker, verdict) in [
+        (None, true, "a", Some(true)),
+        (None, true, "b", None),
+        (Some(Stayed), false, "a", Some(false)),
+        (Some(Stayed), true, "a", None),
+        (Some(Lost), false, "a", None),
+    ] {
+        let engine = Some(MigrationEngine::Decant);
+        let mut script = with_a_domain(engine);
+        let attempt = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap().attempt;
+        let mut script = script.with_a_new_controller();
+        let view = match vm_outcome {
+            Some(vm_outcome) => super::script::failed(&attempt, vm_outcome),
+            None => Some(super::script::going(&attempt, Phase::Completed)),
+        };
+        let copy = runs_on_b.then(|| domain("b", "1", engine, VmState::Running));
+        for (host, view, copy) in [("a", None, None), ("b", view, copy)] {
+            let untidy = Vec::from_iter((host == asker).then_some(attempt.id));
+            let vms = Vec::from_iter(copy);
+            script.fleet.handle_report(Report { untidy, vms, ..script.report(host, None, view) });
+        }
+        let told = script.step().into_iter().find_map(|order| match order {
+            Order::Repair { repair: Repair::Tidy(_, tidy), .. } => Some(tidy.is_elsewhere),
+            _ => None,
+        });
+        assert_eq!(told, verdict, "{vm_outcome:?}, {runs_on_b}, {asker}");
+    }
+}

@@ -120,6 +120,7 @@ impl HostRecord {
         let has_changed = !report.vms.is_empty()
             || !gone.is_empty()
             || report.watermark.busy != last.watermark.busy
+            || report.untidy != last.untidy
             || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {

@@ -19,7 +19,7 @@ pub enum Repair {
     Cancel(MigrationId),
     /// Resolve this VM's held copy, or remove a dead one.
     Resolve(String, Resolve),
-    /// Tell a source whose QEMU ended in libvirt's own migration what became of the VM.
+    /// Tell a source whose QEMU ended in a domain's move what became of the VM.
     Tidy(MigrationId, Tidy),
 }
 
@@ -48,6 +48,12 @@ impl Fleet {
             let tidy = Tidy { is_elsewhere: it.has_left_its_source()? };
             Some((&it.attempt.source, Repair::Tidy(it.attempt.id, tidy)))
         });
+        let asked = self.hosts.iter().flat_map(|(host, record)| {
+            record.report.iter().flat_map(|it| &it.untidy).filter_map(|&id| {
+                let tidy = Tidy { is_elsewhere: self.has_left(host, id)? };
+                Some((&*host, Repair::Tidy(id, tidy)))
+            })
+        });
         let mut under_way: HashMap<&str, usize> = HashMap::new();
         for order in &self.repairing {
             if let Order::Repair { host, .. } = order {
@@ -55,7 +61,7 @@ impl Fleet {
             }
         }
         let mut orders = Vec::new();
-        for (host, repair) in orphans.chain(redirected).chain(held).chain(untidy) {
+        for (host, repair) in orphans.chain(redirected).chain(held).chain(untidy).chain(asked) {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;
@@ -68,6 +74,20 @@ impl Fleet {
         }
         self.repairing.extend(orders.iter().cloned());
         orders
+    }
+
+    /// Whether a move took its VM from `host`, or else left that host its home. `None` in any doubt.
+    fn has_left(&self, host: &str, id: MigrationId) -> Option<bool> {
+        let Some(record) = self.moves.get(id) else {
+            let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
+            return outcome.failure.is_none().then_some(true);
+        };
+        let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
+        let is_elsewhere = |copy: &Vm| copy.host != host && copy.state != VmState::Failed;
+        // Autostart must not come back to a host that the VM has left since, by whatever means.
+        let is_home = self.moves.last_epoch(&attempt.vm) == attempt.epoch
+            && !self.copies_of(&attempt.vm).any(is_elsewhere);
+        record.has_left_its_source().filter(|&has_left| has_left || is_home)
     }
 
     /// Whether libvirt's caller ordered the move, as it must have if no controller could. Its

@@ -83,6 +83,7 @@ impl Script {
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
             unlisted: None,
+            untidy: Vec::new(),
             host: host.into(),
             boot_id: "first".into(),
             watermark: Watermark::default(),

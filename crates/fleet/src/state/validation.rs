@@ -74,8 +74,10 @@ pub(super) fn validate(
         capacity_mib,
         memory_stats,
         unlisted,
+        untidy,
         ..
     } = &mut delta.report;
+    untidy.truncate(MAX_VMS);
     unlisted.iter_mut().for_each(make_printable);
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;

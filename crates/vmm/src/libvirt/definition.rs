@@ -59,7 +59,9 @@ pub fn set_autostart(
             return Ok(());
         }
         // libvirtd makes its link only on a change, and may not know that the link is gone.
-        connection.set_autostart(domain, false)?;
+        if !is_on || !xml_file(AUTOSTART_DIR, domain).is_symlink() {
+            connection.set_autostart(domain, false)?;
+        }
         if is_on { connection.set_autostart(domain, true) } else { Ok(()) }
     };
     set().map_err(|error| Error::failed("have its autostart set", error))?;

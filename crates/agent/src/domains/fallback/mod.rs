@@ -5,7 +5,6 @@
 
 mod domain_log;
 mod handover;
-mod leftover;
 mod perform;
 mod progress;
 mod receiver;
@@ -26,7 +25,7 @@ use tokio::sync::watch;
 
 use self::handover::{Handover, Verdict, destination, source};
 use self::status::{Fallback, Notes, Stage};
-use super::handle_of;
+use super::{handle_of, leftover};
 use crate::moving::{Moving, internal};
 
 /// Ended migrations that are kept for people to look at.

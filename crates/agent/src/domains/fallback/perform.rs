@@ -6,9 +6,11 @@ use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar};
 
+use super::domain_log;
 use super::status::Fallback;
 use super::watcher::Trouble;
-use super::{domain_log, leftover};
+use crate::domains::leftover;
+use crate::moving::Moving;
 
 /// Perform's parameters, by name.
 type Named = Vec<(&'static str, Parameter)>;
@@ -59,7 +61,7 @@ pub fn perform(
         (notes.autostart, notes.stamp) = (offer.autostart, Some(stamp));
         (notes.definition_hash, notes.log_bytes) = (hash, domain_log::length(domain));
     })?;
-    leftover::save(fallback)?;
+    leftover::save(fallback.id(), domain, stamp, offer.autostart)?;
     if offer.autostart {
         // Or a reboot of this host could start a second copy.
         definition::set_autostart(&mut connection, domain, false)?;

@@ -12,12 +12,13 @@ use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
-use super::leftover;
 use super::perform::hash_definition;
 use super::progress::{Figures, Progress};
 use super::status::{self, Cause, Fallback, Notes};
 use super::watcher::{self, Local, Trouble};
 use super::{domain_log, handover::Handover};
+use crate::domains::leftover;
+use crate::moving::Moving;
 
 /// How long a later agent gives libvirtd to take up a Perform that the last one sent as it died.
 const QUEUED_CALL: Duration = Duration::from_secs(1);
@@ -121,7 +122,7 @@ impl Sender {
         if hash_definition(&mut local.connection, &local.domain)? == notes.definition_hash {
             self.edited = None;
             self.fallback.note(|notes| notes.stamp = Some(stamp))?;
-            return Ok(leftover::save(&self.fallback)?);
+            return Ok(leftover::save(self.fallback.id(), &local.domain, stamp, notes.autostart)?);
         }
         self.edited = local.connection.definition(&local.domain)?.or(self.edited.clone());
         // libvirt would send the old definition, and remove the new one.

@@ -14,10 +14,6 @@ use decant_vmm::libvirt::Libvirt;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use serde::{Deserialize, Serialize};
 
-use super::status::Fallback;
-use super::watcher::Trouble;
-use crate::moving::Moving;
-
 /// Has a file for each domain, which its next move replaces.
 const DIRECTORY: &str = "/var/lib/libvirt/decant-leaving";
 
@@ -38,12 +34,13 @@ fn path(domain: &Domain) -> PathBuf {
 }
 
 /// Call it before the definition is touched, and whenever its stamp has changed.
-pub fn save(fallback: &Fallback) -> io::Result<()> {
-    let (notes, Domain { name, uuid }) = (fallback.notes(), &fallback.domain);
-    let Some(stamp @ Stamp::File(..)) = notes.stamp else { return Ok(()) };
-    let (id, name, uuid) = (fallback.id(), name.clone(), uuid.to_string());
-    let leftover = Leftover { id, name, uuid, stamp, autostart: notes.autostart };
-    let (path, directory) = (path(&fallback.domain), Path::new(DIRECTORY));
+pub fn save(id: MigrationId, domain: &Domain, stamp: Stamp, autostart: bool) -> io::Result<()> {
+    if stamp == Stamp::Absent {
+        return Ok(());
+    }
+    let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
+    let leftover = Leftover { id, name, uuid, stamp, autostart };
+    let (path, directory) = (path(domain), Path::new(DIRECTORY));
     let draft = path.with_extension("new");
     fs::create_dir_all(directory)?;
     let mut file = File::create(&draft)?;
@@ -57,6 +54,20 @@ pub fn forget(domain: &Domain) {
     _ = fs::remove_file(path(domain));
 }
 
+/// As [`forget`], unless a later move has replaced the file.
+pub fn forget_move(id: MigrationId) {
+    if let Some(Leftover { name, uuid, .. }) = find(id)
+        && let Ok(uuid) = uuid.parse()
+    {
+        forget(&Domain { name, uuid });
+    }
+}
+
+/// The moves that have not seen to their definitions, each with its domain's name.
+pub fn list() -> Vec<(MigrationId, String)> {
+    all().map(|it| (it.id, it.name)).collect()
+}
+
 /// In the background: removes the definition if the VM `is_elsewhere`, or gives it its autostart back.
 pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
     let tidy = move || {
@@ -67,8 +78,8 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
         } else if autostart {
             definition::set_autostart(&mut connection, &domain, true)?;
         }
-        forget(&domain);
-        Ok::<_, Trouble>(())
+        forget_move(id);
+        Ok::<_, Box<dyn std::error::Error>>(())
     };
     std::thread::spawn(move || {
         for tries_left in (0..TRIES).rev() {
@@ -84,6 +95,11 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
 }
 
 fn find(id: MigrationId) -> Option<Leftover> {
-    let read = |file: fs::DirEntry| serde_json::from_slice(&fs::read(file.path()).ok()?).ok();
-    fs::read_dir(DIRECTORY).ok()?.flatten().filter_map(read).find(|it: &Leftover| it.id == id)
+    all().find(|it| it.id == id)
+}
+
+fn all() -> impl Iterator<Item = Leftover> {
+    let files = fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path());
+    let finished = files.filter(|it| it.extension().is_some_and(|it| it == "json"));
+    finished.filter_map(|it| serde_json::from_slice(&fs::read(it).ok()?).ok())
 }
