@@ -17,6 +17,7 @@ pub mod flags {
     pub const NON_SHARED_DISK: u32 = 1 << 6;
     pub const CHANGE_PROTECTION: u32 = 1 << 8;
     pub const UNSAFE: u32 = 1 << 9;
+    pub const OFFLINE: u32 = 1 << 10;
     pub const COMPRESSED: u32 = 1 << 11;
     pub const ABORT_ON_ERROR: u32 = 1 << 12;
     pub const AUTO_CONVERGE: u32 = 1 << 13;

@@ -11,7 +11,9 @@ use decant_engine::{Guest, Move};
 use decant_libvirt::flags;
 use decant_vmm::Kind;
 use decant_vmm::libvirt::definition::Stamp;
-use decant_vmm::libvirt::{Arrival, Departure, End, Libvirt, Mover, Survey, bar, definition};
+use decant_vmm::libvirt::{
+    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, bar, definition,
+};
 
 use super::Agent;
 use crate::discovery::Baseline;
@@ -251,9 +253,9 @@ impl Agent {
             (decant_libvirt::State::Paused(_), true) => {
                 bar::lower(&mut connection, &domain).and_then(|()| connection.resume(&domain))
             }
-            (decant_libvirt::State::Paused(_), false) => {
-                connection.begin(&domain, job).and_then(|_| connection.confirm(&domain, job, false))
-            }
+            (decant_libvirt::State::Paused(_), false) => connection
+                .begin(&domain, JOB_AGAIN)
+                .and_then(|_| connection.confirm(&domain, job, false)),
             (_, true) => Ok(()),
             (_, false) => return Err(RequestError::NotHeld(domain.name).into()),
         };

@@ -6,6 +6,12 @@
 //!
 //! A refused `cont` has activated the guest's own disks first, and so has taken their locks if they
 //! were free.
+//!
+//! A copy that is saved, as at a host's shutdown, or migrated would run again without the bar. So the
+//! engine adds a third node, of a format with which QEMU refuses to migrate. libvirt's own migration
+//! needs none: QEMU does not migrate a guest that it has sent already.
+
+use std::io;
 
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
@@ -14,6 +20,8 @@ use serde_json::{Value, json};
 const ACTIVE: &str = "decant-bar-1";
 const INACTIVE: &str = "decant-bar-2";
 const CHILD: &str = "decant-guest-may-run-elsewhere";
+const ANCHOR: &str = "decant-bar-3";
+const ANCHOR_IMAGE: &str = "/var/lib/libvirt/decant/anchor.qcow";
 
 /// The first QEMU that can add a node without activating it.
 const FIRST_MAJOR: u64 = 10;
@@ -47,10 +55,30 @@ pub fn raise(connection: &mut Connection, domain: &Domain) -> Result<(), Error> 
     Ok(())
 }
 
+/// Writes the image that [`anchor`] needs: an empty disk in the first qcow format.
+pub(super) fn install_anchor() -> io::Result<()> {
+    const SECTOR: u64 = 512;
+    let mut image = [0; 2 * SECTOR as usize];
+    image[..8].copy_from_slice(b"QFI\xfb\0\0\0\x01");
+    // Its size; the bits of a cluster and of a table; and where its one, empty, table is.
+    image[24..32].copy_from_slice(&SECTOR.to_be_bytes());
+    image[32..34].copy_from_slice(&[12, 9]);
+    image[40..48].copy_from_slice(&SECTOR.to_be_bytes());
+    super::install(ANCHOR_IMAGE, &image)
+}
+
+/// Keeps QEMU from saving or migrating the guest, until [`lower`]. Its devices can still be saved.
+pub(super) fn anchor(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let file = json!({ "driver": "file", "filename": ANCHOR_IMAGE, "locking": "off" });
+    let node = json!({ "driver": "qcow", "node-name": ANCHOR, "read-only": true, "file": file });
+    connection.qmp(domain, "blockdev-add", node).map(drop)
+}
+
 /// Removes whatever is there of the bar, on any QEMU. It does not resume the guest.
 pub fn lower(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let present = node_names(connection, domain)?;
-    for name in [INACTIVE, ACTIVE].into_iter().filter(|name| present.contains(&json!(name))) {
+    for name in [ANCHOR, INACTIVE, ACTIVE].into_iter().filter(|name| present.contains(&json!(name)))
+    {
         connection.qmp(domain, "blockdev-del", json!({ "node-name": name }))?;
     }
     Ok(())

@@ -48,6 +48,29 @@ pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
         .map_err(|error| Error::failed("be kept from autostart", error))
 }
 
+/// As [`remove_autostart_link`], for `virsh autostart --once`, which has a link of its own.
+pub fn put_aside_autostart_once(domain: &Domain) -> Result<(), Error> {
+    let [link, aside] = once_links(domain);
+    // An earlier move's must not be put back.
+    unless_missing(fs::remove_file(&aside))
+        .and_then(|()| rename_link(&link, &aside))
+        .map_err(|error| Error::failed("be kept from autostart", error))
+}
+
+/// Undoes [`put_aside_autostart_once`].
+pub fn put_back_autostart_once(domain: &Domain) -> Result<(), Error> {
+    let [link, aside] = once_links(domain);
+    rename_link(&aside, &link).map_err(|error| Error::failed("have its autostart set", error))
+}
+
+fn once_links(domain: &Domain) -> [PathBuf; 2] {
+    ["once", "once-aside"].map(|it| xml_file(AUTOSTART_DIR, domain).with_added_extension(it))
+}
+
+fn rename_link(from: &Path, to: &Path) -> io::Result<()> {
+    unless_missing(fs::rename(from, to).and_then(|()| sync_directory(AUTOSTART_DIR)))
+}
+
 /// Does nothing to a domain that has no definition here. It waits for any job on the domain.
 pub fn set_autostart(
     connection: &mut Connection,
@@ -92,6 +115,8 @@ pub fn undefine_inactive(
             outcome => outcome.map_err(failed)?,
         }
     }
+    let [_, aside] = once_links(domain);
+    _ = fs::remove_file(aside);
     sync().map(|()| true)
 }
 

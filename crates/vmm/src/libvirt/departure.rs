@@ -90,6 +90,7 @@ impl Departure {
         if let Some(reason) = refusal {
             return Err(failed(&reason));
         }
+        bar::install_anchor().map_err(|error| failed(&error))?;
         let record = Record {
             name: domain.name,
             uuid: domain.uuid.to_string(),
@@ -247,13 +248,17 @@ impl Departure {
         let (domain, failed) = (&self.copy.domain, |error| self.copy.blame(action, error));
         steps.iter().try_for_each(|step| match *step {
             Step::Record(pause) => self.set_pause(pause),
-            Step::RemoveAutostart if !self.copy.autostart => Ok(()),
-            Step::RemoveAutostart => definition::remove_autostart_link(domain),
-            Step::RaiseBar => bar::raise(job, domain).map_err(failed),
+            Step::RemoveAutostart => definition::put_aside_autostart_once(domain).and_then(|()| {
+                if self.copy.autostart { definition::remove_autostart_link(domain) } else { Ok(()) }
+            }),
+            Step::RaiseBar => {
+                bar::raise(job, domain).and_then(|()| bar::anchor(job, domain)).map_err(failed)
+            }
             Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
             Step::LowerBar => bar::lower(job, domain).map_err(failed),
             Step::Resume => self.cancel_and_resume(job).map_err(failed),
-            Step::RestoreAutostart => self.copy.set_autostart(true),
+            Step::RestoreAutostart => definition::put_back_autostart_once(domain)
+                .and_then(|()| self.copy.set_autostart(true)),
         })
     }
 

@@ -11,6 +11,11 @@ use crate::Process;
 /// The flags with which a job is opened and ended.
 pub const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 
+/// The flags with which a job is opened in place of one that was lost. The disks were checked at the
+/// start, and only for an offline migration does libvirt pass over [the bar](super::bar).
+pub const JOB_AGAIN: u32 =
+    flags::CHANGE_PROTECTION | flags::UNSAFE | flags::OFFLINE | flags::PERSIST_DEST;
+
 /// The connection that has a domain's job. Dropping it before the pause cancels the job.
 ///
 /// Closing the connection would end the job too, but only when libvirtd notices. Until then libvirt
@@ -36,8 +41,7 @@ impl Job {
     /// Opens a job in place of one that was lost. Dropping it never resumes the guest.
     pub fn begin_again(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
         let mut connection = libvirt.connect()?;
-        // The domain's disks were checked at the start.
-        connection.begin(domain, JOB | flags::UNSAFE)?;
+        connection.begin(domain, JOB_AGAIN)?;
         Ok(Self { connection, cancels: None })
     }
 

@@ -52,6 +52,7 @@ pub use self::belongings::BELONGINGS_EXTENSION;
 pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
 pub use self::disks::DiskPlan;
+pub use self::job::JOB_AGAIN;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
 use crate::storage::Storage;
@@ -298,17 +299,20 @@ fn read_status(domain: &Domain) -> io::Result<String> {
     fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))
 }
 
-/// Replaces the file by `rename(2)`, since QEMUs may be mapping the old one.
 fn install_align_library() -> io::Result<()> {
-    const CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/align.so"));
-    let path = Path::new(ALIGN_LIBRARY);
-    if fs::read(path).is_ok_and(|installed| installed == CODE) {
+    install(ALIGN_LIBRARY, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
+}
+
+/// Replaces the file by `rename(2)`, since QEMUs may be using the old one.
+fn install(path: &str, contents: &[u8]) -> io::Result<()> {
+    let path = Path::new(path);
+    if fs::read(path).is_ok_and(|installed| installed == contents) {
         return Ok(());
     }
     let directory = path.parent().expect("it has a directory");
     DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
     let draft = path.with_extension(format!("{:x}", rand::random::<u64>()));
-    fs::write(&draft, CODE)?;
+    fs::write(&draft, contents)?;
     for readable in [directory, &draft] {
         fs::set_permissions(readable, fs::Permissions::from_mode(0o755))?;
     }

@@ -62,6 +62,7 @@ pub fn perform(
         (notes.definition_hash, notes.log_bytes) = (hash, domain_log::length(domain));
     })?;
     leftover::save(fallback.id(), domain, stamp, offer.autostart)?;
+    definition::put_aside_autostart_once(domain)?;
     if offer.autostart {
         // Or a reboot of this host could start a second copy.
         definition::set_autostart(&mut connection, domain, false)?;

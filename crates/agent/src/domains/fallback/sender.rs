@@ -163,6 +163,7 @@ impl Sender {
                 if notes.handover != Handover::Awaited {
                     bar::lower(&mut local.connection, domain)?;
                 }
+                definition::put_back_autostart_once(domain)?;
                 if notes.autostart {
                     definition::set_autostart(&mut local.connection, domain, true)?;
                 }
