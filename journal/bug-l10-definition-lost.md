@@ -12,8 +12,11 @@ A definition that the destination's libvirt refuses shows only then: the VM stay
 
 **Test.** In `checks/findings/libvirt`: `late-undefine.sh`, `redefined.sh precopy` and `pause`, `define-interrupted.sh none` and `own`.
 
-**Still open.** libvirt has no conditional undefine, so a define that lands between the look at the stamp and the next call is still lost.
-
 **Second reader, of the fallback.** A `virsh define` after the last page of libvirt's own migration was lost, since the cancel came too late. The source's agent now defines it again (`fallback-late-edit.sh`, which failed before).
 
 **Still open.** That definition is lost if the agent is down, or does not look before libvirt removes it: `fallback-late-edit.sh unseen`. Leaving the undefine to the agent would bring [X3](bug-x3-start-waits-for-the-job.md) back.
+
+**Still open,** for the engine. libvirt has no conditional undefine, so a define that lands between the look at the stamp and the next call is still lost: `redefined.sh confirm`.
+A define takes no job, and the undefine deletes the file that it wrote, so nothing is left to put back.
+
+**Second reader.** Defined the domain just before Confirm, which shows what is still open. `late-undefine.sh` now waits for the failed move to be cleared up, and does not count on two seconds for that.

@@ -11,3 +11,6 @@
 **Test.** `checks/findings/libvirt/checkpoints-arrive.sh`, and `fallback-faults.sh none`.
 
 **Second reader.** Of the fallback: a checkpoint in a qcow2 image on a LUN let a broken connection corrupt that image. See [L1](bug-l1-fallback-runs-two-copies.md).
+
+**Second reader.** The engine still dropped checkpoints under an earlier controller or destination, and now refuses such a move before it starts
+(`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`). The proxy does not refuse: its callers would get libvirt's own migration, which drops them too.

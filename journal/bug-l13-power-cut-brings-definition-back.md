@@ -9,3 +9,5 @@
 **Cost.** One `fsync` before Suspend, for a domain with autostart, and two after Resume. The guest runs during them, but they count in the reported downtime.
 
 **Test.** `checks/findings/libvirt/power-cut-after-drained.sh`.
+
+**Second reader.** `virsh autostart --once` has a link of its own, which stayed through the handover, by the engine and by the fallback. Both now put it aside, and back if the VM stays (`autostart-once.sh`).

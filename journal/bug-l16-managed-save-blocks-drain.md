@@ -9,3 +9,5 @@
 **Cost.** That host takes the domain only once the image is gone. A dry run does not foresee the refusal.
 
 **Test.** `checks/findings/libvirt/managed-save-blocks-drain.sh`.
+
+**Second reader.** The test passed whenever the move failed. It now wants the refusal to name the image.

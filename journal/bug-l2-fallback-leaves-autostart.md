@@ -9,7 +9,7 @@ libvirt's log of the domain tells a later agent that the migration ended QEMU. W
 A definition stays if the domain has come back, or if it was changed; a change during the move cancels the move. A destination that discards its copy puts its own definition back.
 If the source's QEMU ends in mid-move, as in a power cut, a file in `/var/lib/libvirt/decant-leaving` remembers the definition. The controller passes on the destination's word, and the source gives the autostart back or removes the definition.
 
-**Cost.** A source that loses power during the move does not start the domain at that boot, and is put right only if the controller that saw the move still leads. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
+**Cost.** A source that loses power during the move does not start the domain at that boot. Nothing tells the agent when libvirt will hand over, so the link cannot stay until the pause, as it does for the engine.
 
 **Test.** `checks/findings/libvirt/fallback-faults.sh`, with `source-dies`, `after-confirm` and `edit`; `power-cut-after-drained.sh fallback`; `fallback-power-cut.sh`.
 

@@ -11,3 +11,6 @@
 An older agent cannot lower it. A refused `cont` takes the disks' locks if they are free; before the destination has resumed the guest, that makes the VM stay.
 
 **Test.** `checks/findings/libvirt/barred-after-commit.sh`. `killed-at-the-bar.sh` kills the agent, and libvirtd, at each call that raises or lowers it. `steps/model.rs` checks the same steps under the handover's table, with a death anywhere, and that six wrong orders are caught.
+
+**Second reader.** With its agent down, the barred copy could be saved and started, as a host's shutdown does, or migrated, and then ran: the bar does not travel (`barred-copy-saved.sh`).
+Now a third node, in the first qcow format, makes QEMU refuse both, and a lost job is reopened as an offline migration's, for which libvirt does not ask QEMU. That costs one more monitor command before the pause, and a file of 1 KiB.

@@ -13,3 +13,5 @@ It cannot be open during the resume itself, or while the agent is down, so a cha
 **Cost.** A change to a domain in postcopy waits, and fails after 30 s. One more extended attribute. A move that an older agent began has none, and its regions are judged by the mappings alone.
 
 **Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`. For the job, `checks/findings/libvirt/changed-in-postcopy.sh`.
+
+**Still open.** libvirt ends a job with its connection, so a change is not barred while the destination's agent is down: `libvirt/unprotected-in-postcopy.sh`. Only a process that outlives the agent could keep the job.

@@ -10,5 +10,9 @@
 
 **Test.** `checks/findings/domains/power-cut-leaves-definition.sh`.
 
-**Still open.** A source that loses power between its pause and the move's end keeps its definition, without autostart, and nothing lists it. It cannot know whether that is the only one: the controller would have to tell it.
-Undefining before the pause would lose the only definition to the same power cut. `checks/findings/domains/power-cut-leaves-source-definition.sh` shows it.
+**The source's half.** A source that lost power after its pause kept its definition, or lost its autostart. It cannot know whether the VM has left. So before precopy it writes the file that
+[the fallback keeps](bug-l2-fallback-leaves-autostart.md), and its report lists such moves as `untidy` until a controller, of any term, passes on the destination's word. That costs three `fsync`s before precopy, and a field in the report.
+`domains/power-cut-leaves-source-definition.sh` and `a_source_that_asks_hears_what_became_of_the_vm_though_the_controller_is_new` show it.
+The definition stays, on purpose, where it may be the only one: if the VM was lost, if no host remembers the move, and under the proxy.
+
+**Second reader.** Cut the source's power at its Suspend and at its Confirm, also with a restart of the controller. Each left the definition wrong, which the paragraph above mends.

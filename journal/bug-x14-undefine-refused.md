@@ -9,3 +9,5 @@
 **Cost.** None. The image stays on the source's disk, as after libvirt's own migration, and that host then refuses the domain until it is removed (L16).
 
 **Test.** `checks/findings/proxy/cannot-undefine.py`.
+
+**Second reader.** Ran the test on the release before the fix, where the call does not return.

@@ -9,3 +9,5 @@
 **Cost.** The source's paused QEMU ends up to 5 ms later.
 
 **Test.** `checks/findings/libvirt/started-after-confirm.sh` starts the domain in the gap. `proxy/started-again.py` is the first case.
+
+**Second reader.** Since `kill` no longer confirms, a lost VM's old copy stayed paused for good if the move's record was gone too. Recovery now concludes it (`lost-without-record.sh`).

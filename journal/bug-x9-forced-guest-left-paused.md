@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `checks/findings/libvirt/suspended-in-precopy.sh`. `proxy/left-paused.py` is the first case.
+
+**Second reader.** Suspended a guest while its destination was being prepared, and then restarted libvirtd. The move was refused, and the guest stayed paused, as its operator had asked.

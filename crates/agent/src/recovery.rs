@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use decant_engine::{Engine, Guest, LocalState, Move};
-use decant_vmm::libvirt::{Libvirt, Mover};
+use decant_vmm::libvirt::{End, Libvirt, Mover};
 use decant_vmm::{Kind, Process};
 use tokio::sync::watch;
 
@@ -197,7 +197,13 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
         LocalState::Running => host.observe(name, CopyState::Resuming),
         LocalState::Held => host.observe(name, CopyState::Held(RECORD_LOST.into())),
         LocalState::Gone => host.discard(name),
-        _ => host.observe(name, CopyState::Failed(RECORD_LOST.into())),
+        _ => {
+            // A domain that was handed over is ended only by its mover.
+            if let Some(mover) = host.mover(name) {
+                std::thread::spawn(move || DomainMove::conclude(&*mover, End::Dead));
+            }
+            host.observe(name, CopyState::Failed(RECORD_LOST.into()))
+        }
     }
 }
 

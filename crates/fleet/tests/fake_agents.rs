@@ -10,11 +10,13 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::{get, post};
-use decant_api::agent::{Attempt, Delta, Outgoing, Report};
+use decant_api::agent::{Attempt, Delta, IncomingDomain, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::EventKind;
 use decant_api::rollout::{Policy, Stage, StartRollout};
-use decant_api::{Migration, Phase, ProblemKind, Stats, Vm, VmSpec, VmState};
+use decant_api::{
+    DomainSettings, Migration, MigrationEngine, Phase, ProblemKind, Stats, Vm, VmSpec, VmState,
+};
 use decant_fleet::controller::Controller;
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
 use futures_util::stream::{repeat, unfold};
@@ -69,12 +71,22 @@ impl Agent {
         };
         let outgoing =
             async |State(agent): This, Json(order): Json<Outgoing>| agent.accept(&order.attempt);
+        let offer = async || {
+            Json(serde_json::json!({
+                "xml": "", "cookie": "", "definition": null, "autostart": false,
+                "checkpoints": ["<domaincheckpoint/>"], "regions": [], "small_blocks": {},
+            }))
+        };
+        let incoming_domain =
+            async |State(agent): This, Json(it): Json<IncomingDomain>| agent.accept(&it.attempt);
         let unknown =
             async || ErrorResponse::new(ProblemKind::NotFound, "this host has no migration");
         let router = Router::new()
             .route("/v1/deltas", get(deltas))
             .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().watermark)))
             .route("/v1/incoming", post(incoming))
+            .route("/v1/offer", post(offer))
+            .route("/v1/incoming-domain", post(incoming_domain))
             .route("/v1/outgoing", post(outgoing))
             .route("/v1/migrations/{id}/postcopy", post(unknown))
             .with_state(self);
@@ -294,4 +306,20 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
         report.migrations[0].phase = Phase::Completed;
     };
     assert_eq!(tokio::join!(migrate(&api), late_reports).0.unwrap().destination, "a");
+}
+
+#[tokio::test]
+async fn a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them() {
+    let (api, agents, _directory) = start().await;
+    let settings =
+        DomainSettings { uuid: "1".into(), engine: Some(MigrationEngine::Decant), why: None };
+    let (spec, state) = (settings.into_spec("web", 1), VmState::Running);
+    agents.iter().for_each(|agent| agent.report.lock().vmms.push("libvirt".into()));
+    agents[0].report.lock().vms.push(Vm { spec, host: "a".into(), epoch: 1, state, reason: None });
+    let request = MigrateVm { destination: Some("b".into()), parameters: None };
+    eventually(async || {
+        let refusal = api.migrate_vm("web", &request).await.expect_err("it was sent");
+        refusal.to_string().contains("checkpoints would be lost").then_some(())
+    })
+    .await;
 }
