@@ -1,6 +1,7 @@
 #!/bin/bash
-# power-cut-leaves-source-definition.sh [end|new-controller|pause]: the source loses power, and comes back.
-# At the end, the destination has every page, and a must forget the VM, also if the controller is restarted meanwhile.
+# power-cut-leaves-source-definition.sh [end|new-controller|busy|pause]: the source loses power, and comes back.
+# At the end, the destination has every page, and a must forget the VM, also if the controller is restarted meanwhile,
+# or if a has a QEMU that never runs, as one that is just ending, when the controller first tells it.
 # At the pause, autostart has just been turned off. The VM dies with a, and must get it back.
 CASE=${1:-end} LIMIT=500
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
@@ -14,7 +15,9 @@ decant vm migrate web --to b --no-wait >/dev/null 2>&1
 await 120 test ! -s "$W/steps" && { [ $CASE = pause ] || await 60 runs b web; } || fail "it did not move"
 power_off a
 if [ $CASE = new-controller ]; then end $CONTROLLER; decant controller --config "$W/controller.toml" >>"$W/controller.log" 2>&1 & fi
-power_on a; start_agent a; ip neigh flush all; on b ip neigh flush all
+power_on a; [ $CASE != busy ] || v a start --paused web >/dev/null || fail start
+start_agent a; ip neigh flush all; on b ip neigh flush all
+if [ $CASE = busy ]; then await 120 grep -aq 'answered.*/tidy' "$W/a-agent.log" || bug "a is not told"; sleep 1; v a destroy web >/dev/null; fi
 if [ $CASE = pause ]; then
     await 120 test -L "$W/a/etc/libvirt/qemu/autostart/web.xml" || bug "the VM never left a, and has lost its autostart"
     fine "a has its autostart back"

@@ -35,7 +35,8 @@ impl Agent {
             let outcome = agent.survey(libvirt, &mut survey);
             agent.host.lock().set_knows_domains(outcome.is_ok());
             // While libvirtd is away, nothing could be done about them.
-            let leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
+            let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
+            leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
             if outcome == Ok(true) {
                 agent.seal_places(libvirt);
@@ -65,11 +66,10 @@ impl Agent {
         baseline.reconcile(&mut self.fresh_host(), &found)
     }
 
-    /// See [`decant_api::agent::Report::untidy`]. A move or a held copy sees to its own definition.
+    /// See [`decant_api::agent::Report::untidy`].
     pub(super) fn untidy(&self, inventory: &Inventory) -> Vec<MigrationId> {
-        let is_at_rest = |it: &Entry| it.state == CopyState::Running || it.has_failed();
-        let is_left = |name: &String| inventory.entries.get(name).is_none_or(is_at_rest);
-        self.leftovers.lock().iter().filter(|(_, name)| is_left(name)).map(|it| it.0).collect()
+        let leftovers = self.leftovers.lock();
+        leftovers.iter().filter(|(_, name)| !is_in_hand(inventory, name)).map(|it| it.0).collect()
     }
 
     /// Describes a domain for the destination of `attempt`, and remembers what was said.
@@ -280,6 +280,11 @@ impl Agent {
     pub fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
         self.fallbacks.as_ref().ok_or_else(no_libvirt)
     }
+}
+
+/// Whether a move or a held copy has yet to see to the domain's definition.
+fn is_in_hand(inventory: &Inventory, name: &str) -> bool {
+    inventory.entries.get(name).is_some_and(|it| it.state != CopyState::Running && !it.has_failed())
 }
 
 fn no_libvirt() -> Problem {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_libvirt::Domain;
+use decant_libvirt::{Domain, State};
 use decant_vmm::libvirt::Libvirt;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,12 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
         let Some(Leftover { name, uuid, stamp, autostart, .. }) = find(id) else { return Ok(()) };
         let (domain, mut connection) = (Domain { name, uuid: uuid.parse()? }, libvirt.connect()?);
         if is_elsewhere {
+            // Its old QEMU may be ending, or a later move's starting. The controller will ask again.
+            if connection.active_domains()?.contains(&domain)
+                && connection.state(&domain)? != State::Running
+            {
+                return Ok(());
+            }
             definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
         } else if autostart {
             definition::set_autostart(&mut connection, &domain, true)?;
