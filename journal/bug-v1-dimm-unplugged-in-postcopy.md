@@ -15,3 +15,6 @@ It cannot be open during the resume itself, or while the agent is down, so a cha
 **Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`. For the job, `checks/findings/libvirt/changed-in-postcopy.sh`.
 
 **Still open.** libvirt ends a job with its connection, so a change is not barred while the destination's agent is down: `libvirt/unprotected-in-postcopy.sh`. Only a process that outlives the agent could keep the job.
+
+**Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `MONITOR=1` it unplugs by QEMU's monitor, which no job bars.
+The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. It now limits the precopy.
