@@ -150,3 +150,48 @@ fn w7_the_search_for_a_balloons_holes_ends_at_its_deadline() {
     assert!(holes_after(Duration::from_secs(3600)) == reader.holes().unwrap());
     assert!(holes_after(Duration::ZERO).is_empty());
 }
+
+/// The runner has the guest for as long as it tries to open a session, which it never can.
+#[test]
+#[should_panic(expected = "it still tries to serve pages that it cannot read")]
+fn known_issue_k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
+    use super::{Host, Marker, Move, Record, Step, marker, recovery};
+
+    let home = tempfile::tempdir_in("/dev/shm").unwrap();
+    let puppet = Puppet::with_pages(&home.path().join("ram"), CHUNK_PAGES);
+    let address = ([127, 0, 0, 1], 0).into();
+    let settings = crate::Settings {
+        listen: address,
+        identity: None,
+        bandwidth: None,
+        zero_pages: ZeroPages::Markers,
+        compression: true,
+        cpus: Vec::new(),
+        records: home.path().into(),
+        on_change: Arc::new(|| {}),
+    };
+    let host = Arc::new(Host::new(settings).unwrap());
+    let vm = serde_json::json!({ "name": "vm", "memory_mib": 2, "vmm": "puppet" });
+    let attempt = decant_api::agent::Attempt {
+        id: decant_api::MigrationId(1),
+        ticket: String::new(),
+        vm: serde_json::from_value(vm).unwrap(),
+        epoch: 7,
+        source: "a".into(),
+        destination: "b".into(),
+        parameters: decant_api::Parameters::default(),
+    };
+    let step = recovery::Step::Source(Step::InDoubt);
+    marker::write(&puppet.path, Marker { epoch: attempt.epoch, step });
+    let record = Record::new(attempt, Some(address), chunk(0).bytes().len() as u64);
+    let files = crate::record::create(home.path(), &record, step).unwrap();
+    let this = Move::new(record, step, files, Arc::new(|| {}));
+    std::fs::File::options().write(true).open(&puppet.path).unwrap().set_len(1).unwrap();
+    assert!(puppet.guest().open_ram().is_err());
+
+    _ = super::serve_held(&host, &this, puppet.guest());
+    std::thread::sleep(Duration::from_secs(2));
+    let has_given_up = Arc::strong_count(&puppet) == 1;
+    this.release();
+    assert!(has_given_up, "it still tries to serve pages that it cannot read");
+}

@@ -31,7 +31,7 @@ fn with_false_hole_at(page: Page, test: fn()) {
 
 /// Runs `work` on a thread where those system calls meet `action`. An engine that it starts
 /// inherits the filter, and other tests do not.
-fn with_filter<const N: usize>(
+pub fn with_filter<const N: usize>(
     calls: [(i64, Vec<SeccompRule>); N],
     action: SeccompAction,
     work: impl FnOnce() + Send,

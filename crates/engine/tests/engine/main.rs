@@ -22,6 +22,7 @@ mod held;
 mod holes;
 mod hostile;
 mod impostors;
+mod known_issues;
 mod nonsense;
 mod old_peers;
 mod ordering;

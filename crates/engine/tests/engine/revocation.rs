@@ -8,10 +8,10 @@ use tempfile::{TempDir, tempdir};
 use crate::pair::{Moves, Pair, loopback, until};
 
 /// The identities of hosts `a` and `b`.
-struct Hosts(TempDir, [Identity; 2]);
+pub struct Hosts(TempDir, [Identity; 2]);
 
 impl Hosts {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempdir().unwrap();
         let identities = ["a", "b"].map(|name| {
             let (authority, home) =
@@ -22,21 +22,21 @@ impl Hosts {
         Self(dir, identities)
     }
 
-    fn pair(&self, postcopy: Postcopy, bandwidth: Option<u64>) -> Pair {
+    pub fn pair(&self, postcopy: Postcopy, bandwidth: Option<u64>) -> Pair {
         let [a, b] = &self.1;
         let source = |it: &mut Settings| (it.identity, it.bandwidth) = (Some(a.clone()), bandwidth);
         Pair::with_settings(postcopy, source, |it| it.identity = Some(b.clone()))
     }
 
     /// Only the other host is told: a thief would not listen.
-    fn revoke(&self, name: &str) {
+    pub fn revoke(&self, name: &str) {
         let authority = Authority::open_or_create(&self.0).unwrap();
         let crl = authority.revoke(&[Principal::Host(name.into())], &[]).unwrap();
         self.1[usize::from(name == "a")].accept_crl(crl).unwrap();
     }
 }
 
-fn start(pair: &Pair) -> Moves {
+pub fn start(pair: &Pair) -> Moves {
     Moves { into: pair.receive(), out: pair.send(loopback(pair.destination.port())) }
 }
 

@@ -51,6 +51,42 @@ fn an_unprivileged_process_gains_one_descriptor_which_a_later_agent_finds() {
     assert_tracks(&victim, find_userfaultfd(victim.pidfd()).unwrap().unwrap());
 }
 
+/// Nothing that an agent does at the end of a move closes it.
+#[test]
+#[should_panic(expected = "the process keeps its userfaultfd")]
+fn known_issue_k37_a_process_keeps_no_userfaultfd_once_the_agent_is_done_with_it() {
+    let mut victim = Victim::start();
+    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
+    assert_eq!(victim.ask("check"), "0", "the process keeps its userfaultfd");
+}
+
+#[test]
+#[should_panic(expected = "a thread stays stopped")]
+fn known_issue_k27_an_agent_that_freezes_in_an_injection_keeps_no_thread_stopped() {
+    if is_agent() {
+        return;
+    }
+    let victim = Victim::start();
+    let is_stopped = || {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", victim.pid())).unwrap();
+        threads.any(|it| {
+            fs::read_to_string(it.unwrap().path().join("status")).unwrap().contains("State:\tt")
+        })
+    };
+    // Just after its second request, which interrupts the thread.
+    let mut agent = victim.freeze_an_agent_at(3);
+    let was_stopped = (0..6000).any(|_| {
+        thread::sleep(std::time::Duration::from_millis(10));
+        is_stopped()
+    });
+    thread::sleep(std::time::Duration::from_secs(1));
+    let stays_stopped = is_stopped();
+    agent.kill().unwrap();
+    agent.wait().unwrap();
+    assert!(was_stopped, "the injection never began");
+    assert!(!stays_stopped, "a thread stays stopped");
+}
+
 #[test]
 fn an_agent_that_is_killed_at_any_step_does_no_harm() {
     if !is_agent() {

@@ -11,7 +11,7 @@ static void step(void)
 {
     static int steps;
     if (steps++ == atoi(getenv("KILL_AT")))
-        raise(SIGKILL);
+        raise(getenv("ONLY_FREEZE") ? SIGSTOP : SIGKILL);
 }
 
 long ptrace(int request, int thread, void *address, void *data)

@@ -88,13 +88,22 @@ impl Victim {
     /// Runs the calling test again as [the agent](is_agent), which is killed at `step`. Says whether
     /// it was, or had finished by then.
     pub fn kill_an_agent_at(&self, step: u32) -> bool {
+        let output = self.agent(step).output().unwrap();
+        assert!(output.status.success() || output.status.signal() == Some(9), "{output:?}");
+        !output.status.success()
+    }
+
+    /// The same, but the agent is only stopped.
+    pub fn freeze_an_agent_at(&self, step: u32) -> Child {
+        self.agent(step).env("ONLY_FREEZE", "1").stdout(Stdio::null()).spawn().unwrap()
+    }
+
+    fn agent(&self, step: u32) -> Command {
         let killer = compile(&self.home, "killer", include_str!("killer.c"), &["-shared", "-fPIC"]);
         let mut agent = Command::new(env::current_exe().unwrap());
         agent.args(["--exact", thread::current().name().unwrap()]).env("LD_PRELOAD", killer);
         agent.env("KILL_AT", step.to_string()).env("VICTIM", self.pid().to_string());
-        let output = agent.output().unwrap();
-        assert!(output.status.success() || output.status.signal() == Some(9), "{output:?}");
-        !output.status.success()
+        agent
     }
 }
 

@@ -111,6 +111,23 @@ fn known_issue_h11_a_reader_that_starts_in_the_pause_keeps_the_writer_paused() {
 }
 
 #[test]
+#[should_panic(expected = "neither copy can run")]
+fn known_issue_k26_another_writer_that_starts_in_the_handover_keeps_the_guest_paused() {
+    let (guest, [old, new, other]) = (with_disk(), [(); 3].map(|()| Home::new()));
+    let source = guest.launch(&old, false, &[]).unwrap();
+    let destination = guest.launch(&new, true, &[]).unwrap();
+    source.resume().unwrap();
+    source.pause().unwrap();
+    let state = source.save().unwrap();
+    new.copy_ram_from(&old);
+    destination.load(&state).unwrap();
+    let _third_party = guest.launch(&other, false, &[]);
+    let outcome = destination.resume().or_else(|_| source.resume());
+    let is_locked_out = outcome.is_err_and(|error| error.to_string().contains("lock"));
+    assert!(!is_locked_out, "neither copy can run");
+}
+
+#[test]
 fn a_reader_that_forbids_writes_is_found_before_the_pause() {
     let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
     let writer = guest.launch(&home, false, &[]).unwrap();

@@ -119,6 +119,20 @@ fn a_guest_that_takes_qemu_over_cannot_resize_its_ram_file() {
     assert!(opened.unwrap_err().to_string().contains("Permission denied"));
 }
 
+/// The argument stands in for a disk image that takes QEMU over as it is opened.
+#[test]
+#[should_panic(expected = "it still has its RAM file open")]
+fn known_issue_k41_a_qemu_that_opens_its_ram_file_during_its_launch_cannot_keep_it() {
+    let (guest, home) = (Guest::new("read"), Home::new());
+    let keep = format!("-chardev file,id=kept,append=on,path={}", home.ram().display());
+    let vmm = guest.launch(&home, false, &[&keep]).unwrap();
+    let ram = fs::metadata(home.ram()).unwrap();
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", vmm.attachment().pid)).unwrap();
+    let mut files = descriptors.filter_map(|it| fs::metadata(it.unwrap().path()).ok());
+    let is_open = files.any(|file| (file.dev(), file.ino()) == (ram.dev(), ram.ino()));
+    assert!(!is_open, "it still has its RAM file open");
+}
+
 #[test]
 fn an_image_that_names_another_file_is_refused() {
     let mut guest = Guest::new("read");

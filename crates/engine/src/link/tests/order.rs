@@ -184,3 +184,35 @@ fn a_path_that_is_cut_holds_up_no_other() {
         }
     }
 }
+
+/// One destination answers each ping after 0.9 s, and takes a frame or three every 1.5 s. No timeout
+/// fires. Its rate never settles, so its path keeps going on trial, which holds back every other.
+#[test]
+#[should_panic(expected = "the other move was held back")]
+fn known_issue_c12_a_destination_that_trickles_cannot_keep_the_link() {
+    use std::time::{Duration, Instant};
+
+    use crate::link::scheduler::Scheduler;
+    use crate::link::{Advice, SocketQueues};
+
+    let start = Instant::now();
+    let mut scheduler = Scheduler::new(None, start);
+    let [slow, fast] = [1, 2].map(|host| scheduler.open([192, 0, 2, host].into(), None, start));
+    scheduler.set_sockets_full(slow, true, start);
+    let (steps, mut held, mut frames) = (300_000, 0, 1);
+    for ms in (0..2 * steps).step_by(2) {
+        let now = start + Duration::from_millis(ms);
+        if ms % 900 == 0 {
+            scheduler.on_pong(slow, Duration::from_millis(900), Advice::default(), now);
+        }
+        if ms % 1500 == 0 {
+            frames = if ms % 24_000 == 0 { 4 - frames } else { frames };
+            assert!(scheduler.on_ready(slow, frames << 15, now));
+            scheduler.on_ack(slow, frames << 15, now);
+        }
+        scheduler.on_socket_queues(slow, SocketQueues::default(), now);
+        held += u64::from(scheduler.next_turn(fast, now) > now);
+    }
+    let percent = 100 * held / steps;
+    assert!(percent < 10, "the other move was held back for {percent}% of ten minutes");
+}
