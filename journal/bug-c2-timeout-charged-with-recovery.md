@@ -15,3 +15,7 @@ faults that are meant to outlast the timeout are 3 s longer.
 
 **Test.** `core/src/destination/machine/tests.rs`: `a_silent_source_has_the_whole_timeout_and_then_time_to_be_heard`, `a_source_that_is_heard_has_time_to_search_but_not_for_ever`,
 `a_frame_that_trickles_in_is_waited_for_but_not_for_ever`; and the simulator's seeds.
+
+**Still open.** A timeout under 0.7 s is outlived by more than 3 s, since surviving comes first: `known_issue_c2_a_timeout_under_700_ms_is_outlived_by_over_3_s`.
+
+**Second reader.** Checked the changed checkers against the 3 s that the promise allows. Two kills were late at a load of 200, probably since the destination's runner took its waits for a processor for freezes, so it now runs at nice -15, as the source's does. Three pauses of over 3 s were the outsider's own, which held the guest for 2 s or more while it set up a fault.

@@ -11,3 +11,5 @@ The test has its cut of 22 s back on every kernel. In the lab's checker the back
 
 **Test.** `core/src/destination/machine/tests.rs`: `a_kernel_that_cannot_cap_its_backoff_has_the_timeout_twice`; `core/src/source/machine/tests.rs`:
 `a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard`. A fifth of the simulator's runs have no cap.
+
+**Second reader.** A restarted source took the kernels for capped until it had a session, and so could give up after one timeout while its destination waited for two. It now goes by its own kernel: `a_restarted_source_on_an_old_kernel_waits_as_long_as_its_destination`. It still cannot know that only its destination's is old.

@@ -12,3 +12,5 @@ does not count, because a RAM file outlives it. A held copy whose pages are gone
 **Cost.** None. Every release understands the message.
 
 **Test.** `engine/tests/engine/regions/source.rs`: `a_source_whose_vmm_has_died_in_postcopy_says_so`. The simulator also draws it.
+
+**Second reader.** Ran `libvirt/source-destroyed.sh` and `proxy/source-copy-dies.py` through libvirt. The loss is told at once, with its cause.

@@ -9,3 +9,5 @@
 **Cost.** With a goal over 5 s, a handover that cannot finish keeps the guest paused for longer.
 
 **Test.** `core/src/source/machine/tests.rs`: `a_guest_may_stay_paused_for_as_long_as_its_goal_allows_even_if_that_was_raised_later`.
+
+**Second reader.** Ran `proxy/long-downtime.py` through libvirt, and the guest moved.

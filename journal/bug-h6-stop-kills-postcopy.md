@@ -10,3 +10,5 @@ It does not wait for a held copy, a guest that cannot resume, or libvirt's own p
 **Cost.** A stop takes a quarter of a second, and as long as the committed moves do. The unit allows 30 minutes.
 
 **Test.** `life::a_stopping_agent_ends_a_precopy_and_finishes_a_postcopy`, in the agent. `h6-stop-in-move.sh` first showed it.
+
+**Second reader.** Read the stop for each phase of both hosts, and reran the reproduction. Nothing found.

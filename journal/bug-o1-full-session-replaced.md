@@ -11,3 +11,5 @@ that have delivered pages, go only when there is no such replacement; the contro
 **Cost.** None. The fix is the destination's, so it serves older sources too; an older destination still has the bug.
 
 **Test.** `core/src/destination/machine/tests.rs`: `a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have_delivered`.
+
+**Second reader.** Read both hosts' evictions, and ran the outsider's `narrow` with up to 64 streams, which lost no VM. It showed slow searches and [a crawl](bug-f2-replacements-take-every-batch.md), both mended.

@@ -10,3 +10,5 @@ A source whose QEMU has ended says so at once, which is C4. The copy that the ti
 **Cost.** A guest in postcopy now dies if its source's agent is down for 120 s, where it used to wait. If the destination has every page and is cut off for longer than the timeout, or its agent is down for that long, the call fails though the guest runs there. It says that it may.
 
 **Test.** `checks/findings/proxy/held-copy.py whole`. `source-copy-dies.py`, `source-host-lost.py` and `destination-host-lost.py` first showed it.
+
+**Second reader.** Ran the three reproductions and `held-copy.py whole`, which passed. By the code, a one-way cut silences both hosts, since only new bytes count. On an old kernel a restarted source gave up long before its destination, which is mended ([C3](bug-c3-uncapped-backoff.md)).

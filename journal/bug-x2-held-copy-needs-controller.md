@@ -10,3 +10,5 @@ A plain Resume does not count as the operator's word, since Nova sends one by it
 **Cost.** One new request on that socket. The guest stays paused until an operator comes, which one copy demands.
 
 **Test.** `checks/findings/proxy/held-copy.py`, with `whole` and with `stale`. `whole-copy-stuck.py` first showed it.
+
+**Second reader.** Read the objections against each step of the destination, and ran `held-copy.py whole`. Nothing found.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use decant_api::agent::Attempt;
@@ -42,6 +43,8 @@ pub struct Host {
     pub settings: Settings,
     pub format: Format,
     pub listener: TcpListener,
+    /// Whether the listener's connections are accepted yet.
+    pub is_open: Arc<AtomicBool>,
     pub link: Link,
     pub cpus: Cpus,
     pub moves: Mutex<BTreeMap<MigrationId, Move>>,
@@ -60,6 +63,7 @@ impl Host {
             link: Link::new(settings.bandwidth),
             settings,
             listener,
+            is_open: Arc::default(),
             moves: Mutex::default(),
         })
     }

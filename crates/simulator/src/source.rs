@@ -178,8 +178,7 @@ impl SourceHost {
             stop_reason: None,
         };
         for (&id, &socket) in agent.sockets.iter().filter(|_| env.now < env.network.slow.1) {
-            let is_stalled = agent.machine.pool().is_some_and(|pool| pool.is_stalled(id));
-            if is_stalled && env.network.is_trickling(socket, env.now) {
+            if agent.machine.is_watched(id) && env.network.is_trickling(socket, env.now) {
                 agent.machine.on_draining(id, env.instant());
             }
         }

@@ -29,9 +29,6 @@ const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 /// Until the pause has lasted this long, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
-/// The device state is given time to go at 10 MB/s, before a ping that is behind it counts as late.
-const STATE_BYTES_PER_MS: u64 = 10_000;
-
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -214,6 +211,12 @@ impl Source {
         self.advance(now);
     }
 
+    /// This host's kernel cannot cap TCP's backoff. A restarted agent must know that before it has a
+    /// session, or it would give up while its destination still waits.
+    pub fn on_uncapped_rto(&mut self) {
+        self.is_rto_capped = false;
+    }
+
     /// Ends the attempt with the guest still here, unless it has been committed.
     pub fn cancel(&mut self, now: Instant) -> Result<(), TooLate> {
         self.handover.cancel().map(|()| self.advance(now))
@@ -345,13 +348,10 @@ impl Source {
 
     /// Runs the short timers. Gives the longest time until the next call.
     pub fn on_timer(&mut self, ping_interval: Duration, now: Instant) -> Duration {
-        let state_bytes = self.sent_state.as_ref().map_or(0, |sent| sent.state.len() as u64);
         let is_early = self.paused_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
         let guest = match self.handover.step() {
             Step::Precopy => Guest::Running,
-            Step::Pausing if is_early => {
-                Guest::JustPaused(Duration::from_millis(state_bytes / STATE_BYTES_PER_MS))
-            }
+            Step::Pausing if is_early => Guest::JustPaused,
             _ => Guest::Waiting,
         };
         self.sessions.pool_mut().into_iter().for_each(|pool| pool.set_guest(guest));
@@ -581,6 +581,13 @@ impl Source {
     /// Whether the runner has nothing more to do or to wait for.
     pub fn is_finished(&self) -> bool {
         self.handover.is_finished() && self.sessions.is_idle() && self.actions.is_empty()
+    }
+
+    /// Whether [`on_draining`](Self::on_draining) is wanted for a connection: it has stalled, or holds the
+    /// device state.
+    pub fn is_watched(&self, id: StreamId) -> bool {
+        self.sent_state.as_ref().is_some_and(|sent| sent.connection == id)
+            || self.pool().is_some_and(|pool| pool.is_stalled(id))
     }
 
     /// The session's connections, which say where the next batch may go.

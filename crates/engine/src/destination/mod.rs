@@ -50,7 +50,7 @@ pub fn start(
     let step = recovery::Step::Destination(Step::Receiving);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine))?;
     this.mark(Milestone::Started);
-    Runner::spawn(&host.link, arrivals, this.clone(), machine, Some(guest), Some(stage));
+    Runner::spawn(host, arrivals, this.clone(), machine, Some(guest), Some(stage));
     Ok(this)
 }
 
@@ -78,6 +78,6 @@ pub fn recover(
     }
     let machine = Arc::new(Machine::new(destination));
     this.attach(Arc::<Machine>::downgrade(&machine));
-    Runner::spawn(&host.link, arrivals, this.clone(), machine, guest, stage);
+    Runner::spawn(host, arrivals, this.clone(), machine, guest, stage);
     Ok(())
 }

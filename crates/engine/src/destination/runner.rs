@@ -2,6 +2,7 @@
 //! waits for the VMM, which may itself be waiting for a page.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -17,11 +18,13 @@ use super::arrival::{Arrival, Arrivals};
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};
 use super::stage::Stage;
+use crate::host::Host;
 use crate::link::{ArrivalGuard, Link};
-use crate::{Error, Guest, Move};
+use crate::{Error, Guest, Move, priority};
 
 pub struct Runner {
     link: Link,
+    is_open: Arc<AtomicBool>,
     arrivals: Arrivals,
     this: Move,
     machine: Arc<Machine>,
@@ -36,7 +39,7 @@ pub struct Runner {
 
 impl Runner {
     pub fn spawn(
-        link: &Link,
+        host: &Host,
         arrivals: &Arrivals,
         this: Move,
         machine: Arc<Machine>,
@@ -50,7 +53,8 @@ impl Runner {
             arrivals.lock().insert(this.id(), arrival.clone());
         }
         let runner = Self {
-            link: link.clone(),
+            link: host.link.clone(),
+            is_open: host.is_open.clone(),
             arrivals: arrivals.clone(),
             this,
             machine,
@@ -64,6 +68,8 @@ impl Runner {
     }
 
     fn run(mut self) {
+        // It keeps the timeouts, and takes a long wait for a processor for a freeze of its host.
+        priority::raise();
         let mut next_readings = Instant::now();
         while !self.act() {
             self.machine.wait(next_readings);
@@ -153,7 +159,10 @@ impl Runner {
             if !is_alive {
                 destination.handle(Input::Failed(Cause::GuestExited), Instant::now());
             }
-            destination.on_tick(Instant::now());
+            // While a restarted agent is still recovering its other VMs, no source can be heard.
+            if self.is_open.load(Relaxed) {
+                destination.on_tick(Instant::now());
+            }
         });
         self.this.set_unheard(self.machine.with(|destination| destination.unheard()));
         self.update_stats();
@@ -192,6 +201,7 @@ impl Runner {
         let guest = self.guest.clone().expect("the machine asks nothing of a guest that is absent");
         let machine = self.machine.clone();
         crate::spawn(name, move || {
+            priority::reset();
             let answer = call(&guest).unwrap_or_else(|error| Input::Failed(guest.cause_of(error)));
             machine.handle(answer);
         });

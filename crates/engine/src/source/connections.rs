@@ -161,11 +161,10 @@ impl Connections {
         }
     }
 
-    /// Tells the machine which of the stalled connections are only slow.
+    /// Tells the machine which of the connections that it watches are only slow.
     pub fn read_traffic(&mut self, now: Instant) {
         for (&id, socket) in &mut self.sockets {
-            let is_stalled = self.source.pool().is_some_and(|pool| pool.is_stalled(id));
-            let delivered = is_stalled.then(|| socket.sender.traffic().delivered);
+            let delivered = self.source.is_watched(id).then(|| socket.sender.traffic().delivered);
             let before = std::mem::replace(&mut socket.delivered, delivered);
             // The kernel of an agent that is frozen takes bytes too, but only until its buffer is full.
             if before.zip(delivered).is_some_and(|(before, after)| after > before) {

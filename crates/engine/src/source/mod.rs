@@ -111,7 +111,11 @@ fn start_from(
     guest: Option<Guest>,
 ) -> Result<(), Error> {
     let parameters = this.attempt().parameters;
-    let source = Source::recover(parameters, this.pages(), step, guest.is_some(), Instant::now());
+    let mut source =
+        Source::recover(parameters, this.pages(), step, guest.is_some(), Instant::now());
+    if !*crate::net::CAN_CAP_RTO {
+        source.on_uncapped_rto();
+    }
     if source.is_finished() {
         this.publish(&source.status());
         this.save();

@@ -45,6 +45,9 @@ impl Fleet {
         for copy in self.hosts[name].copies() {
             self.backoff.reset(&copy.spec.name);
         }
+        self.moves.for_each_open(|record| {
+            record.is_drain_repeated |= record.is_cancelled && record.attempt.source == name;
+        });
         self.backoff.forget_refusals();
         self.plan.blocked.remove(name);
         self.needs_step = true;

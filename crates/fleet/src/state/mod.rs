@@ -314,8 +314,9 @@ impl Fleet {
             let record = self.moves.get_mut(migration.id).expect("it is open");
             record.outcome_pending = false;
             // Ignore a move that rests on one host's word: that host could invent failures, to keep
-            // a VM from moving or to pause a rollout. Ignore redirects too.
-            if !record.is_confirmed() || record.redirected && migration.phase == Phase::Cancelled {
+            // a VM from moving or to pause a rollout. Ignore redirects too, and overruled cancels.
+            let is_to_go_again = record.redirected || record.is_drain_repeated;
+            if !record.is_confirmed() || is_to_go_again && migration.phase == Phase::Cancelled {
                 continue;
             }
             let features = |name| self.hosts.get(name).map_or(&[][..], HostRecord::features);

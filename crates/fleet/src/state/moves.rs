@@ -28,6 +28,10 @@ pub(super) struct MoveRecord {
     pub planned: bool,
     /// The planner wants the move cancelled, to send the VM down a faster path.
     pub redirected: bool,
+    /// An operator has cancelled the move. It may take a while to end.
+    pub is_cancelled: bool,
+    /// Its source's drain was asked for after that, which overrules the cancel's backoff.
+    pub is_drain_repeated: bool,
     /// The move has not measured its path's rate, and is expected to soon.
     pub is_probing: bool,
     /// Since when the move could have measured that rate.
@@ -367,6 +371,8 @@ impl MoveRecords {
                 ordered: false,
                 planned: false,
                 redirected: false,
+                is_cancelled: false,
+                is_drain_repeated: false,
                 is_probing: false,
                 unmeasured_since_ms: None,
                 ordering: false,

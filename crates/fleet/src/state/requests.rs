@@ -296,6 +296,11 @@ impl Fleet {
         if is_destroying { Err(Error::Destroying(vm.into())) } else { Ok(()) }
     }
 
+    /// Notes that a migration's source has taken an operator's cancel.
+    pub fn note_cancel(&mut self, id: MigrationId) {
+        self.moves.get_mut(id).into_iter().for_each(|record| record.is_cancelled = true);
+    }
+
     /// Why a migration's source may not know of it just now.
     pub fn why_unknown_to_source(&self, id: MigrationId) -> Option<Error> {
         let record = self.moves.get(id)?;

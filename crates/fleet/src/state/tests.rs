@@ -183,6 +183,24 @@ fn a_new_controller_catches_up_and_then_cancels_a_half_told_attempt() {
 }
 
 #[test]
+fn a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end() {
+    for is_repeated_after_it in [true, false] {
+        let (mut script, attempt) = Script::draining();
+        script.drain("a");
+        script.fleet.note_cancel(attempt.id);
+        if is_repeated_after_it {
+            script.drain("a");
+        }
+        let (kind, vm_outcome) = (FailureKind::Cancelled, VmOutcome::Stayed);
+        let failure = Some(Failure { kind, vm_outcome, message: String::new() });
+        let cancelled = Some(Migration { failure, ..going(&attempt, Phase::Cancelled) });
+        script.says("a", Some((Running, 2)), cancelled.clone());
+        script.says("b", None, cancelled);
+        assert_eq!(script.step().len(), usize::from(is_repeated_after_it));
+    }
+}
+
+#[test]
 fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Handover)));

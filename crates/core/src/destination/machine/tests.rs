@@ -148,3 +148,36 @@ fn known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest
 fn even_a_timeout_of_zero_outlasts_a_handshake_that_is_stuck() {
     assert!(Rig::new(0).lifetime(|_| {}) > timeout::CONNECTION.as_secs_f64() + 0.5);
 }
+
+/// The other half of promise 4 outranks it: see the test above.
+#[test]
+#[should_panic(expected = "killed over 3 s past its timeout")]
+fn known_issue_c2_a_timeout_under_700_ms_is_outlived_by_over_3_s() {
+    assert!(Rig::new(0).lifetime(|_| {}) <= 3.0, "killed over 3 s past its timeout");
+}
+
+#[test]
+#[should_panic(expected = "the guest waits for ever")]
+fn known_issue_k25_an_agent_that_never_lives_long_enough_to_hear_a_source_ends_nothing() {
+    let rig = Rig::new(30);
+    let began = rig.now;
+    rig.lifetime(|rig| {
+        if (rig.now - began).as_millis().is_multiple_of(2000) {
+            rig.restart();
+        }
+    });
+}
+
+/// The source may have come back while no agent ran, and a wrong kill cannot be undone.
+#[test]
+#[should_panic(expected = "the timeout began afresh")]
+fn known_issue_k25_the_first_restart_forgets_for_how_long_the_source_was_silent() {
+    let rig = Rig::new(30);
+    let began = rig.now;
+    let lifetime = rig.lifetime(|rig| {
+        if rig.now - began == Duration::from_secs(20) {
+            rig.restart();
+        }
+    });
+    assert!(lifetime < 33.0, "the timeout began afresh");
+}

@@ -10,6 +10,8 @@ struct Rig {
     now: Instant,
     readings: Readings,
     dead: Vec<StreamId>,
+    /// The device state gets stuck on every connection but this one.
+    narrow: Option<StreamId>,
     /// The connections on which the device state has gone.
     states: Vec<StreamId>,
 }
@@ -17,8 +19,9 @@ struct Rig {
 impl Rig {
     fn in_precopy(parameters: Parameters, is_rto_capped: bool) -> Self {
         let now = Instant::now();
-        let (readings, dead, states) = Default::default();
-        let mut rig = Self { source: Source::new(parameters, 1, now), now, readings, dead, states };
+        let (source, (readings, dead, narrow, states)) =
+            (Source::new(parameters, 1, now), Default::default());
+        let mut rig = Self { source, now, readings, dead, narrow, states };
         rig.run(20);
         let (peer, setup) = (Peer::Receiving, Duration::ZERO);
         let opened = Opened { peer, reason: None, can_fail_over: true, is_rto_capped, setup };
@@ -48,7 +51,10 @@ impl Rig {
                             .on_message(id, ToSource::Pong { has_arrivals: false }, *now)
                             .unwrap();
                     }
-                    Action::Send(id, ToDestination::State(_)) => self.states.push(id),
+                    Action::Send(id, ToDestination::State(_)) => {
+                        self.states.push(id);
+                        dead.extend(self.narrow.is_some_and(|open| open != id).then_some(id));
+                    }
                     Action::ResumeGuest => source.handle(Input::Resumed(Ok(())), *now),
                     _ => {}
                 }
@@ -114,6 +120,50 @@ fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
         rig.run(500);
         assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
     }
+}
+
+#[test]
+fn a_restarted_source_on_an_old_kernel_waits_as_long_as_its_destination() {
+    let mut rig = Rig::in_precopy(Parameters::default(), false);
+    rig.source = Source::recover(Parameters::default(), 1, Step::Committed, true, rig.now);
+    rig.source.on_uncapped_rto();
+    rig.run(62_000);
+    assert_eq!(rig.outcome(), None);
+    rig.run(500);
+    assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
+}
+
+#[test]
+fn a_large_device_state_goes_again_too() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.dead = vec![CONTROL];
+    rig.source.on_converged(rig.now);
+    rig.source.handle(Input::Paused(Ok(vec![0; 8 << 20])), rig.now);
+    rig.run(3000);
+    assert_eq!((rig.outcome(), rig.states.len()), (None, 2));
+}
+
+#[test]
+fn a_device_state_that_is_getting_through_slowly_is_not_sent_again() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.dead = vec![CONTROL];
+    rig.pause();
+    for _ in 0..8 {
+        rig.run(100);
+        rig.source.on_draining(CONTROL, rig.now);
+    }
+    assert_eq!(rig.states, [CONTROL]);
+}
+
+/// Each try costs a ping's timeout, since small packets pass everywhere, and the pause is short.
+#[test]
+#[should_panic(expected = "the guest stayed")]
+fn known_issue_c11_the_pause_is_too_short_to_find_the_one_connection_that_passes_the_state() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.narrow = Some(StreamId(17));
+    rig.pause();
+    rig.run(3000);
+    assert_ne!(rig.outcome(), Some(VmOutcome::Stayed), "the guest stayed");
 }
 
 #[test]

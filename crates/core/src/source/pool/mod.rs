@@ -7,7 +7,7 @@
 //! - A replacement is dialled meanwhile. It is *on probation*, with one batch at a time, until a
 //!   batch of its own is acknowledged. Only then is a stalled connection closed.
 //! - If nothing at all was acknowledged meanwhile, the batch is *hedged*: it goes on each idle connection
-//!   in turn, 20 ms apart, so that their timeouts run side by side.
+//!   in turn, up to 20 ms apart, so that their timeouts run side by side.
 //! - If every stream crawls while a guest waits, the control connection takes batches too, for as long as
 //!   it is much quicker.
 //! - When the control connection fails, every other is pinged, and one that answers takes its place.
@@ -35,6 +35,9 @@ const FAILOVER_PING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// No batch that is acknowledged sooner than this is a straggler.
 const MIN_STRAGGLER: Duration = Duration::from_millis(20);
+
+/// A hedged batch goes on every stream within this, however many there are.
+const SWEEP: Duration = Duration::from_millis(320);
 
 /// If every bulk stream takes longer than this for a batch, the control connection is tried too.
 const CRAWL: Duration = Duration::from_millis(100);
@@ -65,9 +68,8 @@ pub enum Action {
 pub(super) enum Guest {
     /// It runs on the source.
     Running,
-    /// There is still time for a failover before the pause times out. A ping may be queued behind the
-    /// device state for this long.
-    JustPaused(Duration),
+    /// There is still time for a failover before the pause times out.
+    JustPaused,
     /// It has been paused for longer, or handed over.
     Waiting,
 }
@@ -253,12 +255,13 @@ impl Pool {
                 !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
             let is_batch_late = is_batch_late
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
-            let ping_timeout = match self.guest {
-                Guest::JustPaused(queued) if id == self.control && self.can_fail_over => {
-                    PING_TIMEOUT.min(batch_timeout + queued)
-                }
-                _ => PING_TIMEOUT,
-            };
+            // The ping is queued behind the device state, which may only be slow.
+            let is_hurried = self.guest == Guest::JustPaused
+                && id == self.control
+                && self.can_fail_over
+                && member.drained_at.is_none_or(|at| waited(at) > batch_timeout);
+            let ping_timeout =
+                if is_hurried { PING_TIMEOUT.min(batch_timeout) } else { PING_TIMEOUT };
             let is_pong_late =
                 member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > ping_timeout);
             // Stuck answers would leave it trusted, with no room for the batches that wait for it.
@@ -289,8 +292,9 @@ impl Pool {
         if self.carriers(true, now).into_iter().all(|id| self.batches_in_flight(id) > 0) {
             return;
         }
+        let interval = MIN_STRAGGLER.min(SWEEP.div_f64(self.streams.max(1) as f64));
         let is_waiting = |it: &Member| {
-            !it.batches.is_empty() && !it.is_hedged && now - it.waiting_since >= MIN_STRAGGLER
+            !it.batches.is_empty() && !it.is_hedged && now - it.waiting_since >= interval
         };
         if let Some((&id, member)) = self.open.iter_mut().find(|(_, it)| is_waiting(it)) {
             member.is_hedged = true;
@@ -635,7 +639,12 @@ impl Pool {
 
         // A batch that is late already is not risked on a connection that has yet to prove itself.
         // Nor is any while the control connection is down: a `MoveControl` would be stuck behind it.
-        if (!is_retransmission || carriers.is_empty()) && self.is_control_up() {
+        // While they keep failing, one is tried at a time, or the connection that works would idle.
+        let is_rationed = !carriers.is_empty()
+            && !self.is_searching
+            && self.bulk_redial.interval > MIN_REDIAL
+            && self.bulk_streams().any(|(_, it)| it.is_on_probation && !it.batches.is_empty());
+        if (!is_retransmission || carriers.is_empty()) && self.is_control_up() && !is_rationed {
             let untried = self.open.iter().filter(|&(&id, it)| {
                 let is_wanted =
                     rank(id, it) == Some(0) || rank(id, it) == Some(1) && best().count() == 0;

@@ -211,3 +211,36 @@ fn after_the_pause_the_control_connection_helps_streams_that_crawl_while_it_is_m
     rig.deliver(CONTROL, 70);
     assert!(!rig.carriers(false).contains(&CONTROL));
 }
+
+#[test]
+fn while_replacements_fail_and_a_stream_delivers_they_are_tried_one_at_a_time() {
+    let mut rig = Rig::with_streams(4);
+    let untried = |rig: &Rig| {
+        Vec::from_iter(rig.carriers(false).into_iter().filter(|&id| rig.pool.is_replacement(id)))
+    };
+    let deliver_for_a_while = |rig: &mut Rig| (0..60).for_each(|_| rig.deliver(STREAM, 10));
+    (3..6).for_each(|stream| _ = rig.send(StreamId(stream)));
+    deliver_for_a_while(&mut rig);
+    assert_eq!(untried(&rig).len(), 3);
+    untried(&rig).into_iter().for_each(|id| _ = rig.send(id));
+    deliver_for_a_while(&mut rig);
+
+    let batch = rig.send(untried(&rig)[0]);
+    assert_eq!(rig.carriers(false), [STREAM]);
+    rig.pool.on_ack(batch, rig.now);
+    assert_eq!(untried(&rig).len(), 3, "one has worked");
+}
+
+#[test]
+fn sixty_four_dead_streams_are_tried_as_quickly_as_sixteen() {
+    let mut rig = Rig::with_streams(64);
+    rig.send(STREAM);
+    rig.run(310);
+    for stream in 3..66 {
+        rig.send(StreamId(stream));
+        rig.now += Duration::from_millis(5);
+        rig.pool.on_tick(Duration::ZERO, rig.now);
+        let mut actions = std::iter::from_fn(|| rig.pool.poll_action());
+        assert!(stream == 65 || actions.any(|it| it == Action::Retransmit(StreamId(stream))));
+    }
+}

@@ -1,10 +1,11 @@
 //! The destination in postcopy. The test plays the source, so a page comes only when it says so.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use decant_api::Postcopy;
 use decant_engine::{LocalState, Move};
@@ -17,6 +18,7 @@ use decant_protocol::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span, Strea
 use decant_vmm::{Region, Vmm};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::Value;
 
 use super::helper::{self, Helper, Role};
 use super::kinds::{ANONYMOUS, Kinds, SECOND};
@@ -251,6 +253,33 @@ fn v1_a_new_agent_takes_over_a_guest_that_gave_up_a_dimm_and_leaves_its_successo
         Source::connect(&pair, engine.port()).finish(&into);
         assert_has_its_other_regions(&pair);
         assert_eq!(dimm.metadata().unwrap().blocks(), 0, "the new DIMM got the old one's pages");
+    }
+}
+
+#[test]
+fn k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_source() {
+    helper::play_role();
+    for earlier_s in [None, Some(10_000)] {
+        let mut pair = patient_pair(ANONYMOUS);
+        pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
+        let records = commit_and_kill_the_agent(&pair);
+        let path = records.join(format!("{}.json", pair.attempt.id));
+        let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
+        let mut record = read();
+        record["unheard_s"] = earlier_s.into();
+        fs::write(&path, record.to_string()).unwrap();
+
+        let engine = Pair::engine_on(records);
+        let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+        thread::sleep(earlier_s.map_or(Duration::ZERO, |_| Duration::from_secs(3)));
+        assert_eq!(into.migration().failure, None, "no source can be heard until the port opens");
+        engine.open();
+        if earlier_s.is_some() {
+            until("the guest is ended", || into.migration().failure.is_some());
+        } else {
+            until("the time is saved", || read()["unheard_s"].as_u64() > Some(0));
+            Source::connect(&pair, engine.port()).finish(&into);
+        }
     }
 }
 

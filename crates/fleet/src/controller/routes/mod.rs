@@ -320,7 +320,10 @@ async fn watch_migration(
 }
 
 async fn cancel(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    steer(leading, id, async |agent| agent.cancel(id).await).await
+    let leader = leading.0.clone();
+    let reply = steer(leading, id, async |agent| agent.cancel(id).await).await?;
+    leader.update(|fleet| fleet.note_cancel(id));
+    Ok(reply)
 }
 
 async fn postcopy(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {

@@ -1,0 +1,11 @@
+# M14. A drain that was repeated just after a cancel waited a minute
+
+**Showed.** The lab's `moves_later_when_the_drain_is_repeated_after_a_cancel` failed once, at a load of 135. Its output was not kept, so the cause is from the code.
+
+**Cause.** A cancel is answered before the move has ended. The repeated drain cleared the VM's backoff, and then the cancel's outcome arrived and set it.
+
+**Fix.** The controller notes which moves an operator has cancelled. If the drain is asked for after that, their ends set no backoff.
+
+**Cost.** None.
+
+**Test.** `fleet/src/state/tests.rs`: `a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end`.
