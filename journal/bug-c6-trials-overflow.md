@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `c6_a_path_may_be_tried_any_number_of_times` in `engine/src/link/tests/limits.rs`.
+
+**Second reader.** Read, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `c7_no_round_follows_the_last` in `engine/src/source/tests.rs`.
+
+**Second reader.** Read, and found nothing.

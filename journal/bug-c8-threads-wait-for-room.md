@@ -10,3 +10,5 @@ The source still dials replacements meanwhile, so the threads can reach the limi
 **Cost.** None.
 
 **Test.** `c8_a_destination_that_waits_for_room_…` in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/core/full-tmpfs.sh`.
+
+**Second reader.** Read it. A frame that is given up is not acknowledged, and raises no version of the run that failed, so it comes again.

@@ -12,3 +12,5 @@
 
 **Still open.** The old agent deletes the link as it reads it, so a move that fails after that point cannot be repeated until the host is upgraded again.
 And the first release refuses the record of a VM that has its own `--max-brownout` or `--max-throttle`, and so does not start. `known_issue_h12_a_vm_with_its_own_brownout_goal_keeps_the_first_release_from_starting` shows that.
+
+**Second reader.** Read it. The present agent opens the state through the process, and does not use the link.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `neighbours::the_tmpfs_cannot_be_unmounted_under_a_running_guest`. `h4-remount.sh` first showed it.
+
+**Second reader.** `make try-package` now tries `systemctl stop`, `systemctl restart` and `umount` under running guests, and each was refused. `h4-remount.sh` held.

@@ -10,3 +10,5 @@ A copy that has an entry also has the empty file `listed`, which is removed firs
 **Cost.** One more file for each VM, which earlier releases ignore.
 
 **Test.** `life::an_old_entry_that_was_put_back_does_not_displace_a_running_vm` and `a_running_vm_whose_entry_is_lost_is_not_killed`. `h9-restore-kills.sh` first showed it.
+
+**Second reader.** `h9-restore-kills.sh` held. A running VM was still killed if its `entry` was damaged and its RAM file gone: see [H13](bug-h13-small-things-in-recovery.md).

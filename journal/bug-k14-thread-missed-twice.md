@@ -9,3 +9,5 @@
 **Cost.** One more read of `/proc` for each drain.
 
 **Test.** `k14_a_thread_that_two_listings_in_a_row_miss_is_found` in `vmm/src/threads.rs`.
+
+**Second reader.** Read, and found nothing.

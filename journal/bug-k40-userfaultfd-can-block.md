@@ -9,3 +9,5 @@
 **Cost.** A host with Linux 6.9 is refused. Debian 13, and the backports of 12, have 6.12.
 
 **Test.** `a_kernel_on_which_a_vmm_can_block_its_userfaultfd_is_refused` in `memory/src/check.rs`.
+
+**Second reader.** The test fails with the old limit. But the package still upgraded a host with Linux 6.9, whose new agent could then not start. `preinst` now asks for 6.10, which `checks/findings/newcomer/offline.sh h13` tests.

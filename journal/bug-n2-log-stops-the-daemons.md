@@ -10,3 +10,5 @@ A request still waits for its line in the audit trail, but not once a write has 
 **Cost.** While the log is broken, commands are carried out with no record. A daemon that is killed may lose its last few lines, but none of the audit trail.
 
 **Test.** `mishaps::a_log_that_cannot_be_written_stops_no_daemon` and `a_log_that_blocks_stops_no_daemon`, in the command's tests. `n2-log-full.sh` and `n2-log-blocks.sh` first showed it.
+
+**Second reader.** Read the queue, and ran `n2-log-full.sh` again, which held.

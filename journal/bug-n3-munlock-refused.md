@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `an_agent_under_a_filter_that_refuses_mlock_and_munlock_takes_a_vm`, in the agent. `n3-no-memlock.sh` first showed it.
+
+**Second reader.** `make try-package` passed, with and without `TRY=libvirt`.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `checks/findings/newcomer/offline.sh n4`, which runs the step as written. `n4-tmp-package.sh` first showed it.
+
+**Second reader.** `make try-package`, which follows that step, passed.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `checks/findings/newcomer/offline.sh n5`, and `mishaps::the_doctor_fails_a_host_that_others_would_look_for_on_loopback`. `n5-controller-on-a-host.sh` first showed it.
+
+**Second reader.** Read it, and ran `offline.sh n5`.

@@ -9,3 +9,5 @@
 **Cost.** 5 s for each host. Hooks that were copied from the runbook need the same change.
 
 **Test.** `checks/findings/newcomer/offline.sh n7`, in which a reboot always ends the session. `n7-hook-race.sh` first showed it.
+
+**Second reader.** The rollout in `make try-package` patched and rebooted both hosts with that hook.

@@ -9,3 +9,5 @@
 **Cost.** `decant certs NEW`, with a bare name and no flag, must now be `decant certs ./NEW`.
 
 **Test.** One for each in `crates/decant/tests/cli/mishaps.rs`. `n8-small.sh` first showed them.
+
+**Second reader.** `certs rotate-ca` replaced the key before it added the certificate. If it stopped between the two, the authority then issued certificates that nobody trusted. The key now comes last: `an_interrupted_replacement_…` in `trust/tests/revocation.rs`.

@@ -9,3 +9,5 @@
 **Cost.** A change of configuration restarts that host's agent.
 
 **Test.** `checks/findings/newcomer/offline.sh n9`. `n9-enroll.sh` first showed them.
+
+**Second reader.** `--storage /srv/vm` passed for a configuration that had `/srv/vms`, and was not added. Whole strings are now compared, which `offline.sh n9` tests.

@@ -11,4 +11,6 @@ Postcopy would meet a poisoned page only after the commit. So a host whose `Hard
 
 **Test.** The five `w1_` tests in `engine/tests/engine/regions/missing.rs`, and `checks/findings/pages/w1-unreadable.sh`.
 
-**Still open.** A page that is poisoned after the pause, and before it was sent, is gone. The VM is then lost at the postcopy timeout, with that cause.
+**Still open.** A page that is poisoned after the pause, and before it was sent, is gone. The VM is then lost at the postcopy timeout, with that cause. `known_issue_w1_…` shows it.
+
+**Second reader.** Ran `w1-unreadable.sh` again, which held, and added the test of what is still open.

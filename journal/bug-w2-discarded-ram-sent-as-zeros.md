@@ -14,3 +14,5 @@ Vetting now refuses `discard='yes'` on a NUMA cell or a DIMM too, so such a doma
 **Cost.** Two system calls for each shared file and frame after the pause, and about six in the pause. A RAM file shows an mtime of 1970 until it is next written.
 
 **Test.** The `w2_` tests in `engine/tests/engine/regions/missing.rs`, `engine/src/source/tests.rs` and `memory/tests/traps/regions.rs`; `checks/findings/pages/w2-discard.sh`.
+
+**Second reader.** Went through the order of each read and its check, for pushes, fetches and holes, and found no way past it for a VMM that empties a whole file. The two tests in `source/tests.rs` fail when the note is ignored, or the footprint is taken after the save.

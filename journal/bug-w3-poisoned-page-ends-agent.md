@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `w3_a_poisoned_page_of_a_ram_file_…` in `engine/tests/engine/regions/missing.rs`.
+
+**Second reader.** Read, and found nothing.

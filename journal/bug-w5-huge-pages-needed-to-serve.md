@@ -10,4 +10,6 @@ A new agent that lacks the memory or the descriptors to open a guest's RAM fails
 
 **Cost.** While such a shortage lasts, the host has no agent.
 
-**Test.** The three `w5_` tests in `engine/tests/engine/regions/missing.rs`, and one in `postcopy.rs` beside it.
+**Test.** The four `w5_` tests in `engine/tests/engine/regions/missing.rs`, and one in `postcopy.rs` beside it.
+
+**Second reader.** The giving up had no test. With a page that stays unreadable, both hosts end the move and name that cause: `w5_a_read_that_fails_for_good_…`.

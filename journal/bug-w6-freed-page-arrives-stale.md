@@ -14,3 +14,5 @@ A page that goes to swap after it was sent is sent again. On hugetlbfs a scan re
 **Test.** The three `w6_` tests in `engine/tests/engine/regions/missing.rs`, and `make page-soak`.
 Three soaks with regions and a balloon made 724 moves and found no wrong page; the first lost a VM to [W10](bug-w10-mapping-split-while-opened.md).
 Nor did 206 moves with postcopy forbidden, whose guests expected zeros in every page that they had freed (`BALLOON=2`).
+
+**Second reader.** `make page-soak` was clean: 243 moves, 116 guests and 18 million freed pages. With `DECANT_SABOTAGE=DiskReadsIgnored` its script found 60 wrong pages in 33 moves. Swap was only thought through: it can make a page go again, but not stay stale.

@@ -10,3 +10,5 @@ Of such messages it decodes only the device state. A source takes no more than t
 **Cost.** An `Allocate` of over 1 MiB from an older source is ignored, so that guest is allocated on demand.
 
 **Test.** `engine/tests/engine/hostile.rs`. The random peers of `babble.rs`, and `engine/src/link/tests/extremes.rs`, found nothing, and now run with the rest.
+
+**Second reader.** Read, and found nothing.

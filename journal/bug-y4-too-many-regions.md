@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_guest_with_many_regions_…` in `engine/tests/engine/hostile.rs`, and `y4_regions_that_no_greeting_…` in `memory/tests/traps/regions.rs`.
+
+**Second reader.** Read, and found nothing.

@@ -168,12 +168,26 @@ fn w5_a_read_that_fails_after_the_commit_is_repeated() {
 }
 
 /// The page stands for one that is poisoned after the pause.
-#[test]
-fn w5_a_read_that_fails_for_good_after_the_commit_is_given_up_and_the_cause_is_told() {
+fn start_and_lose_a_page() -> (Pair, Moves) {
     let is_unreadable = Flag::default();
     let (pair, moves) = start_before(&is_unreadable, Anonymous);
     protect(&pair.old, 63 * CHUNK_PAGES, libc::PROT_NONE);
     is_unreadable.raise();
+    (pair, moves)
+}
+
+/// The guest might have outlived a machine check for that page, or never have touched it.
+#[test]
+#[should_panic(expected = "one lost page has cost the whole VM")]
+fn known_issue_w1_a_page_that_is_poisoned_after_the_commit_loses_the_vm() {
+    let (_pair, moves) = start_and_lose_a_page();
+    until("the move ends", || moves.into.migration().phase.is_over());
+    assert!(moves.into.migration().failure.is_none(), "one lost page has cost the whole VM");
+}
+
+#[test]
+fn w5_a_read_that_fails_for_good_after_the_commit_is_given_up_and_the_cause_is_told() {
+    let (pair, moves) = start_and_lose_a_page();
     for side in [&moves.into, &moves.out] {
         until("the move ends", || side.migration().phase.is_over());
         let failure = side.migration().failure.expect("the guest runs without that page");
