@@ -17,7 +17,7 @@ With a destination or a controller that lacks them, libvirt still resumes the gu
 **Test.** `handover::tests` explores every order of steps and faults, and finds the second copy if the bar is left out. `checks/findings/libvirt/fallback-faults.sh` runs the faults on real hosts.
 
 **Still open.** A source of an earlier release behaves as it did: `DECANT=` such a binary `fallback-faults.sh lost-reply` shows it, but `make test` builds no release that old with the fallback.
-A qcow2 file on storage whose locks do not reach the other host is taken for locked, so what follows can still happen to it.
+A qcow2 file on storage whose locks do not reach the other host is taken for locked, so what follows still happens to it: `fallback-qcow2-on-lun.sh file`. Killing every copy that loses would cost the checkpoints where locks work, and leave those locks taken.
 
 **Second reader.** After a broken connection libvirt opens a qcow2 image on a LUN for writing in both QEMUs, and the one that lost stored its bitmaps as it ended, which left an image that could not be opened, with the bar or without.
 That copy is now killed, at the cost of its checkpoints' bitmaps and of an undefine outside the job, and such an image with lazy refcounts, which a refused resume wrote at once, is refused (`fallback-qcow2-on-lun.sh`, whose three cases failed before).

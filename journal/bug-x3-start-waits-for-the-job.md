@@ -11,3 +11,5 @@
 **Test.** `checks/findings/libvirt/started-after-confirm.sh` starts the domain in the gap. `proxy/started-again.py` is the first case.
 
 **Second reader.** Since `kill` no longer confirms, a lost VM's old copy stayed paused for good if the move's record was gone too. Recovery now concludes it (`lost-without-record.sh`).
+
+**Second reader, of the fallback.** Its discard of a held copy had no test. `fallback-started-after-confirm.sh` passes, and fails if the undefine is left out of the job. A copy that must be [killed](bug-l1-fallback-runs-two-copies.md) still has the gap.

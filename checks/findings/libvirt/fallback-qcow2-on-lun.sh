@@ -1,8 +1,9 @@
 #!/bin/bash
-# fallback-qcow2-on-lun.sh [qemu9|lazy]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
+# fallback-qcow2-on-lun.sh [qemu9|lazy|file]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
 # reaches the other host. The connection breaks at Finish, and both QEMUs open the image. The one that loses must not write it as it ends.
 # b gets Finish only after a's libvirt has tried to resume the guest. With qemu9, which has no bar, only the reply is lost.
 # With `lazy` the image has lazy refcounts, and a's libvirt tries only when the guest has written on b.
+# With `file` the image is a file on FUSE, whose locks stay on each host. Checkpoints are refused there, so it has a bare bitmap.
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
@@ -13,10 +14,21 @@ lazy) fault=hold winner=b loser=a options='-o lazy_refcounts=on' ;;
 *) fault=late winner=b loser=a ;;
 esac
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 $fault 306 "$W/struck" & relay=$!
-on a qemu-img create -q -f qcow2 $options "$W/lun" 16M; truncate -s 32M "$W/lun"; for h in a b; do block_device $h /var/lun "$W/lun"; done
-FILL=40 boot a web "<disk type='block'><driver type='qcow2' cache='none'/><source dev='/var/lun'/><target dev='vda' bus='virtio'/></disk>"
+mkdir "$W/server" "$W/shared/fuse"; image=$W/server/disk
+on a qemu-img create -q -f qcow2 $options "$image" 16M; [ "$CASE" != file ] || on a qemu-img bitmap --add "$image" one
+truncate -s 32M "$image"
+for h in a b; do
+    if [ "$CASE" = file ]; then
+        exec {fd}<>/dev/fuse; on $h mount -ni -t fuse -o fd=$fd,rootmode=40000,user_id=0,group_id=0,allow_other server /srv/vms/fuse || fail mount
+        python3 "$LIB/client.py" $fd "$W/server" & exec {fd}>&-
+        source="type='file'><source file='/srv/vms/fuse/disk'/>"
+    else
+        block_device $h /var/lun "$image"; source="type='block'><source dev='/var/lun'/>"
+    fi
+done
+FILL=40 boot a web "<disk $source<driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>" "<iothreads>1</iothreads>"
 guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
-v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
+[ "$CASE" = file ] || v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
 guest a 'write 8M 64k'
 fleet a b; await 60 listed web || fail "web is not listed"
 [ "$CASE" != lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
@@ -31,15 +43,15 @@ await 120 test -e "$W/struck" || fail "Finish was not reached"
 await 60 runs $winner web || fail "it does not run on $winner"
 guest $winner 'write -P 85 0 4M'
 if [ $fault = hold ]; then
-    before=$(cksum <"$W/lun"); end $relay; await 60 has_given_up || fail "a's libvirt goes on"
-    [ "$(cksum <"$W/lun")" = "$before" ] || bug "a's refused resume has written the image that the guest uses on b"
+    before=$(cksum <"$image"); end $relay; await 60 has_given_up || fail "a's libvirt goes on"
+    [ "$(cksum <"$image")" = "$before" ] || bug "a's refused resume has written the image that the guest uses on b"
 fi
-before=$(cksum <"$W/lun"); kill -CONT "${AGENT[$loser]}"
+before=$(cksum <"$image"); kill -CONT "${AGENT[$loser]}"
 is_alone() { [ -z "$(state $loser web)" ] && listed web "$winner .*running"; }
 await 90 is_alone || bug "web is not on $winner alone"
-after=$(cksum <"$W/lun"); guest $winner flush
-on a qemu-io -r -U -f qcow2 -c 'read -P 85 0 4M' "$W/lun" || bug "the copy that lost has overwritten the guest's data"
+after=$(cksum <"$image"); guest $winner flush
+on a qemu-io -r -U -f qcow2 -c 'read -P 85 0 4M' "$image" || bug "the copy that lost has overwritten the guest's data"
 guest $winner 'write 4M 4M'; guest $winner flush
-on a qemu-img check -U "$W/lun" || bug "the copy that lost has corrupted the image"
+on a qemu-img check -U "$image" || bug "the copy that lost has corrupted the image"
 [ "$after" = "$before" ] || bug "the copy that lost has written the image"
 fine "it runs on $winner, and its disk is whole"
