@@ -480,6 +480,65 @@ These were read, not run.
 | `007ab48`: vhost-net | **No: the test cannot pass.** It now expects the fallback, but `assert_moves` still asks for remote faults, which libvirt's precopy never has. Only `make libvirt-soak` runs it. So no passing test holds the refusal, which also lets a domain through if `/proc/PID/fd` cannot be read. Both are mended since, with no second reader, and the test [still has not passed](../docs/libvirt.md). |
 | `7e3fce1`: a second boot | Yes for moves, since it comes before the guest's first. It would also forgive an assertion that an agent's query provoked during a boot, though it prints it. It does not cover a boot that hangs. |
 
+## After the third findings' fixes
+
+A second reader who wrote none of the fixes checked release builds against [the promises](../checks/promises.md), on fresh seeds, at a load of 100 to 265 on 32 cores.
+**No run showed a wrong page, a wrong block, a second copy, or a VM that died without an excuse. Six other faults were found, and the outsider's judge failed 15 of 32 runs.**
+That judge is unchanged. Its driver now says `host confirm`, and `rollout done` where an uncordon asks for it. Neither hides a finding, but no run tries what the controller refuses before `host confirm`.
+
+### The outsider's check
+
+The self-test gave 30 of 30. Each run had 100 s of faults. The 27 at `58f602c` had 2,484 moves, 826 faults and 13,406 calls.
+
+| commit | result | profile and seed |
+| --- | --- | --- |
+| `58f602c` | held | `silences` 8104, 8125; `flows` 8105, 8121; `hosts` 8106, 8127; `trickle` 8107; `crawl` 8108; `races` 8110; `races-faults` 8111; `storm` 8112; `drains` 8113; `rollouts` 8114; `calm` 8117 |
+| `58f602c` | **failed** | `all` 8101 (a); `narrow` 8102 (F2), 8118 (b), 8123 (F2, b); `short` 8103, 8119, 8124 (b); `never` 8109 (d); `disks` 8115 (F3, F4, e); `mixed` 8116 (c); `silences` 8120 (c); `hosts` 8122 (a); `flows` 8126 (a) |
+| `bb3715c` | held | `all` 8201; `trickle` 8203 |
+| `bb3715c` | **failed** | `flows` 8202 (a) |
+| `ca947fc` | held | `narrow` 8123, again, for F2 |
+| `ca947fc` | **failed** | `narrow` 8102, again, for F2 (F6) |
+
+### The soaks
+
+| commit | soak | seed | seconds | result |
+| --- | --- | --- | --- | --- |
+| `58f602c` | domains | 73102 | 1,600 | `false-stayed` (f) |
+| | domains, `POWER_CUTS` | 73113 | 1,600 | `definition-left` twice (V3: the source lost power), `false-stayed` (f), `libvirtd-exited` (g) |
+| | domains, `LONG_FAULTS POWER_CUTS` | 73124 | 1,500 | `definition-left` three times: F1 twice, and V3 |
+| | domains, `WRITES OTHER_STORAGE` | 73146 | 1,200 | `libvirtd-exited` (g). No QEMU of the two odd domains was seen on the host with the other files. |
+| | domains, `WRITES LONG_FAULTS` | 73157 | 1,200 | No violation |
+| | domains, `WRITES OTHER_STORAGE` | 73136 | 200 | Void: the new guest's driver took its queue's size for granted, and hung. |
+| | `proxy/soak.py` | 5102 | 500 | OK, in 172 moves |
+| | `proxy/soak-lost.py` | 5101, 5103 | 200, 158 | OK; F5. Run again with 200 s of patience, to trace that, 5103 found nothing more. |
+| | `fleet/soak-rollouts.sh`, `soak-status.sh` | 6101, 6102 | 300 each | Nothing broke |
+| `bb3715c` | domains, `WRITES OTHER_STORAGE POWER_CUTS`; `WRITES QEMU9 ONLY=fallback` | 73168; 73179 | 220 each | No violation |
+
+That is just over two hours of the domains' soak, but not two hours without a violation. With `PLANT=1`, each of its 21 checks fired on a planted bug. The false statuses were planted by changing decant's answers.
+
+### Findings
+
+| | what | since |
+| --- | --- | --- |
+| F1 | The engine's source holds its copy past the timeout, and the move then completes. The source keeps its definition, which `virsh start` would boot. Only the fallback read the controller's `is_elsewhere`. `domains/held-source-keeps-definition.sh` shows it. | At `ca947fc` the script says that it is gone. |
+| F2 | With 64 streams, of which one carries pages, a postcopy took 12 or 13 s where the link needs under 3. One replaced 500 streams. In `narrow`, 6 to 8 moves a run also stay for connections that broke in the pause (E6). | At `ca947fc` neither seed crawled, in one run each. 15 and 9 moves stayed. |
+| F3 | A command had no answer for 60 s after its controller lost power. Of 200 commands to a socket that never answers, 4 still hung after 30 s: the client had not begun to ping. | At `0db14ed` all 200 end. |
+| F4 | One restart of the destination's agent begins the timeout afresh, so a guest with a timeout of 10 s waited 23.5 s. [K25](bug-k25-restarts-renew-the-timeout.md) chose that, but promise 33 does not allow it. | Not checked again. |
+| F5 | Under the proxy, a destination that is lost as the call begins is reported after 38 to 43 s, and once not within 50. The proxy's `virsh` times out, and libvirt then dials again. The guest runs on. | Not checked again. |
+| F6 | At `ca947fc` and a load of 66, with one stream of 34 left from just after the save, a guest stood paused for 3.5 s and then stayed. [C11](bug-c11-control-fails-in-pause.md) gives 1.5 s. | Seen once; the cause is not known. |
+
+The other failures were traced as follows.
+
+- **(a)** A guest waited 3.0 to 4.1 s past its timeout, and the judge allows 3. decant takes 2.2 s by design. The likely rest: its timer skips gaps over 200 ms, and in 8101 a frozen source's kernel went on sending. Not proved.
+- **(b)** The checker itself held a guest at a step for 1.4 to 3.6 s, while its own commands were slow. In eight of the nine cases its fault is recorded at the end of that wait.
+- **(c)** Processes were starved: reports came over 3 s late, and a load of device state took 1.8 s. So one move stayed, one refusal was shown 4 s late, and two moves were `completed` with no downtime given.
+- **(d)** One `vm destroy` timed out after 6 s, and never reached the controller. Another command took 3 s just before. Starvation is likely, but not shown.
+- **(e)** For half a second after the store was put back, a dead VM was listed as `running`, with the note that its host does not answer (E9).
+- **(f)** The soak's judge is wrong. A move that never started has no timeline, so it is dated by the poll that first shows it, and is blamed for the next move's guest. The judge was left as it is.
+- **(g)** The soak started libvirtd 70 ms after killing it, and the old one still held its pid file.
+
+Not covered: KVM, older releases, attackers, and the fixes that came after `bb3715c`, but for the runs that are named above.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
