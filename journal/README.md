@@ -61,3 +61,140 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.
 - [One table of routes, and the field's words outside the engine](routes-and-names.md).
+
+## Bugs
+
+One file for each bug that was known at 1d217ea, or found since: how it showed, its cause, its fix, what that cost, and its test. Those marked *open* are not fixed, or only in part;
+[the README](../README.md#known-issues) says what they mean for operators.
+
+- [C1](bug-c1-slow-link-livelock.md). A link that turned slow killed the guest, or made a precopy endless.
+- [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back. *Open.*
+- [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
+- [C4](bug-c4-source-never-says-its-pages-are-gone.md). A source whose pages were gone never said so.
+- [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stays paused while the source's agent is down. *Open.*
+- [C6](bug-c6-trials-overflow.md). About 66 trials of a path overflowed a `Duration`.
+- [C7](bug-c7-round-after-the-last.md). A supervised move could run past its last round (W8).
+- [C8](bug-c8-threads-wait-for-room.md). A destination that waited for room gained 15 threads a second.
+- [C9](bug-c9-long-downtime-goal.md). A downtime goal over 10 s paused the guest for 10 s, and failed.
+- [C10](bug-c10-postcopy-crawls.md). Postcopy crawled on slow streams.
+- [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move. *Open.*
+- [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination keeps other moves off the link. *Open.*
+- [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
+- [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover cannot reconnect. *Open.*
+- [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
+- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit kills a guest that writes to NFS. *Open.*
+- [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*
+- [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image. *Open.*
+- [H4](bug-h4-tmpfs-unmounted-under-guests.md). The RAM's tmpfs could be unmounted under running guests.
+- [H5](bug-h5-hung-storage-holds-the-agent.md). Hung storage kept the agent from ending, and the next from starting.
+- [H6](bug-h6-stop-kills-postcopy.md). An orderly stop of the agent killed a VM in postcopy.
+- [H7](bug-h7-upgrade-strands-overlays.md). After the upgrade, a VM with a backing file could never move.
+- [H8](bug-h8-new-parameter-to-old-host.md). A VM with a new parameter could not move to an old host.
+- [H9](bug-h9-recovery-kills-running-vms.md). Recovery killed running VMs.
+- [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move. *Open.*
+- [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained. *Open.*
+- [H13](bug-h13-small-things-in-recovery.md). Small things in recovery. *Open.*
+- [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
+- [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
+- [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
+- [K8](bug-k8-vhost-net-test.md). The refusal of vhost-net had no reliable test.
+- [K9](bug-k9-hugetlbfs-domain-untested.md). No test moved a domain on hugetlbfs.
+- [K13](bug-k13-freed-page-tables.md). A discarded range could scan as clean.
+- [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
+- [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
+- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
+- [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM. *Open.*
+- [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh. *Open.*
+- [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
+- [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal. *Open.*
+- [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM cannot be opened never gives up. *Open.*
+- [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
+- [K33](bug-k33-dead-hosts-vms-running.md). A dead host's VMs were listed as `running` until it was removed.
+- [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock is set back, an agent forgets its newest moves first. *Open.*
+- [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
+- [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life. *Open.*
+- [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*
+- [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
+- [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
+- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open. *Open.*
+- [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
+- [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova. *Open.*
+- [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
+- [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
+- [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
+- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
+- [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
+- [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.
+- [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*
+- [L5](bug-l5-failed-flush-ignored.md). The engine ignored a flush that failed in the pause.
+- [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path. *Open.*
+- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain. *Open.*
+- [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
+- [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
+- [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition. *Open.*
+- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped. *Open.*
+- [L13](bug-l13-power-cut-brings-definition-back.md). A power cut after `drained` brought back the source's definition.
+- [L14](bug-l14-drained-while-libvirtd-is-frozen.md). `drained` while libvirtd was frozen and a guest ran.
+- [L15](bug-l15-fallback-false-completed.md). `completed`, of a domain that never left.
+- [L16](bug-l16-managed-save-blocks-drain.md). An old managed save image kept a drain from ending.
+- [L16](bug-l16-odd-domain-blocks-host.md). One odd domain kept every domain of its host from being listed or moved.
+- [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
+- [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
+- [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
+- [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
+- [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name. *Open.*
+- [M4](bug-m4-rollout-waits-for-ever.md). A rollout waited for ever for a host that could not be emptied.
+- [M5](bug-m5-old-store-believed.md). An old store was believed from its second term on.
+- [M6](bug-m6-old-store-mid-rollout.md). An old store that was noticed still ran a hook again, or opened its host.
+- [M7 (K34)](bug-m7-empty-store-believed.md). An empty store was believed, against an agent's word. *Open.*
+- [M8](bug-m8-discard-kills-guest.md). The advice of a drain, `vm resolve --discard`, killed a guest that ran.
+- [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
+- [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
+- [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
+- [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.
+- [M13](bug-m13-small-ones.md). Six small false answers of the controller.
+- [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
+- [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
+- [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
+- [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
+- [N4](bug-n4-package-from-tmp.md). install.md gave root to any local user.
+- [N5](bug-n5-host-added-as-loopback.md). `enroll`, run on one of the hosts, added it as 127.0.1.1.
+- [N6](bug-n6-dead-libvirtd-unseen.md). The doctor and the metrics missed a dead libvirtd, and the fallback's stalls.
+- [N7](bug-n7-hook-reboots-too-soon.md). The runbook's hook had patched hosts called `failed`.
+- [N8](bug-n8-small-ones-in-the-command.md). Six small ones in the command.
+- [N9](bug-n9-small-ones-in-enroll.md). Three small ones in `enroll`.
+- [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked.
+- [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
+- [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
+- [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
+- [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
+- [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
+- [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes. *Open.*
+- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
+- [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
+- [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
+- [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.
+- [W4](bug-w4-balloon-hole-without-room.md). A balloon's hole, with no room, killed the VM at once (K18).
+- [W5](bug-w5-huge-pages-needed-to-serve.md). Serving a ballooned hugetlbfs guest needed free huge pages.
+- [W6](bug-w6-freed-page-arrives-stale.md). A clean page that the balloon freed arrived with its older contents (K12).
+- [W7](bug-w7-too-many-holes.md). A huge guest with scattered holes overflowed a message.
+- [W9](bug-w9-nested-guests.md). The engine took domains that run guests of their own, and destinations that were untested. *Open.*
+- [W10](bug-w10-mapping-split-while-opened.md). A mapping that changed while a new agent opened it cost the VM.
+- [X1](bug-x1-lost-host-never-reported.md). Under the proxy, a host that was lost after the commit was never reported. *Open.*
+- [X2](bug-x2-held-copy-needs-controller.md). Nothing could resume a whole, paused copy.
+- [X3](bug-x3-start-waits-for-the-job.md). A start that waited for the move's job booted the domain again on the source.
+- [X4](bug-x4-declined-job-in-the-way.md). With no fault, moves that were left to libvirt failed at random.
+- [X6](bug-x6-restart-gives-wrong-host.md). A restart of libvirtd after the commit gave Nova the wrong host. *Open.*
+- [X7](bug-x7-caller-dies-guest-moves.md). A caller died in precopy, and its guest moved all the same.
+- [X8](bug-x8-failed-though-moved.md). The call failed though the guest ran whole on the destination.
+- [X9](bug-x9-forced-guest-left-paused.md). A guest that was paused to force its move through was left paused.
+- [X10](bug-x10-suspended-guest-queues.md). A guest that was paused to force its move through waited behind other moves.
+- [X11](bug-x11-fails-at-round-200.md). Busy and big guests failed at round 200, before Nova could step in.
+- [X12](bug-x12-greedy-caller.md). Any local user could make the proxy take memory and threads without limit.
+- [X13](bug-x13-late-poll.md). A late poll saw a lost guest as completed, or a failed move as running for ever.
+- [X14](bug-x14-undefine-refused.md). The guest had moved, and the call never returned.
+- [Y1](bug-y1-stranger-piles-up-threads.md). A stranger with no certificate shut an agent's peers out, and aborted it.
+- [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
+- [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
+- [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
+- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent. *Open.*

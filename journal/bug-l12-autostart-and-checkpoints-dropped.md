@@ -14,3 +14,5 @@
 
 **Second reader.** The engine still dropped checkpoints under an earlier controller or destination, and now refuses such a move before it starts
 (`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`). The proxy does not refuse: its callers would get libvirt's own migration, which drops them too.
+
+**Still open.** Under the proxy, an old destination drops checkpoints. No test shows it.

@@ -17,3 +17,5 @@ The definition stays, on purpose, where it may be the only one: if the VM was lo
 
 **Second reader.** Cut the source's power at its Suspend and at its Confirm, also with a restart of the controller. Each left the definition wrong, which the paragraph above mends.
 `domains/soak.sh` with power cuts then found that the word could come while the old QEMU was still ending, and be dropped; the source now asks again (`busy`).
+
+**Still open.** Under the proxy, a source that loses power keeps its definition. No test shows it.

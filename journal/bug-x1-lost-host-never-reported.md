@@ -12,3 +12,5 @@ A source whose QEMU has ended says so at once, which is C4. The copy that the ti
 **Test.** `checks/findings/proxy/held-copy.py whole`. `source-copy-dies.py`, `source-host-lost.py` and `destination-host-lost.py` first showed it.
 
 **Second reader.** Ran the three reproductions and `held-copy.py whole`, which passed. By the code, a one-way cut silences both hosts, since only new bytes count. On an old kernel a restarted source gave up long before its destination, which is mended ([C3](bug-c3-uncapped-backoff.md)).
+
+**Still open.** A destination that is lost just as the call begins is reported only after 38 to 43 s, and once not within 50: the proxy's `virsh` times out, and libvirt then dials again. The guest runs on. No test shows it.
