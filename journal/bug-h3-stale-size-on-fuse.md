@@ -13,3 +13,5 @@
 **Still open.** FUSE with `writeback_cache` ignores its server's sizes, and is not found where the destination can make no file (`libvirt/growing-image.sh engine writeback_cache fixed`); a raw image that was resized is not refused there either. Nobody asks where libvirt resumes the guest: with an old source, or when the proxy leaves a move to it.
 
 **Second reader.** `libvirt/growing-image.sh` makes the size stale for a domain, and the fallback's guest still read zeros: its QEMU had taken the old size by the time of the refresh. If QEMU's size is behind, its disks are now made inactive, so that it looks again as it resumes; that costs a monitor command in the downtime. With a checkpoint, Finish itself read beyond the old size and the guest lost its disk, so the fallback now refuses checkpoints on FUSE. A destination also finds `writeback_cache` with a scratch file, and refuses qcow2 there.
+
+**Third reader.** Bitmaps outlive their checkpoints, and then passed the refusal, so it now asks QEMU (`growing-image.sh fallback bitmaps`); the other cases of that script are as strict as before.

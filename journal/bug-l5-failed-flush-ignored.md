@@ -11,3 +11,5 @@
 **Test.** `libvirt/failed-flush-twice.sh` in `checks/findings`.
 
 **Second reader.** The test passes under QEMU 11.1 too. With `cache='unsafe'` QEMU ignores the flush, and `failed-flush.sh` lost the write again; such a disk now bars a move unless it is copied (`a_disk_that_ignores_flushes_…`). The test's second move now waits until both hosts have cleared up after the first.
+
+**Third reader.** `failed-flush-twice.sh` asserts what it did.

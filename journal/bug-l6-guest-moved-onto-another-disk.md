@@ -13,3 +13,5 @@
 **Still open.** Where the source can make no marker and the mounts share no locks, the inode's number and birth time decide, and a replica of the server would pass (`known_issue_l6_…`). A migration that the proxy leaves to libvirt gets no proof (`proxy/other-disk.py libvirt`), nor does one with an old agent or controller (no test). Refusing the first case would also refuse every true share that takes no marker and no lock.
 
 **Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.
+
+**Third reader.** `other-disk.sh` is stricter than it was, and `proxy/other-disk.py` is the same without its new argument.

@@ -13,3 +13,5 @@
 **Second reader.** Three more files were overwritten, and now are not (`libvirt/local-disk-left-behind.sh`): a left copy that had become the backing file of a domain that is shut off, a disk that the domain had given up before it left, and a blank image with a data file. From the code, a write by someone else in the up to 300 s before a claim is sealed goes unnoticed.
 
 **Still open.** The 300 s before a claim is sealed. No test shows it.
+
+**Third reader.** `migrate` in `hosts.sh` repeats only a move that a host was too busy to take, and the scripts that use it assert no less than before.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** Those two, in `lab/tests/lab/monitoring`.
+
+**Third reader.** The hot 32 MiB, the rate and the assertions are unchanged, and `page.rs` already had such a guest.

@@ -18,3 +18,5 @@ It cannot be open during the resume itself, or while the agent is down, so a cha
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `MONITOR=1` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. It now limits the precopy.
+
+**Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit, which remains: 1 of 10 such moves timed out on the full link, and the VM stayed.

@@ -3,7 +3,7 @@
 # reaches the other host. The connection breaks at Finish, and both QEMUs open the image. The one that loses must not write it as it ends.
 # b gets Finish only after a's libvirt has tried to resume the guest. With qemu9, which has no bar, only the reply is lost.
 # With `lazy` the image has lazy refcounts, and a's libvirt tries only when the guest has written on b.
-# With `file` the image is a file on FUSE, whose locks stay on each host. Checkpoints are refused there, so it has a bare bitmap.
+# With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
@@ -14,14 +14,14 @@ lazy) fault=hold winner=b loser=a options='-o lazy_refcounts=on' ;;
 *) fault=late winner=b loser=a ;;
 esac
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 $fault 306 "$W/struck" & relay=$!
-mkdir "$W/server" "$W/shared/fuse"; image=$W/server/disk
+mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
 on a qemu-img create -q -f qcow2 $options "$image" 16M; [ "$CASE" != file ] || on a qemu-img bitmap --add "$image" one
 truncate -s 32M "$image"
 for h in a b; do
     if [ "$CASE" = file ]; then
-        exec {fd}<>/dev/fuse; on $h mount -ni -t fuse -o fd=$fd,rootmode=40000,user_id=0,group_id=0,allow_other server /srv/vms/fuse || fail mount
-        python3 "$LIB/client.py" $fd "$W/server" & exec {fd}>&-
-        source="type='file'><source file='/srv/vms/fuse/disk'/>"
+        mkdir "$W/work-$h"; chown 64055:64055 "$image"
+        on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount
+        source="type='file'><source file='/srv/vms/unlocked/disk'/>"
     else
         block_device $h /var/lun "$image"; source="type='block'><source dev='/var/lun'/>"
     fi

@@ -1,6 +1,7 @@
 #!/bin/bash
-# growing-image.sh engine|fallback [checkpoints|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
-# With `checkpoints` the domain has one, whose bitmap is appended in the pause. lib/client.py explains the other options.
+# growing-image.sh engine|fallback [checkpoints|bitmaps|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
+# With `checkpoints` the domain has one, whose bitmap is appended in the pause. With `bitmaps` libvirt has forgotten it,
+# as after any migration of its own. lib/client.py explains the other options.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 mkdir "$W/server" "$W/shared/fuse"
@@ -14,6 +15,7 @@ FILL=64 boot a web "$devices"
 fleet a b; await 60 listed web || fail "web is not listed"
 io() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null; }
 [ "$2" != checkpoints ] || v a checkpoint-create-as web first || fail "the checkpoint"
+[ "$2" != bitmaps ] || { v a checkpoint-create-as web first && v a checkpoint-delete web first --metadata; } || fail "the bitmap"
 throttle a 10mbit
 timeout 200 decant vm migrate web --to b --postcopy never >"$W/outcome" 2>&1 & move=$!
 sent() { nsenter -t "${INIT[a]}" -n tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'; }

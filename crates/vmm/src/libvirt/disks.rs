@@ -8,6 +8,7 @@ use std::time::Duration;
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, Error};
+use serde_json::json;
 
 use super::places::Places;
 use super::{Libvirt, find_qemu};
@@ -55,19 +56,30 @@ impl DiskPlan {
         Ok(self)
     }
 
-    /// Fails if libvirt's own migration cannot hand over checkpoints in these images. The source
-    /// appends their bitmaps in the pause, and Finish reads them before anyone can refresh a size.
-    pub fn check_for_checkpoints(&self) -> io::Result<()> {
+    /// Fails if libvirt's own migration cannot hand over the bitmaps in these images. The source
+    /// appends them in the pause, and Finish reads them before anyone can refresh a size.
+    ///
+    /// It asks QEMU, since bitmaps outlive libvirt's record of their checkpoints.
+    pub fn check_for_bitmaps(&self, libvirt: &mut Connection, domain: &Domain) -> io::Result<()> {
         let storage = Storage::spawn()?;
         for image in self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared) {
             let (file, stat) = find_image(&storage, &image.path)?;
-            if can_grow_on_fuse(&storage, file, &stat)? {
-                return Err(io::Error::other(format!(
-                    "it has checkpoints, and `{}` is on FUSE, where libvirt's own migration can \
-                     then leave the guest without its disk; delete them with `virsh checkpoint-delete`",
-                    image.path.display()
-                )));
+            if !can_grow_on_fuse(&storage, file, &stat)? {
+                continue;
             }
+            let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }));
+            let nodes = nodes.map_err(io::Error::other)?;
+            let written = nodes.as_array().into_iter().flatten().filter(|it| it["ro"] == false);
+            let mut bitmaps = written.filter_map(|it| it["dirty-bitmaps"].as_array()).flatten();
+            return match bitmaps.any(|it| it["persistent"] == true) {
+                false => Ok(()),
+                true => Err(io::Error::other(format!(
+                    "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
+                     migration can then leave the guest without its disk; delete them with \
+                     `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
+                    image.path.display()
+                ))),
+            };
         }
         Ok(())
     }

@@ -47,9 +47,7 @@ pub fn perform(
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
     let offer = offer(libvirt, &mut connection, domain)?;
     check(&offer, offered)?;
-    if !offer.checkpoints.is_empty() {
-        libvirt.plan_disks(&mut connection, domain)?.check_for_checkpoints()?;
-    }
+    libvirt.plan_disks(&mut connection, domain)?.check_for_bitmaps(&mut connection, domain)?;
     let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
