@@ -195,6 +195,12 @@ impl Source {
 
     /// Takes an event for the handover: an operator's request, a failure, or an answer of the VMM.
     pub fn handle(&mut self, input: Input, now: Instant) {
+        // A failover can fit between two readings. If the load waits for a page whose answer blocks each
+        // control connection in turn, one would follow another for as long as a pause may last.
+        let patience = FAILOVER_IN_PAUSE.max(self.downtime_goal());
+        let has_failed_again = matches!(input, Input::Disconnected(_))
+            && self.handover.has_reconnected_while_loading()
+            && self.paused_at.is_some_and(|at| now - at >= patience);
         match &input {
             Input::Connected => self.connection_error = None,
             Input::Disconnected(cause) => {
@@ -208,6 +214,9 @@ impl Source {
             _ => {}
         }
         self.handover.handle(input);
+        if has_failed_again {
+            self.handover.handle(Input::DowntimeGoalPassed);
+        }
         self.advance(now);
     }
 

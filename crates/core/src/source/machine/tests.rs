@@ -38,28 +38,46 @@ impl Rig {
     fn run(&mut self, ms: u64) {
         for _ in 0..ms / 20 {
             self.now += TICK;
-            let Self { source, now, dead, .. } = self;
-            source.on_readings(&self.readings, *now);
-            source.on_timer(TICK, *now);
-            while let Some(action) = source.poll_action(*now) {
-                match action {
-                    Action::Dial(id, _) if dead.is_empty() => {
-                        _ = source.on_dialed(id, Ok(()), *now)
-                    }
-                    Action::Send(id, ToDestination::Ping) if !dead.contains(&id) => {
-                        source
-                            .on_message(id, ToSource::Pong { has_arrivals: false }, *now)
-                            .unwrap();
-                    }
-                    Action::Send(id, ToDestination::State(_)) => {
-                        self.states.push(id);
-                        dead.extend(self.narrow.is_some_and(|open| open != id).then_some(id));
-                    }
-                    Action::ResumeGuest => source.handle(Input::Resumed(Ok(())), *now),
-                    _ => {}
+            self.source.on_readings(&self.readings, self.now);
+            self.run_timers(TICK);
+        }
+    }
+
+    fn run_timers(&mut self, ping_interval: Duration) {
+        let Self { source, now, dead, .. } = self;
+        source.on_timer(ping_interval, *now);
+        while let Some(action) = source.poll_action(*now) {
+            match action {
+                Action::Dial(id, _) if dead.is_empty() => _ = source.on_dialed(id, Ok(()), *now),
+                Action::Send(id, ToDestination::Ping) if !dead.contains(&id) => {
+                    source.on_message(id, ToSource::Pong { has_arrivals: false }, *now).unwrap();
                 }
+                Action::Send(id, ToDestination::State(_)) => {
+                    self.states.push(id);
+                    dead.extend(self.narrow.is_some_and(|open| open != id).then_some(id));
+                }
+                Action::ResumeGuest => source.handle(Input::Resumed(Ok(())), *now),
+                _ => {}
             }
         }
+    }
+
+    /// The destination's VMM needs a page in order to load, and each answer blocks the control connection
+    /// of the moment. Gives the pause in ms. As in the engine, a failover fits between two readings.
+    fn pause_for_a_load_whose_answers_get_stuck(&mut self) -> u64 {
+        self.pause();
+        let is_over = |ms: &u64| {
+            self.now += TIMER_INTERVAL;
+            if ms.is_multiple_of(600) {
+                self.dead.push(self.source.pool().unwrap().control());
+            }
+            if ms.is_multiple_of(20) {
+                self.source.on_readings(&self.readings, self.now);
+            }
+            self.run_timers(TIMER_INTERVAL);
+            self.outcome() == Some(VmOutcome::Stayed)
+        };
+        (2..20_000).step_by(2).find(is_over).expect("the guest stays")
     }
 
     fn cut(&mut self) {
@@ -164,6 +182,38 @@ fn known_issue_c11_the_pause_is_too_short_to_find_the_one_connection_that_passes
     rig.pause();
     rig.run(3000);
     assert_ne!(rig.outcome(), Some(VmOutcome::Stayed), "the guest stayed");
+}
+
+#[test]
+fn a_pause_is_not_drawn_out_by_one_failover_after_another() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let pause_ms = rig.pause_for_a_load_whose_answers_get_stuck();
+    assert!(pause_ms < 2300, "paused for {pause_ms} ms");
+}
+
+#[test]
+fn a_slow_load_survives_one_late_failover_and_more_within_its_downtime_goal() {
+    for (max_downtime_ms, failures) in [(50, 1), (20_000, 3)] {
+        let parameters = Parameters { max_downtime_ms, ..Parameters::default() };
+        let mut rig = Rig::in_precopy(parameters, true);
+        rig.pause();
+        for _ in 0..failures {
+            rig.run(2000);
+            let control = rig.source.pool().unwrap().control();
+            rig.source.on_broken(control, Cause::Connection("reset".into()), rig.now);
+            (0..2).for_each(|_| rig.run_timers(Duration::ZERO));
+        }
+        rig.run(2000);
+        assert_eq!(rig.outcome(), None);
+    }
+}
+
+/// Until its ping times out, a connection that is stuck looks like one that works.
+#[test]
+#[should_panic(expected = "paused for over 1.5 s")]
+fn known_issue_c11_a_load_whose_pages_get_stuck_outlasts_the_time_for_a_failover() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    assert!(rig.pause_for_a_load_whose_answers_get_stuck() < 1600, "paused for over 1.5 s");
 }
 
 #[test]
