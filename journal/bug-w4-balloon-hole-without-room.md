@@ -11,4 +11,4 @@ so the frame is repeated until there is room. After a failed write no page of th
 
 **Test.** The two `w4_` tests in `engine/tests/engine/regions/missing.rs`.
 
-**Second reader.** A write that fails half way had no test. `w4_a_write_that_fails_half_way_…` in `destination/stage.rs` passes, and fails if the chunk is not marked.
+**Second reader.** A write that fails half way had no test. `w4_a_write_that_fails_half_way_…` in `destination/stage_tests.rs` passes, and fails if the chunk is not marked.

@@ -18,6 +18,8 @@ mod memory;
 mod prealloc;
 mod runner;
 pub mod stage;
+#[cfg(test)]
+mod stage_tests;
 
 use std::sync::Arc;
 use std::time::Instant;
