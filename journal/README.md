@@ -80,6 +80,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move. *Open.*
 - [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination keeps other moves off the link. *Open.*
 - [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
+- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover can time out. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover cannot reconnect. *Open.*
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit kills a guest that writes to NFS. *Open.*
@@ -153,7 +154,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
-- [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
+- [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute. *Open.*
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `fleet/src/state/tests.rs`: `a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end`.
+
+**Still open.** From the code: after a cancel, a drain and a second cancel, that last cancel's backoff is overruled too, so the move is tried again at once. No test shows it.

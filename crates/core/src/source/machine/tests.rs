@@ -173,6 +173,21 @@ fn a_device_state_that_is_getting_through_slowly_is_not_sent_again() {
     assert_eq!(rig.states, [CONTROL]);
 }
 
+/// Duplicates that are still in the streams' sockets leave the device state little of a slow link.
+#[test]
+#[should_panic(expected = "the guest stayed")]
+fn known_issue_c14_a_device_state_that_shares_a_full_link_is_given_up_while_it_gets_through() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    // No pong overtakes the state, on whichever connection it goes.
+    rig.narrow = Some(StreamId(u32::MAX));
+    rig.pause();
+    for _ in 0..18 {
+        rig.run(100);
+        rig.source.on_draining(*rig.states.last().unwrap(), rig.now);
+    }
+    assert_ne!(rig.outcome(), Some(VmOutcome::Stayed), "the guest stayed");
+}
+
 /// Each try costs a ping's timeout, since small packets pass everywhere, and the pause is short.
 #[test]
 #[should_panic(expected = "the guest stayed")]
