@@ -67,7 +67,7 @@ test: test-packages lint deny sabotage
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
 findings: package test-packages
-	@scripts/install-packages debootstrap git jq nodejs python3 systemd-container
+	@scripts/install-packages debootstrap git jq nodejs procps python3 systemd-container
 	$(MAKE) -C guests all nested
 	$(SUDO) env PATH="$$PATH" checks/findings/run $(FINDINGS)
 
