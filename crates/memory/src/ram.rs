@@ -175,16 +175,13 @@ impl Ram {
 
     /// How much memory each shared file has: its `st_blocks`.
     pub fn footprint(&self) -> Result<Vec<u64>, Error> {
-        self.files().map(SharedFile::blocks).collect()
+        self.files().map(SharedFile::footprint).collect()
     }
 
     /// The guest is paused, and its VMM has made its last write. From now on [`check`](Self::check)
     /// fails if a file falls below this `footprint`: its holes would pass for zeros.
     pub fn freeze(&self, footprint: &[u64]) -> Result<(), Error> {
-        self.files().try_for_each(SharedFile::clear_mtime)?;
-        if self.footprint()?.iter().zip(footprint).any(|(now, before)| now < before) {
-            return Err(Error::Emptied);
-        }
+        self.files().zip(footprint).try_for_each(|(file, &blocks)| file.freeze(blocks))?;
         self.keep_frozen(footprint);
         Ok(())
     }

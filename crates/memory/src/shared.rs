@@ -86,12 +86,17 @@ impl SharedFile {
         if self.is_emptied.load(Ordering::SeqCst) { Err(Error::Emptied) } else { Ok(()) }
     }
 
-    pub fn blocks(&self) -> Result<u64, Error> {
+    /// Clears the mtime, so that a later punch shows, and gives the count of blocks.
+    pub fn footprint(&self) -> Result<u64, Error> {
+        self.file.set_modified(UNIX_EPOCH).map_err(Error::trying("mark the guest's RAM file"))?;
         Ok(self.settled_metadata()?.blocks())
     }
 
-    pub fn clear_mtime(&self) -> Result<(), Error> {
-        self.file.set_modified(UNIX_EPOCH).map_err(Error::trying("mark the guest's RAM file"))
+    pub fn freeze(&self, blocks: u64) -> Result<(), Error> {
+        // With the mtime still clear, fewer blocks are the kernel's doing, as in `check`. Otherwise it
+        // has to be cleared again, which would hide a punch, so the blocks alone decide.
+        let is_untouched = !self.is_hugetlb && self.settled_metadata()?.mtime() == 0;
+        if is_untouched || self.footprint()? >= blocks { Ok(()) } else { Err(Error::Emptied) }
     }
 
     pub fn expect_blocks(&self, blocks: u64) {

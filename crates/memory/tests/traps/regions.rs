@@ -302,6 +302,26 @@ fn w2_no_read_during_a_punch_of_a_frozen_file_passes_its_check() {
     });
 }
 
+/// The kernel's reclaim of a page that was never written looks like a punch that leaves the mtime.
+#[test]
+fn w2_a_page_that_is_reclaimed_during_the_save_is_not_taken_for_a_discard() {
+    for is_reclaimed in [true, false] {
+        let file = File::from(memfd_create("ram", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(4 << 20).unwrap();
+        let mapping = Mapping::new(&file).unwrap();
+        mapping.write(0, &[0]);
+        let ram = Ram::of_process(this_process().as_fd(), &[region(&mapping)]).unwrap();
+        let footprint = ram.footprint().unwrap();
+        let mtime = file.metadata().unwrap().modified().unwrap();
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&file, punch, 0, 2 << 20).unwrap();
+        if is_reclaimed {
+            file.set_modified(mtime).unwrap();
+        }
+        assert_eq!(ram.freeze(&footprint).and_then(|()| ram.check()).is_ok(), is_reclaimed);
+    }
+}
+
 /// Any advice, or the end of tracking, splits a mapping or joins it again.
 #[test]
 #[allow(unsafe_code)]
