@@ -198,4 +198,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
 - [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
-- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent. *Open.*
+- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent.

@@ -1,9 +1,19 @@
 # Y5. A thread that cannot start aborts the agent
 
-**Showed.** From the code, and then with `clone` refused by a seccomp filter. A host's real limit on tasks was not tried. An abort fails every precopy of the host, and its postcopies wait for the next agent.
+**Showed.** From the code, then with `clone` refused by a seccomp filter, and under a real `RLIMIT_NPROC`. An abort fails every precopy of the host, and its postcopies wait for the next agent.
+The controller aborted likewise at its next write to the store, and the proxy cut off a caller who might be waiting for a committed move.
 
-**Cause.** `engine/src/thread.rs` panics if a thread does not start, and any panic aborts an agent.
+**Cause.** `std::thread::spawn` and tokio's `spawn_blocking` panic if no thread starts, and any panic aborts a daemon.
 
-**Test.** `known_issue_y5_…` in `engine/tests/engine/known_issues.rs`, for a move's first thread.
+**Fix.** The crate `threads` starts them, and Clippy refuses those two calls in a daemon.
 
-**Still open.** No fix was tried. Before the commit only that move should fail. After it, the engine has to wait and try again, since failing loses the guest.
+- A move reserves its threads before it is recorded, and one spare. Before the commit, a thread that cannot start fails the move, with that cause.
+- Resuming, killing, and dialling after the commit fall back on the spare. A new session's workers wait for a thread, and one is enough.
+- The agent's own clearing up is queued, and tried again every second. A command, a dry run or a call to the proxy is refused, with the cause.
+- The controller writes to its store on the thread that it has.
+
+**Cost.** One idle thread on each host for each move.
+
+**Test.** `engine/tests/engine/threads.rs`, `life::an_agent_without_threads_…`, `a_controller_without_threads_…` in `fleet/tests/fake_agents.rs`, and `y5_…` in `proxy/src/tests.rs`.
+
+**Limits.** A new connection needs a thread on its destination, and a new session one on its source. So if a committed move loses all its connections during a shortage, the shortage counts as silence, towards the postcopy timeout.

@@ -16,10 +16,11 @@ use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report, Resolve};
 use decant_api::{Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest};
 use decant_http::FenceGate;
+use decant_threads::BACKGROUND;
 use decant_vmm::output::Trimmer;
 use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 pub use self::proxied::StartError;
 use crate::config::Config;
@@ -95,7 +96,10 @@ impl Agent {
         loop {
             tokio::select! {
                 _ = changes.changed() => self.host.lock().refresh(),
-                _ = seconds.tick() => self.totals.lock().update(),
+                _ = seconds.tick() => {
+                    self.totals.lock().update();
+                    BACKGROUND.retry();
+                }
             }
         }
     }
@@ -106,14 +110,16 @@ impl Agent {
         let entries = self.host.lock().inventory.entries.clone();
         let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
         let resumes = released.map(|(vm, Entry { epoch, .. })| {
-            let agent = self.clone();
-            tokio::task::spawn_blocking(move || {
+            let (agent, (done, is_done)) = (self.clone(), oneshot::channel());
+            BACKGROUND.run("resume", move || {
                 if let Err(error) =
                     agent.resolve(&vm, Resolve { epoch, resume: true, is_elsewhere: false })
                 {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
-            })
+                _ = done.send(());
+            });
+            is_done
         });
         _ = tokio::time::timeout(RESUME_TIMEOUT, futures_util::future::join_all(resumes)).await;
     }

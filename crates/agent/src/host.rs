@@ -9,6 +9,7 @@ use std::time::Duration;
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
 use decant_engine::{Engine, Guest, LocalState};
+use decant_threads::BACKGROUND;
 use decant_vmm::libvirt::{End, Mover};
 use decant_vmm::{Kind, Process, Vmm, cgroup};
 use rustix::io::Errno;
@@ -80,7 +81,7 @@ impl HostState {
     pub fn attach_vmm(&mut self, name: &str, vmm: Arc<dyn Vmm>) -> io::Result<()> {
         let process = Process::find(&self.runtime(name).vm_dir.path)?;
         let (vm, watched, changes) = (name.to_owned(), vmm.clone(), self.changes.clone());
-        std::thread::Builder::new().name("watch-vmm".into()).spawn(move || {
+        decant_threads::spawn("watch-vmm", move || {
             if let Some(process) = process {
                 watch_status(&vm, &*watched, &process, &changes);
                 process.reap();
@@ -196,7 +197,7 @@ impl HostState {
         tracing::info!(vm = name, "a VM's copy is gone");
         // A move concludes its own mover.
         if let Some(mover) = mover.filter(|_| moving.is_none()) {
-            std::thread::spawn(move || DomainMove::conclude(&*mover, End::Dead));
+            BACKGROUND.run("conclude", move || DomainMove::conclude(&*mover, End::Dead));
         }
         self.remove(vm_dir, moving);
         self.changes.send_replace(());
@@ -320,7 +321,7 @@ impl HostState {
 
     fn free(&self, work: impl Fn() -> io::Result<()> + Send + 'static) {
         let freeing = self.freeing.clone();
-        tokio::task::spawn_blocking(move || {
+        BACKGROUND.run("free", move || {
             let mut outcome = work();
             drop(freeing);
             while let Err(error) = outcome {

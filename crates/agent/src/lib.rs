@@ -4,6 +4,8 @@
 //! waiting. `commands` does what takes time, outside the host's lock. The agent may be killed at
 //! any instant: `files` keeps what the next agent needs, and `recovery` picks up from there.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod commands;
 mod config;
 mod discovery;
@@ -28,6 +30,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use decant_engine::{Engine, Settings};
+use decant_threads::BACKGROUND;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -160,7 +163,7 @@ pub async fn run(config: &Path) -> Result<(), Error> {
         [Agent::keep_sampling, Agent::keep_trimming, Agent::keep_surveying, Agent::keep_looking]
     {
         let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
-        std::thread::spawn(move || {
+        BACKGROUND.run("agent", move || {
             let _in_runtime = runtime.enter();
             task(&agent)
         });
@@ -173,9 +176,8 @@ pub async fn run(config: &Path) -> Result<(), Error> {
     let stop = async {
         stops.recv().await;
         tracing::info!("stopping, once the moves that are committed have ended");
-        let agent = agent.clone();
         tokio::select! {
-            _ = tokio::task::spawn_blocking(move || agent.wind_down()) => {}
+            () = agent.wind_down() => {}
             _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
         }
     };

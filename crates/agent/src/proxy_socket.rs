@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
 use decant_api::{Failure, Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome};
+use decant_threads::BACKGROUND;
 use decant_trust::Identity;
 use serde::Serialize;
 
@@ -34,7 +35,7 @@ pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
 /// Serves each connection on a thread of its own, for as long as the agent exists.
 pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
     let (agent, runtime) = (Arc::downgrade(agent), tokio::runtime::Handle::current());
-    std::thread::spawn(move || {
+    BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
             let Some(agent) = agent.upgrade() else { return };
             let Ok(socket) = socket else {
@@ -42,7 +43,8 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
                 continue;
             };
             let (runtime, identity) = (runtime.clone(), identity.clone());
-            std::thread::spawn(move || {
+            // The proxy takes a dropped connection for a dead agent, and this may follow a committed move.
+            BACKGROUND.run("proxy", move || {
                 let _in_runtime = runtime.enter();
                 if let Err(error) = answer(&agent, &socket, identity.as_ref()) {
                     tracing::warn!(%error, "the connection from the proxy failed");

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use decant_engine::{Engine, Guest, LocalState, Move};
+use decant_threads::BACKGROUND;
 use decant_vmm::libvirt::{End, Libvirt, Mover};
 use decant_vmm::{Kind, Process};
 use tokio::sync::watch;
@@ -90,7 +91,7 @@ pub fn recover(
             _ => finish_step(&mut host, &entry, &vm_dir, moving),
         }
     }
-    host.engine.open();
+    host.engine.open()?;
     Ok(host)
 }
 
@@ -200,7 +201,7 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
         _ => {
             // A domain that was handed over is ended only by its mover.
             if let Some(mover) = host.mover(name) {
-                std::thread::spawn(move || DomainMove::conclude(&*mover, End::Dead));
+                BACKGROUND.run("conclude", move || DomainMove::conclude(&*mover, End::Dead));
             }
             host.observe(name, CopyState::Failed(RECORD_LOST.into()))
         }

@@ -99,7 +99,8 @@ impl CommandAccess {
         command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
     ) -> Reply<T> {
         let run = move || command(&self.0).map_err(|problem| self.0.diagnose(problem));
-        let outcome = tokio::task::spawn_blocking(run).await.expect("no command panics");
+        let outcome = (decant_http::blocking("command", run).await)
+            .unwrap_or_else(|error| Err(Problem::new(decant_api::ProblemKind::Unavailable, error)));
         Ok(Json(outcome.inspect_err(|problem| tracing::warn!(%problem, "a command was refused"))?))
     }
 }

@@ -24,6 +24,8 @@ pub enum Error {
     #[error(transparent)]
     Agent(#[from] decant_agent::Error),
     #[error(transparent)]
+    NoThread(#[from] decant_threads::NoThread),
+    #[error(transparent)]
     Proxy(#[from] decant_proxy::Error),
     #[error(transparent)]
     Controller(#[from] controller::Error),
@@ -50,7 +52,7 @@ impl Error {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
             Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
             Self::Proxy(_) => 2,
-            Self::Blocked(_) => 3,
+            Self::Blocked(_) | Self::NoThread(_) => 3,
             Self::Call(Unanswered { .. }) | Self::ControllerLost(..) | Self::Unreachable(_) => 4,
             Self::Call(Refused(problem)) => match problem.kind {
                 ProblemKind::Internal => 1,

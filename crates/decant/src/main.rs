@@ -1,5 +1,7 @@
 //! The one production binary: the agent, the controller and the operator's commands.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod commands;
 mod doctor;
 mod error;

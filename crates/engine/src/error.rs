@@ -22,6 +22,9 @@ pub enum Error {
     /// A record could not be written or read.
     #[error("cannot keep the records of migrations: {0}; check `state_dir`")]
     Record(io::Error),
+    /// The host has no thread to give.
+    #[error(transparent)]
+    NoThread(#[from] decant_threads::NoThread),
     /// Too few streams were asked for, or too many.
     #[error("a migration has 1 to {max} streams, not {0}", max = Parameters::MAX_STREAMS)]
     Streams(u8),

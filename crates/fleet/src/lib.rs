@@ -7,6 +7,8 @@
 //! - [`store`] keeps what operators asked for.
 //! - [`controller`] connects those to agents and operators.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 pub mod controller;
 pub mod planner;
 pub mod simulator;

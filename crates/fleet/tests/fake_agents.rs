@@ -26,6 +26,9 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
+#[path = "../../threads/tests/refusal/mod.rs"]
+mod refusal;
+
 const TICK: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -150,6 +153,17 @@ async fn terms_once_b_is_unreachable(api: &ControllerClient) -> Vec<u64> {
     let events = api.events().await.unwrap().into_iter();
     let term = |kind| if let EventKind::Leading { term } = kind { Some(term) } else { None };
     events.filter_map(|event| term(event.kind)).collect()
+}
+
+#[tokio::test]
+#[test_fork::fork]
+async fn a_controller_without_threads_refuses_a_dry_run_and_leads_on() {
+    refusal::refuse_threads();
+    let (api, _agents, _store) = start().await;
+    let request = serde_json::json!({ "rollout": {}, "link_rate": 1000, "patch_ms": 1 });
+    let refused = api.dry_run(&serde_json::from_value(request).unwrap()).await.unwrap_err();
+    assert!(refused.to_string().contains("cannot start a thread"), "{refused}");
+    migrate(&api).await.unwrap();
 }
 
 #[tokio::test]

@@ -2,7 +2,10 @@
 //!
 //! Wherever an `Option<Identity>` is asked for, `Some` is mutual TLS and `None` is plain TCP.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod audit;
+mod blocking;
 mod client;
 mod connect;
 mod failover;
@@ -16,6 +19,7 @@ mod server;
 use std::time::Duration;
 
 pub use audit::{AUDIT, audited};
+pub use blocking::blocking;
 pub use client::{Error, Watch, innermost};
 pub use connect::certificate_expiry;
 pub use fencing::FenceGate;

@@ -34,10 +34,12 @@ async fn accept(
     // The body is read only for a caller who is allowed.
     let identity = authorise(&caller, identity)?;
     let Json::<RevocationList>(offered) = Json::from_request(request, &()).await?;
-    let accepting = tokio::task::spawn_blocking(move || {
+    let accepting = crate::blocking("revocations", move || {
         identity.accept_crl(Crl::parse(&offered.pem)?).map(|()| revocation_list(&identity))
     });
-    accepting.await.expect("it does not panic").map(Json).map_err(|error| match error {
+    let accepted =
+        accepting.await.map_err(|it| ErrorResponse::new(ProblemKind::Unavailable, it))?;
+    accepted.map(Json).map_err(|error| match error {
         decant_trust::Error::Crl(_) => ErrorResponse::new(ProblemKind::Invalid, error),
         _ => ErrorResponse::new(
             ProblemKind::Internal,

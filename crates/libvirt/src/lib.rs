@@ -4,6 +4,8 @@
 //! API, but they are the wire protocol between its versions. So decant links no libvirt library.
 //! Numbers and layouts are those of libvirt's `remote_protocol.x` and `virnetprotocol.x`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod calls;
 mod checkpoint;
 mod connection;

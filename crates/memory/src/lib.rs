@@ -11,6 +11,7 @@
 //! Real-time scheduling, the locking of the agent's own memory, the SIMD hash for deltas and a socket
 //! option that no safe crate offers are here too, because they are `unsafe`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
 #![cfg_attr(
     not(test),

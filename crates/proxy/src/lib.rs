@@ -8,6 +8,8 @@
 //! The proxy moves nothing, holds no key and keeps no record. [`call`] picks out the few calls that
 //! concern a migration, and `session` serves each of them once libvirtd has let it pass.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod agent;
 pub mod call;
 mod channel;

@@ -15,6 +15,7 @@ use decant_api::proxy::{Order, Outcome, Progress, Steer};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
+use decant_threads::Reserved;
 use parking_lot::{Condvar, Mutex};
 
 use crate::call::{self, Call, Handle};
@@ -75,7 +76,12 @@ impl Session {
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
         });
-        this.spawn(|this| {
+        let relay = Reserved::new("libvirtd");
+        let Ok(relay) = relay.inspect_err(|error| tracing::warn!(%error, "cannot serve a caller"))
+        else {
+            return;
+        };
+        this.run_on(relay, |this| {
             while let Ok((message, descriptors)) = this.libvirtd.receive() {
                 if let Some(message) = this.on_libvirtd(message) {
                     this.caller.send(&message, &descriptors);
@@ -207,16 +213,18 @@ impl Session {
             ),
             (Call::Steer(_, steer), Some(job)) => {
                 self.ask(message, move |this, reply| match reply.status {
-                    0 => this.spawn(move |this| this.steer(&job, steer, &reply)),
+                    0 => this.serve(reply, move |this, reply| this.steer(&job, steer, &reply)),
                     _ => this.caller.send(&reply, &[]),
                 })
             }
             // libvirt agrees to abort a move that an earlier proxy began, and does nothing.
             (Call::Steer(handle, Steer::Cancel), None) => {
                 self.ask(message, move |this, reply| match reply.status {
-                    0 => this.spawn(move |this| match this.jobs.agent.abort(handle.domain.uuid) {
-                        Ok(()) => this.caller.send(&reply, &[]),
-                        Err(why) => this.refuse(&reply, Refusal::Invalid, &why),
+                    0 => this.serve(reply, move |this, reply| {
+                        match this.jobs.agent.abort(handle.domain.uuid) {
+                            Ok(()) => this.caller.send(&reply, &[]),
+                            Err(why) => this.refuse(&reply, Refusal::Invalid, &why),
+                        }
                     }),
                     _ => this.caller.send(&reply, &[]),
                 })
@@ -352,12 +360,14 @@ impl Session {
         let body = handle.domain.encode().u32(0).finish();
         let probe = Message { procedure: PROBE, kind: Message::CALL, serial: 0, status: 0, body };
         self.ask(probe, |this, reply| {
-            this.spawn(move |this| match (reply.status, Decoder::new(&reply.body).u64()) {
-                (0, Ok(mib)) => {
-                    drop(slots);
-                    serve(this, call, call::bandwidth(mib))
+            this.serve(call, move |this, call| {
+                match (reply.status, Decoder::new(&reply.body).u64()) {
+                    (0, Ok(mib)) => {
+                        drop(slots);
+                        serve(this, call, call::bandwidth(mib))
+                    }
+                    _ => this.pass_on(&call, &[]),
                 }
-                _ => this.pass_on(&call, &[]),
             })
         });
     }
@@ -392,13 +402,22 @@ impl Session {
         self.caller.send(&reply, &[]);
     }
 
-    /// With no thread to be had, this caller loses its connection, and others keep theirs.
-    fn spawn(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
-        let this = self.clone();
-        if let Err(error) = std::thread::Builder::new().spawn(move || work(&this)) {
-            tracing::warn!(%error, "cannot serve a caller");
-            self.caller.close();
+    /// Has `work` answer a call on a thread of its own. With no thread to be had only that call fails,
+    /// since the caller may be waiting for a committed move on the same connection.
+    fn serve(
+        self: &Arc<Self>,
+        call: Message,
+        work: impl FnOnce(&Arc<Self>, Message) + Send + 'static,
+    ) {
+        match Reserved::new("call") {
+            Ok(thread) => self.run_on(thread, move |this| work(this, call)),
+            Err(error) => self.refuse(&call, Refusal::Failed, &format!("decant's proxy {error}")),
         }
+    }
+
+    fn run_on(self: &Arc<Self>, thread: Reserved, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let this = self.clone();
+        thread.run(move || work(&this));
     }
 }
 

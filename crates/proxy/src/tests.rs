@@ -15,6 +15,9 @@ use crate::job::Jobs;
 use crate::limits::Callers;
 use crate::session::Session;
 
+#[path = "../../threads/tests/refusal/mod.rs"]
+mod refusal;
+
 const PATIENCE: Duration = Duration::from_secs(20);
 const PERFORM: u32 = 305;
 const JOB_STATS: u32 = 298;
@@ -113,6 +116,19 @@ impl Rig {
         assert!(matches!(request, Request::Steer(_, Steer::Cancel)), "{request:?}");
         tell(&socket, &answer);
     }
+}
+
+#[test_fork::test]
+fn y5_a_call_that_finds_no_thread_fails_alone() {
+    const ABORT: u32 = 164;
+    let rig = Rig::new();
+    let agent = rig.begin(1);
+    refusal::refuse_threads();
+    call(ABORT, domain(1)).write(&rig.caller).unwrap();
+    rig.answer(ABORT, 0, Encoder::default());
+    assert_eq!(rig.reply(ABORT), Err(9));
+    tell(&agent, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! One [`Authority`] signs every certificate of a fleet. A certificate names a [`Principal`], a role and a name, and
 //! that is what both ends of a connection verify: addresses prove nothing.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod authority;
 mod cert_error;
 mod credentials;

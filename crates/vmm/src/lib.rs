@@ -1,6 +1,8 @@
 //! The interface to a virtual machine monitor (VMM): pause, device state and resume. Nothing here
 //! knows about pages.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 pub mod attach;
 pub mod cgroup;
 pub mod console;

@@ -19,7 +19,7 @@ const LINGER: Duration = Duration::from_millis(250);
 
 impl Agent {
     /// Takes no more moves, ends those that are not committed, and waits for the rest to end.
-    pub fn wind_down(&self) {
+    pub async fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         let mut needed = Instant::now();
         loop {
@@ -28,14 +28,12 @@ impl Agent {
             if self.moves().iter().any(|moving| needs_agent(&moving.migration())) {
                 needed = Instant::now();
             }
-            let host = self.fresh_host();
-            let mut entries = host.inventory.entries.values();
-            let is_settled = !entries.any(|it| it.state.is_migrating() && it.attempt.is_some());
-            drop(host);
+            let is_settled = !(self.fresh_host().inventory.entries.values())
+                .any(|it| it.state.is_migrating() && it.attempt.is_some());
             if needed.elapsed() > if is_settled { LINGER } else { SETTLE_TIMEOUT } {
                 return;
             }
-            std::thread::sleep(POLL_INTERVAL);
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -33,7 +33,7 @@ impl DomainMove {
     ) -> Arc<Self> {
         let this = Arc::new(Self { engine, mover, is_source, is_concluded: false.into() });
         let followed = this.clone();
-        std::thread::spawn(move || {
+        decant_threads::BACKGROUND.run("conclude", move || {
             if let Some(end) = followed.await_end() {
                 Self::conclude(&*followed.mover, end);
                 if is_source && end != End::Dead {

@@ -87,7 +87,7 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
         forget_move(id);
         Ok::<_, Box<dyn std::error::Error>>(())
     };
-    std::thread::spawn(move || {
+    decant_threads::BACKGROUND.run("tidy", move || {
         for tries_left in (0..TRIES).rev() {
             match tidy() {
                 Ok(()) => return,

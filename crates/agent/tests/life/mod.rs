@@ -60,6 +60,19 @@ async fn a_stopping_agent_ends_a_precopy_and_finishes_a_postcopy() {
 }
 
 #[tokio::test]
+async fn an_agent_without_threads_refuses_commands_and_goes_on_reporting() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.refuse_threads().await;
+    let refused = host.api.start_vm(&spec("other", 2)).await.unwrap_err();
+    assert!(refused.to_string().contains("cannot start a thread"), "{refused}");
+    host.vmms()[0].kill();
+    host.report_when(|report| states(report) == [VmState::Failed]).await;
+    host.stop_agent().await;
+    assert!(fs::read_to_string(host.path("log")).unwrap().contains("some work waits for a thread"));
+}
+
+#[tokio::test]
 async fn an_old_entry_that_was_put_back_does_not_displace_a_running_vm() {
     let ([mut host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();

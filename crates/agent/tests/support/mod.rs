@@ -16,11 +16,16 @@ use decant_vmm::Process;
 use decant_vmm::attach::{Launch, Machine, serve};
 use rustix::process::Pid;
 use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[path = "../../../threads/tests/refusal/mod.rs"]
+mod refusal;
 
 /// What every VMM saves.
 pub const DEVICE_STATE: &[u8; 16] = b"secret registers";
 
 const CONFIG: &str = "DECANT_TEST_CONFIG";
+const NO_THREADS: &str = "threads are refused from now on";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[tokio::test]
@@ -29,6 +34,12 @@ async fn agent() {
     let config = PathBuf::from(std::env::var(CONFIG).unwrap());
     let log = File::options().create(true).append(true).open(config.with_file_name("log")).unwrap();
     tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_writer(log).init();
+    let mut orders = signal(SignalKind::user_defined1()).unwrap();
+    tokio::spawn(async move {
+        orders.recv().await;
+        refusal::refuse_threads();
+        tracing::info!("{NO_THREADS}");
+    });
     decant_agent::run(&config).await.unwrap();
 }
 
@@ -142,6 +153,13 @@ impl Host {
                 std::thread::sleep(Duration::from_micros(100));
             }
         }
+    }
+
+    /// Until its restart, the agent can start no thread.
+    pub async fn refuse_threads(&self) {
+        rustix::process::kill_process(self.agent_pid(), rustix::process::Signal::USR1).unwrap();
+        let log = || fs::read_to_string(self.path("log")).unwrap();
+        until(async || log().contains(NO_THREADS).then_some(())).await;
     }
 
     /// Sends the agent `SIGTERM`, and waits until it has exited.

@@ -26,7 +26,7 @@ pub fn start() -> Result<Log, Error> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let audit = format!("{}=info", decant_http::AUDIT).parse().expect("it is a directive");
     let filter = filter.with_env_var("DECANT_LOG").from_env_lossy().add_directive(audit);
-    let queue = Queue::start(stderr());
+    let queue = Queue::start(stderr())?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone());
     let limit = RateLimit::default();
     tokio::spawn(limit.clone().report_drops());

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use decant_threads::NoThread;
 use parking_lot::{Condvar, Mutex};
 use tracing::Metadata;
 use tracing_subscriber::fmt::MakeWriter;
@@ -36,10 +37,10 @@ pub struct Line<'a> {
 }
 
 impl Queue {
-    pub fn start(mut sink: impl Write + Send + 'static) -> Self {
+    pub fn start(mut sink: impl Write + Send + 'static) -> Result<Self, NoThread> {
         let this = Self(Arc::default());
         let Self(shared) = this.clone();
-        std::thread::spawn(move || {
+        decant_threads::spawn("log", move || {
             let (mut state, changed) = (shared.0.lock(), &shared.1);
             loop {
                 changed.wait_while(&mut state, |it| it.lines.is_empty());
@@ -58,8 +59,8 @@ impl Queue {
                     });
                 }
             }
-        });
-        this
+        })?;
+        Ok(this)
     }
 
     /// Waits until the lines that are queued now have been written, unless the log is stuck.
@@ -112,7 +113,7 @@ mod tests {
     #[test]
     fn a_stuck_log_holds_nobody_up_and_takes_bounded_memory() {
         let (_unread, sink) = io::pipe().unwrap();
-        let queue = Queue::start(sink);
+        let queue = Queue::start(sink).unwrap();
         for _ in 0..10_000 {
             Line { queue: &queue, is_awaited: true }.write_all(&[b'x'; 1000]).unwrap();
         }

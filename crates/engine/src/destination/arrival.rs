@@ -15,6 +15,7 @@ use decant_protocol::compression::Decompressor;
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
+use decant_threads::{NoThread, Reserved};
 use parking_lot::Mutex;
 
 use super::fetches::Fetches;
@@ -47,6 +48,19 @@ type Queue = (Sender<Job>, Receiver<Job>);
 /// The incoming migrations that still take connections.
 pub type Arrivals = Arc<Mutex<BTreeMap<MigrationId, Arc<Arrival>>>>;
 
+/// The fault and job threads, before they have work.
+pub struct Threads {
+    jobs: Vec<Reserved>,
+    faults: Reserved,
+}
+
+impl Threads {
+    pub fn reserve() -> Result<Self, NoThread> {
+        let jobs = (0..JOB_THREADS).map(|_| Reserved::new("jobs")).collect::<Result<_, _>>()?;
+        Ok(Self { jobs, faults: Reserved::new("faults")? })
+    }
+}
+
 pub struct Arrival {
     pub this: Move,
     pub machine: Arc<Machine>,
@@ -71,6 +85,7 @@ pub struct Arrival {
 impl Arrival {
     /// Starts the fault and job threads, which end soon after [`Self::close`].
     pub fn start(
+        Threads { jobs, faults }: Threads,
         this: Move,
         machine: Arc<Machine>,
         guest: Guest,
@@ -92,16 +107,16 @@ impl Arrival {
             full: None.into(),
             closed: false.into(),
         });
-        let work = |name, work: fn(&Self) -> Result<(), decant_memory::Error>| {
+        let work = |thread: Reserved, work: fn(&Self) -> Result<(), decant_memory::Error>| {
             let arrival = arrival.clone();
-            crate::spawn(name, move || {
+            thread.run(move || {
                 if let Err(error) = work(&arrival) {
                     arrival.fail(error);
                 }
             })
         };
-        let mut threads: Vec<_> = (0..JOB_THREADS).map(|_| work("jobs", Self::run_jobs)).collect();
-        threads.push(work("faults", Self::serve_faults));
+        let mut threads: Vec<_> = jobs.into_iter().map(|it| work(it, Self::run_jobs)).collect();
+        threads.push(work(faults, Self::serve_faults));
         (arrival, threads)
     }
 

@@ -65,8 +65,7 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
             continue;
         }
         let (host, arrivals) = (host.clone(), arrivals.clone());
-        // If no thread can be started, the connection is dropped.
-        _ = std::thread::Builder::new().name("receive".into()).spawn(move || {
+        let thread = decant_threads::spawn("receive", move || {
             let greeted = Connection::answer(socket, host.settings.identity.as_ref());
             if let Err(error) = greeted
                 .and_then(|(connection, hello)| welcome(&host, &arrivals, slot, connection, &hello))
@@ -74,6 +73,10 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
         });
+        // A source dials again.
+        if let Err(error) = thread {
+            tracing::warn!(%from, %error, "dropped a connection");
+        }
     }
 }
 

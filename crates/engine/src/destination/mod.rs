@@ -34,7 +34,7 @@ pub use self::arrival::Arrivals;
 pub use self::listener::listen;
 use self::machine::Machine;
 use self::memory::GuestMemory;
-use self::runner::Runner;
+use self::runner::{Runner, Threads};
 use self::stage::Stage;
 use crate::host::Host;
 use crate::record::Record;
@@ -46,13 +46,14 @@ pub fn start(
     attempt: Attempt,
     guest: Guest,
 ) -> Result<Move, Error> {
+    let threads = Threads::reserve()?;
     let stage = Stage::fresh(GuestMemory::create(&guest)?);
     let machine = Arc::new(Machine::new(Destination::new(attempt.parameters, Instant::now())));
     let record = Record::new(attempt, None, stage.all().bytes().len() as u64);
     let step = recovery::Step::Destination(Step::Receiving);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine))?;
     this.mark(Milestone::Started);
-    Runner::spawn(host, arrivals, this.clone(), machine, Some(guest), Some(stage));
+    Runner::spawn(threads, host, arrivals, this.clone(), machine, Some(guest), Some(stage));
     Ok(this)
 }
 
@@ -78,8 +79,8 @@ pub fn recover(
         this.save();
         return Ok(());
     }
-    let machine = Arc::new(Machine::new(destination));
+    let (threads, machine) = (Threads::reserve()?, Arc::new(Machine::new(destination)));
     this.attach(Arc::<Machine>::downgrade(&machine));
-    Runner::spawn(host, arrivals, this.clone(), machine, guest, stage);
+    Runner::spawn(threads, host, arrivals, this.clone(), machine, guest, stage);
     Ok(())
 }

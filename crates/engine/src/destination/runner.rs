@@ -13,8 +13,9 @@ use decant_core::timeout::TICK;
 use decant_core::{Cause, Status};
 use decant_protocol::handover::destination::Found;
 use decant_protocol::message::ToSource;
+use decant_threads::{NoThread, Queue, Reserved};
 
-use super::arrival::{Arrival, Arrivals};
+use super::arrival::{self, Arrival, Arrivals};
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};
 use super::stage::Stage;
@@ -22,7 +23,23 @@ use crate::host::Host;
 use crate::link::{ArrivalGuard, Link};
 use crate::{Error, Guest, Move, priority};
 
+/// What a move must have before it begins. After its commit it needs no other thread but one for each
+/// new connection.
+pub struct Threads {
+    runner: Reserved,
+    queue: Queue,
+    arrival: arrival::Threads,
+}
+
+impl Threads {
+    pub fn reserve() -> Result<Self, NoThread> {
+        let (runner, queue) = (Reserved::new("destination")?, Queue::with_spare()?);
+        Ok(Self { runner, queue, arrival: arrival::Threads::reserve()? })
+    }
+}
+
 pub struct Runner {
+    queue: Queue,
     link: Link,
     is_open: Arc<AtomicBool>,
     arrivals: Arrivals,
@@ -39,6 +56,7 @@ pub struct Runner {
 
 impl Runner {
     pub fn spawn(
+        reserved: Threads,
         host: &Host,
         arrivals: &Arrivals,
         this: Move,
@@ -47,12 +65,15 @@ impl Runner {
         stage: Option<Stage<GuestMemory>>,
     ) {
         let _span = this.span().entered();
-        let start = |(stage, guest)| Arrival::start(this.clone(), machine.clone(), guest, stage);
+        let start = |(stage, guest)| {
+            Arrival::start(reserved.arrival, this.clone(), machine.clone(), guest, stage)
+        };
         let (arrival, threads) = stage.zip(guest.clone()).map(start).unzip();
         if let Some(arrival) = &arrival {
             arrivals.lock().insert(this.id(), arrival.clone());
         }
         let runner = Self {
+            queue: reserved.queue,
             link: host.link.clone(),
             is_open: host.is_open.clone(),
             arrivals: arrivals.clone(),
@@ -64,7 +85,7 @@ impl Runner {
             low_latency: None,
             published: None,
         };
-        crate::spawn("destination", move || runner.run());
+        reserved.runner.run(move || runner.run());
     }
 
     fn run(mut self) {
@@ -75,6 +96,7 @@ impl Runner {
             self.machine.wait(next_readings);
             if Instant::now() >= next_readings {
                 self.take_readings();
+                self.queue.retry();
                 next_readings = Instant::now() + TICK;
             }
         }
@@ -110,10 +132,14 @@ impl Runner {
             }),
             Action::LoadGuest(state) => {
                 self.arrival().on_paused();
-                self.call_vmm("load", move |guest| {
+                let load = self.answering(move |guest| {
                     guest.vmm.load(&state)?;
                     Ok(Input::Loaded)
                 });
+                // Not on the spare thread, where it could hold up the kill. Nothing is committed yet.
+                if let Err(error) = decant_threads::spawn("load", load) {
+                    self.machine.handle(Input::Failed(Error::from(error).into()));
+                }
             }
             Action::ResumeGuest => {
                 let this = self.this.clone();
@@ -198,13 +224,21 @@ impl Runner {
         name: &str,
         call: impl FnOnce(&Guest) -> Result<Input, Error> + Send + 'static,
     ) {
+        self.queue.run(name, self.answering(call));
+    }
+
+    /// Passes the outcome of `call` to the machine.
+    fn answering<C>(&self, call: C) -> impl FnOnce() + use<C>
+    where
+        C: FnOnce(&Guest) -> Result<Input, Error>,
+    {
         let guest = self.guest.clone().expect("the machine asks nothing of a guest that is absent");
         let machine = self.machine.clone();
-        crate::spawn(name, move || {
+        move || {
             priority::reset();
             let answer = call(&guest).unwrap_or_else(|error| Input::Failed(guest.cause_of(error)));
             machine.handle(answer);
-        });
+        }
     }
 
     fn arrival(&self) -> &Arrival {

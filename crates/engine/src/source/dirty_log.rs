@@ -19,6 +19,7 @@ use decant_memory::{DiscardLog, Error as MemoryError, Ram, Tracker};
 use decant_protocol::backlog::DiskTicket;
 use decant_protocol::{CHUNK_PAGES, PageSet, Span};
 use decant_sabotage::Sabotage;
+use decant_threads::spawn_scoped;
 
 use super::disk_barrier::DiskBarrier;
 use crate::{Error, Guest};
@@ -78,10 +79,15 @@ impl DirtyLog {
         let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
         let first = parts.next();
         std::thread::scope(|scope| {
-            let others: Vec<_> = parts.map(|part| scope.spawn(move || self.dirty(part))).collect();
+            let others: Vec<_> = parts
+                .map(|part| (part, spawn_scoped(scope, "walker", move || self.dirty(part))))
+                .collect();
             let mut dirty = first.map_or(Ok(Vec::new()), |part| self.dirty(part))?;
-            for other in others {
-                dirty.extend(other.join().expect("a walker panicked")?);
+            for (part, walker) in others {
+                dirty.extend(match walker {
+                    Ok(walker) => walker.join().expect("a walker panicked")?,
+                    Err(_) => self.dirty(part)?,
+                });
             }
             Ok(dirty)
         })

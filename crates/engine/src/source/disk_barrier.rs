@@ -91,10 +91,15 @@ impl DiskBarrier {
         }
     }
 
+    /// It has been called by the time of the pause, so a failure comes before the commit.
     fn start_thread(&self, state: &mut State) {
         if !std::mem::replace(&mut state.has_thread, true) {
             let shared = self.0.clone();
-            crate::spawn("disks", move || shared.serve());
+            if let Err(error) = decant_threads::spawn("disks", move || shared.serve()) {
+                let (action, reason) = ("drain its disks", error.to_string());
+                state.failure = Some(decant_vmm::Error::Failed { action, reason });
+                state.is_closed = true;
+            }
         }
     }
 

@@ -50,7 +50,7 @@ use self::dirty_log::DirtyLog;
 use self::disk_barrier::DiskBarrier;
 use self::outbox::Outbox;
 use self::reader::Reader;
-use self::runner::Runner;
+use self::runner::{Runner, Threads};
 use crate::host::Host;
 use crate::record::Record;
 use crate::{Error, Guest, Move, marker};
@@ -65,6 +65,7 @@ pub fn start(
     if !RegionSize::fit_a_greeting(&guest.regions()) {
         return Err(decant_memory::Error::TooManyRegions.into());
     }
+    let threads = Threads::reserve()?;
     // First, so that a successor undoes the tracking even if there is no record yet.
     let step = recovery::Step::Source(Step::Precopy);
     marker::write(&guest.ram, Marker { epoch: attempt.epoch, step });
@@ -76,7 +77,8 @@ pub fn start(
     let this = this.inspect_err(|_| guest.restore())?;
     this.set_supervised(is_supervised);
     this.mark(Milestone::Started);
-    Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), Some(guest), Some(outbox));
+    let dialer = Dialer::new(host.clone(), this.clone());
+    Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox));
     Ok(this)
 }
 
@@ -89,12 +91,11 @@ pub fn recover(
 ) -> Result<(), Error> {
     if step == Step::Committed && guest.is_none() {
         let (host, this) = (host.clone(), this.clone());
-        orphan::ask(Dialer::new(host.clone(), this.clone()), move |step| {
+        return orphan::ask(Dialer::new(host.clone(), this.clone()), move |step| {
             if let Err(error) = start_from(&host, &this, step, None) {
                 tracing::error!(%error, "cannot conclude a migration");
             }
         });
-        return Ok(());
     }
     start_from(host, this, step, guest)
 }
@@ -151,8 +152,8 @@ fn run(
             None
         }
     };
-    let machine = Machine::new(source)?;
+    let (threads, machine) = (Threads::reserve()?, Machine::new(source)?);
     this.attach(Arc::<Machine>::downgrade(&machine));
-    Runner::spawn(machine, Dialer::new(host.clone(), this.clone()), guest, outbox);
+    Runner::spawn(threads, machine, Dialer::new(host.clone(), this.clone()), guest, outbox);
     Ok(())
 }

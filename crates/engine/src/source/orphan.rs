@@ -27,15 +27,16 @@ impl Cancel for Committed {
 }
 
 /// Asks in the background, and has `conclude` go on from the step that the answer leaves.
-pub fn ask(dialer: Dialer, conclude: impl FnOnce(Step) + Send + 'static) {
+pub fn ask(dialer: Dialer, conclude: impl FnOnce(Step) + Send + 'static) -> Result<(), Error> {
     let (_span, committed) = (dialer.this.span().entered(), Arc::new(Committed));
     dialer.this.attach(Arc::<Committed>::downgrade(&committed));
-    crate::spawn("outcome", move || {
+    decant_threads::spawn("outcome", move || {
         let step = recovery::without_guest(await_end(&dialer));
         dialer.this.record(recovery::Step::Source(step), None);
         conclude(step);
         drop(committed);
-    });
+    })?;
+    Ok(())
 }
 
 /// Says that no more pages will come, until the destination has ended or the postcopy timeout is over.

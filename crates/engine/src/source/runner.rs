@@ -14,6 +14,7 @@ use decant_core::timeout::TICK;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::FAILOVER;
 use decant_protocol::{StreamId, delta};
+use decant_threads::{NoThread, Queue, Reserved};
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
@@ -23,6 +24,7 @@ use super::precopy::Suspension;
 use super::session::Session;
 use super::stats::Publisher;
 use super::throttle::Throttle;
+use crate::moves::Cancel;
 use crate::net::Connection;
 use crate::{Error, Guest, priority};
 
@@ -38,7 +40,21 @@ enum Event {
     Converged,
 }
 
+/// What a move must have before it begins. After its commit it can do without any other thread, so
+/// long as its session lasts.
+pub struct Threads {
+    runner: Reserved,
+    queue: Queue,
+}
+
+impl Threads {
+    pub fn reserve() -> Result<Self, NoThread> {
+        Ok(Self { runner: Reserved::new("source")?, queue: Queue::with_spare()? })
+    }
+}
+
 pub struct Runner {
+    queue: Queue,
     machine: Arc<Machine>,
     dialer: Arc<Dialer>,
     guest: Option<Guest>,
@@ -55,6 +71,7 @@ pub struct Runner {
 
 impl Runner {
     pub fn spawn(
+        threads: Threads,
         machine: Arc<Machine>,
         dialer: Dialer,
         guest: Option<Guest>,
@@ -63,6 +80,7 @@ impl Runner {
         let _span = dialer.this.span().entered();
         let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
         let runner = Self {
+            queue: threads.queue,
             machine,
             throttle: Throttle::new(dialer.this.clone(), vmm).into(),
             publisher: Publisher::new(dialer.clone()),
@@ -74,7 +92,7 @@ impl Runner {
             precopy: None,
             events: crossbeam_channel::unbounded(),
         };
-        crate::spawn("source", move || runner.run());
+        threads.runner.run(move || runner.run());
     }
 
     fn run(mut self) {
@@ -87,6 +105,8 @@ impl Runner {
             }
             if Instant::now() >= next_readings {
                 self.take_readings();
+                self.queue.retry();
+                self.session.iter_mut().for_each(Session::retry_workers);
                 next_readings = Instant::now() + TICK;
             }
             let ping_interval = self.dialer.flow.ping_interval();
@@ -164,9 +184,10 @@ impl Runner {
             Action::CloseSession => self.close_session(),
             Action::Dial(id, lane) => {
                 let (dialer, session) = (self.dialer.clone(), self.session().number);
-                self.background("dial", move |report| {
-                    report(Event::Dialed(id, lane, dialer.dial(session, lane).map(|it| it.0)))
-                });
+                self.dial(
+                    move || dialer.dial(session, lane).map(|it| it.0),
+                    move |result| Event::Dialed(id, lane, result),
+                );
             }
             Action::Send(id, message) => self.session().send(id, &message),
             Action::Retransmit(id) => self.outbox().retransmit(|stream| stream == id),
@@ -204,13 +225,23 @@ impl Runner {
 
     fn open_session(&self) {
         let (dialer, has_pages) = (self.dialer.clone(), self.outbox.is_some());
-        self.background("dial", move |report| {
-            report(Event::Opened(if has_pages {
-                dialer.open_session()
-            } else {
-                Err(Error::NoPages)
-            }))
-        });
+        let open = move || if has_pages { dialer.open_session() } else { Err(Error::NoPages) };
+        self.dial(open, Event::Opened);
+    }
+
+    /// Before the commit a dial never takes the spare thread, where it could hold up a resume.
+    fn dial<T>(
+        &self,
+        dial: impl FnOnce() -> Result<T, Error> + Send + 'static,
+        event: impl FnOnce(Result<T, Error>) -> Event + Copy + Send + 'static,
+    ) {
+        let work = move |report: &dyn Fn(Event)| report(event(dial()));
+        if self.machine.lock().source.status().is_committed {
+            self.background("dial", work);
+        } else if let Err(error) = self.spawn_or_fail("dial", work) {
+            _ = self.events.0.send(event(Err(error.into())));
+            self.machine.poller.wake();
+        }
     }
 
     fn on_opened(&mut self, opening: Opening) {
@@ -239,7 +270,7 @@ impl Runner {
         let (control, has_deltas) = (session.control(), session.has_feature(delta::FEATURE));
         let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
         let (throttle, guest) = (self.throttle.clone(), self.guest());
-        self.precopy = Some(self.background("precopy", move |report| {
+        let precopy = self.spawn_or_fail("precopy", move |report| {
             let Dialer { this, flow, deltas, .. } = &*dialer;
             if let Err(error) = outbox.reader.look_for_poison(|| outbox.is_closed()) {
                 return report(Event::Input(Input::Failed(guest.cause_of(error))));
@@ -272,13 +303,14 @@ impl Runner {
             if outbox.is_closed() {
                 flow.set_urgent(false);
             }
-        }));
+        });
+        self.precopy = precopy.ok();
     }
 
     fn pause_guest(&self) {
         let (guest, throttle) = (self.guest(), self.throttle.clone());
         let (outbox, epoch) = (self.outbox().clone(), self.dialer.this.attempt().epoch);
-        self.background("pause", move |report| {
+        let pause = self.spawn_or_fail("pause", move |report| {
             priority::raise();
             let paused = guest.vmm.pause();
             throttle.end();
@@ -286,6 +318,10 @@ impl Runner {
                 .and_then(|()| outbox.reader.freeze(epoch, || Ok(guest.vmm.save()?)));
             report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error)))))
         });
+        if let Err(error) = pause {
+            let refused = Input::Paused(Err(Error::from(error).into()));
+            self.machine.lock().source.handle(refused, Instant::now());
+        }
     }
 
     fn restore_guest(&mut self) {
@@ -329,14 +365,25 @@ impl Runner {
         self.publisher.update(self.outbox.as_deref());
     }
 
-    /// Does `work` on a thread of its own, with a function to report events.
-    fn background(
+    /// Does `work` on a thread of its own, or else on the spare one.
+    fn background(&self, name: &str, work: impl FnOnce(&dyn Fn(Event)) + Send + 'static) {
+        self.queue.run(name, self.reporting(work));
+    }
+
+    /// For work before the commit. Without a thread the attempt fails, and the guest stays.
+    fn spawn_or_fail(
         &self,
         name: &str,
         work: impl FnOnce(&dyn Fn(Event)) + Send + 'static,
-    ) -> JoinHandle<()> {
+    ) -> Result<JoinHandle<()>, NoThread> {
+        decant_threads::spawn(name, self.reporting(work))
+            .inspect_err(|error| self.machine.abandon(Cause::Host(error.to_string())))
+    }
+
+    /// Gives `work` a function to report events.
+    fn reporting<W: FnOnce(&dyn Fn(Event))>(&self, work: W) -> impl FnOnce() + use<W> {
         let (events, machine) = (self.events.0.clone(), Arc::downgrade(&self.machine));
-        crate::spawn(name, move || {
+        move || {
             priority::reset();
             work(&|event| {
                 // The runner may have finished.
@@ -345,7 +392,7 @@ impl Runner {
                     machine.poller.wake();
                 }
             })
-        })
+        }
     }
 
     fn guest(&self) -> Guest {

@@ -2,19 +2,23 @@
 //! a reader of its own so that a page fault waits for nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use decant_core::Cause;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{SHARING, ToDestination};
 use decant_protocol::{PageSet, StreamId};
+use decant_threads::{Reserved, spawn_scoped};
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::replies::Replies;
 use super::worker::{self, Workers};
+use crate::moves::Cancel;
 use crate::net::{Connection, WeakSender};
 use crate::priority;
 
@@ -29,6 +33,8 @@ pub struct Session {
     pub number: u64,
     workers: Arc<Workers>,
     threads: Vec<JoinHandle<()>>,
+    /// The arguments of [`Self::start_workers`], while it has found no thread.
+    unstarted: Option<(Vec<JoinHandle<()>>, Option<PageSet>)>,
     /// Of every connection but the urgent one.
     replies: BTreeMap<StreamId, Replies>,
     /// The connections that may have messages.
@@ -50,6 +56,7 @@ impl Session {
             number: opening.session,
             workers: Workers::new(machine, dialer, outbox, opening.features).into(),
             threads: Vec::new(),
+            unstarted: None,
             replies: BTreeMap::new(),
             unread: BTreeSet::new(),
             control,
@@ -84,7 +91,15 @@ impl Session {
             let machine = machine.clone();
             self.threads.retain(|thread| !thread.is_finished());
             // It inherits the runner's priority.
-            self.threads.push(crate::spawn("urgent", move || {
+            let thread = match Reserved::new("urgent") {
+                Ok(thread) => thread,
+                Err(error) => {
+                    // After the commit, fetches go on the control connection until the next dial.
+                    machine.abandon(Cause::Host(error.to_string()));
+                    return machine.on_broken(id, io::Error::from(error).into());
+                }
+            };
+            self.threads.push(thread.run(move || {
                 let Err(error) = replies.receive_all();
                 machine.on_broken(id, error);
             }));
@@ -99,7 +114,14 @@ impl Session {
     /// or heard is taken for this session's. With `finals`, they owe every other page.
     pub fn start_workers(&mut self, earlier: Vec<JoinHandle<()>>, finals: Option<PageSet>) {
         let workers = self.workers.clone();
-        self.threads.push(crate::spawn("worker", move || {
+        let thread = match Reserved::new("worker") {
+            Ok(thread) => thread,
+            Err(error) => {
+                self.unstarted = Some((earlier, finals));
+                return workers.machine.abandon(Cause::Host(error.to_string()));
+            }
+        };
+        self.threads.push(thread.run(move || {
             priority::reset();
             earlier.into_iter().for_each(|thread| thread.join().expect("a worker panicked"));
             workers.dialer.flow.on_session_opened();
@@ -107,11 +129,20 @@ impl Session {
             // Finding the holes can take seconds, in which pings and fetches are already answered.
             finals.iter().for_each(|finals| workers.outbox.resume_from(finals));
             thread::scope(|scope| {
-                (1..*worker::COUNT)
-                    .for_each(|_| crate::spawn_scoped(scope, "worker", || workers.run()));
+                // One worker is enough, if there are no more threads.
+                let others = (1..*worker::COUNT)
+                    .map_while(|_| spawn_scoped(scope, "worker", || workers.run()).ok());
+                workers.set_count(1 + others.count());
                 workers.run();
             });
         }));
+    }
+
+    /// Starts the workers, if they have been waiting for a thread.
+    pub fn retry_workers(&mut self) {
+        if let Some((earlier, finals)) = self.unstarted.take() {
+            self.start_workers(earlier, finals);
+        }
     }
 
     pub fn send(&mut self, id: StreamId, message: &ToDestination) {
@@ -145,7 +176,7 @@ impl Session {
         let senders = self.workers.machine.lock().remove_all();
         senders.iter().for_each(|sender| sender.close());
         self.workers.dialer.flow.on_session_closed();
-        self.threads
+        self.unstarted.into_iter().flat_map(|(earlier, _)| earlier).chain(self.threads).collect()
     }
 
     /// Waits up to `timeout` for the sockets, then writes and reads what can be.

@@ -54,6 +54,8 @@ pub struct Workers {
     codec_choice: Mutex<CodecChoice>,
     /// Of the frames that wait for the destination's cores, as last read.
     destination_queue: Mutex<Duration>,
+    /// [`COUNT`], unless the host lacked the threads.
+    count: AtomicUsize,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
     waiting_frames: AtomicUsize,
@@ -82,11 +84,16 @@ impl Workers {
             codec_choice: CodecChoice::new(&features).into(),
             features,
             destination_queue: Mutex::default(),
+            count: (*COUNT).into(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             waiting_frames: 0.into(),
             wire_bytes_per_page: PAGE_BYTES.into(),
         }
+    }
+
+    pub fn set_count(&self, count: usize) {
+        self.count.store(count, Relaxed);
     }
 
     pub fn stop(&self) {
@@ -96,7 +103,7 @@ impl Workers {
 
     /// A stream has room again. A worker that is running will find it without being told.
     pub fn wake_if_all_parked(&self) {
-        self.outbox.parking.wake_above(*COUNT - 1);
+        self.outbox.parking.wake_above(self.count.load(Relaxed) - 1);
     }
 
     /// Tells the link what the sockets hold, and works out what the destination holds.

@@ -7,10 +7,8 @@ use std::{env, fs, panic, thread};
 use decant_api::agent::Outgoing;
 use decant_api::{MigrationId, Postcopy};
 use decant_engine::{Engine, LocalState, Move};
-use seccompiler::SeccompAction;
 use serde_json::{Value, json};
 
-use crate::holes::with_filter;
 use crate::pair::{Flag, Pair, loopback, until};
 use crate::revocation::{Hosts, start};
 
@@ -23,22 +21,6 @@ fn alone(test: fn()) {
     child.args(["--nocapture", "--exact", thread::current().name().unwrap()]).env("IS_ALONE", "1");
     let output = child.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-}
-
-#[std::prelude::v1::test]
-#[should_panic(expected = "the host has run out of threads")]
-fn known_issue_y5_a_thread_that_cannot_start_fails_only_its_move() {
-    alone(|| {
-        let pair = Pair::new(Postcopy::Never);
-        // An abort would leave the guests' files behind.
-        drop(panic::take_hook());
-        let outgoing = Outgoing { attempt: pair.attempt.clone(), address: loopback(1) };
-        let calls = [libc::SYS_clone, libc::SYS_clone3].map(|call| (call, Vec::new()));
-        with_filter(calls, SeccompAction::Errno(libc::EAGAIN as u32), || {
-            assert!(pair.source.send(outgoing, pair.old.guest()).is_err());
-        });
-        assert!(pair.old.is_running());
-    });
 }
 
 fn cancelled_move(engine: &Engine, pair: &Pair) -> Move {

@@ -32,5 +32,6 @@ mod progress;
 mod ram_file;
 mod regions;
 mod revocation;
+mod threads;
 mod tracking;
 mod wiretap;

@@ -97,7 +97,7 @@ impl Pair {
                 on_change,
             };
             adjust(&mut settings);
-            Engine::start(settings).inspect(Engine::open).unwrap()
+            Engine::start(settings).inspect(|engine| engine.open().unwrap()).unwrap()
         };
         let old = Puppet::new(&home.path().join("old"));
         old.resume().unwrap();

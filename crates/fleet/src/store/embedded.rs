@@ -5,6 +5,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
+use decant_threads::Reserved;
 use redb::{Database, Error, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::{Entry, Record};
@@ -36,9 +37,11 @@ impl Embedded {
     }
 
     pub async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
-        let database = self.0.clone();
-        let writing = tokio::task::spawn_blocking(move || commit(&database, records));
-        writing.await.map_err(std::io::Error::from)?
+        // A failed write would end the term, so without a thread this one waits for the disk.
+        let Ok(thread) = Reserved::new("store") else { return commit(&self.0, records) };
+        let (database, (done, outcome)) = (self.0.clone(), tokio::sync::oneshot::channel());
+        thread.run(move || _ = done.send(commit(&database, records)));
+        outcome.await.expect("a commit does not panic")
     }
 }
 

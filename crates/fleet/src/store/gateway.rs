@@ -1,13 +1,14 @@
 //! The few calls to etcd that are needed, through its JSON gateway. See
 //! `journal/etcd-without-protoc.md`.
 
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use decant_http::innermost;
-use reqwest::{Certificate, ClientBuilder, Identity, Url};
+use reqwest::{Certificate, ClientBuilder, Identity, Url, dns};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -36,6 +37,16 @@ pub(super) struct Gateway {
     current: AtomicUsize,
 }
 
+/// reqwest's own resolver panics if it cannot start a thread.
+struct Resolver;
+
+impl dns::Resolve for Resolver {
+    fn resolve(&self, name: dns::Name) -> dns::Resolving {
+        let look_up = move || (name.as_str(), 0).to_socket_addrs();
+        Box::pin(async { Ok(Box::new(decant_http::blocking("resolve", look_up).await??) as _) })
+    }
+}
+
 /// What a transaction demands of one key.
 pub(super) enum Condition<'a> {
     Absent,
@@ -52,7 +63,8 @@ impl Gateway {
                 "give `endpoints` like `http://IP:2379`; or `https://...`, with `certs`".into(),
             )
         })?;
-        let builder = ClientBuilder::new().no_proxy().timeout(REQUEST_TIMEOUT);
+        let builder =
+            ClientBuilder::new().no_proxy().dns_resolver(Resolver).timeout(REQUEST_TIMEOUT);
         let builder = match &config.certs {
             Some(dir) => with_certs(builder, dir)?,
             None => builder.tls_certs_only([]),

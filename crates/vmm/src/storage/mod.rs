@@ -289,10 +289,9 @@ impl Drop for Storage {
         let stuck_on = self.stuck_on.take();
         let reap = move || {
             _ = child.wait();
-            stuck_on.map(|path| HUNG.lock().remove(&path))
+            stuck_on.map(|path| HUNG.lock().remove(&path));
         };
-        // Without a thread it stays a zombie, which does less harm than waiting for it.
-        _ = std::thread::Builder::new().name("reap-storage".into()).spawn(reap);
+        decant_threads::BACKGROUND.run("reap-storage", reap);
     }
 }
 

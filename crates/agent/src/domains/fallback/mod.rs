@@ -14,11 +14,12 @@ mod watcher;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{MigrationId, Problem, ProblemKind};
+use decant_threads::Reserved;
 use decant_vmm::libvirt::Libvirt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -52,9 +53,12 @@ impl Fallbacks {
             let path = file?.path();
             if path.extension().is_some_and(|it| it == "json") {
                 let fallback = this.add(Fallback::load(path, this.changes.clone())?);
+                let watcher = Reserved::new("watch-domain")?;
                 match fallback.stage() {
-                    Stage::Source(_) => sender::spawn(&this.libvirt, fallback, None),
-                    Stage::Destination(_) => receiver::spawn(&this.libvirt, fallback, None),
+                    Stage::Source(_) => sender::spawn(watcher, &this.libvirt, fallback, None),
+                    Stage::Destination(_) => {
+                        receiver::spawn(watcher, &this.libvirt, fallback, None)
+                    }
                 }
             }
         }
@@ -84,8 +88,9 @@ impl Fallbacks {
         let notes =
             Notes { handover: Handover::of(offer), autostart, checkpoints, ..Notes::default() };
         let stage = Stage::Destination(destination::Stage::Expecting);
+        let watcher = Reserved::new("watch-domain").map_err(internal)?;
         let fallback = self.create(attempt, stage, notes)?;
-        receiver::spawn(&self.libvirt, fallback.clone(), Some(before));
+        receiver::spawn(watcher, &self.libvirt, fallback.clone(), Some(before));
         Ok(fallback)
     }
 
@@ -100,13 +105,16 @@ impl Fallbacks {
         let uris = self.libvirt.fallback_uris(&attempt.destination, address.ip());
         let uris = uris.ok_or_else(forbidden)?;
         let notes = Notes { handover: Handover::of(offer), is_untouched: true, ..Notes::default() };
+        let watcher = Reserved::new("watch-domain").map_err(internal)?;
+        let caller = Reserved::new("perform").map_err(internal)?;
         let fallback = self.create(attempt, Stage::Source(source::Stage::Sending), notes)?;
         let (libvirt, sent) = (self.libvirt.clone(), fallback.clone());
         let (attempt, offer) = (attempt.clone(), offer.cloned());
-        let call = std::thread::spawn(move || {
-            perform::perform(&libvirt, &sent, (&attempt, offer.as_ref()), uris)
+        let (answer, call) = mpsc::channel();
+        caller.run(move || {
+            _ = answer.send(perform::perform(&libvirt, &sent, (&attempt, offer.as_ref()), uris));
         });
-        sender::spawn(&self.libvirt, fallback.clone(), Some(call));
+        sender::spawn(watcher, &self.libvirt, fallback.clone(), Some(call));
         Ok(fallback)
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use decant_api::{FailureKind, prepare_timeout};
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
+use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt};
 use serde_json::json;
@@ -41,12 +42,12 @@ impl Before {
 }
 
 /// A later agent has no `before`, and so leaves every definition alone.
-pub fn spawn(libvirt: &Libvirt, fallback: Arc<Fallback>, before: Option<Before>) {
+pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, before: Option<Before>) {
     let (is_recovered, memory_mib) =
         (before.is_none(), fallback.migration().stats.total_bytes >> 20);
     let deadline = Instant::now() + prepare_timeout(memory_mib) + MARGIN;
     let mut receiver = Receiver { fallback: fallback.clone(), before, deadline, qemu: None };
-    watcher::spawn(libvirt, fallback, is_recovered, move |local| receiver.step(local));
+    watcher::spawn(thread, libvirt, fallback, is_recovered, move |local| receiver.step(local));
 }
 
 struct Receiver {

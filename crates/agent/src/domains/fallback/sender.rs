@@ -1,12 +1,13 @@
 //! Carries out [the source's steps](super::handover::source).
 
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use decant_api::FailureKind;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::{JobStats, State};
+use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::Stamp;
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition};
 use serde_json::json;
@@ -23,11 +24,11 @@ use crate::moving::Moving;
 /// How long a later agent gives libvirtd to take up a Perform that the last one sent as it died.
 const QUEUED_CALL: Duration = Duration::from_secs(1);
 
-/// The thread that prepares the domain and calls Perform.
-type Call = JoinHandle<Result<(), Trouble>>;
+/// The answer of the thread that prepares the domain and calls Perform.
+type Call = Receiver<Result<(), Trouble>>;
 
 /// A later agent has no `call`.
-pub fn spawn(libvirt: &Libvirt, fallback: Arc<Fallback>, call: Option<Call>) {
+pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call: Option<Call>) {
     let (is_recovered, now) = (call.is_none(), Instant::now());
     let mut sender = Sender {
         fallback: fallback.clone(),
@@ -38,7 +39,7 @@ pub fn spawn(libvirt: &Libvirt, fallback: Arc<Fallback>, call: Option<Call>) {
         first_look: None,
         edited: None,
     };
-    watcher::spawn(libvirt, fallback, is_recovered, move |local| sender.step(local));
+    watcher::spawn(thread, libvirt, fallback, is_recovered, move |local| sender.step(local));
 }
 
 struct Sender {
@@ -70,8 +71,8 @@ impl Sender {
     }
 
     fn look(&mut self, local: &mut Local, stage: Stage) -> Result<Seen, Trouble> {
-        if let Some(call) = self.call.take_if(|call| call.is_finished()) {
-            self.answer = Some(call.join().expect("no call panics"));
+        if let Some(answer) = self.call.as_ref().and_then(|call| call.try_recv().ok()) {
+            (self.call, self.answer) = (None, Some(answer));
         }
         let notes = self.fallback.notes();
         // Any migration that libvirt shows is someone else's.

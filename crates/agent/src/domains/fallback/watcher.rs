@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain, Error, State, flags};
+use decant_threads::Reserved;
 use decant_vmm::libvirt::{DomainQemu, Libvirt};
 use serde_json::json;
 
@@ -25,15 +26,16 @@ pub struct Local {
     was_interrupted: bool,
 }
 
-/// Repeats `step` on a thread of its own until the end is done. A step says whether it changed anything.
+/// Repeats `step` on `thread` until the end is done. A step says whether it changed anything.
 pub fn spawn(
+    thread: Reserved,
     libvirt: &Libvirt,
     fallback: Arc<Fallback>,
     is_recovered: bool,
     mut step: impl FnMut(&mut Local) -> Result<bool, Trouble> + Send + 'static,
 ) {
     let libvirt = libvirt.clone();
-    std::thread::spawn(move || {
+    thread.run(move || {
         let (mut local, mut was_interrupted) = (None, is_recovered);
         let (mut last, mut logged) = (None, None);
         while !fallback.is_done() {

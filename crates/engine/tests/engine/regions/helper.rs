@@ -52,7 +52,7 @@ pub fn play_role() {
     match serde_json::from_str(&role).unwrap() {
         Role::Agent { records, attempt, guest } => {
             let engine = Pair::engine_on(records);
-            engine.open();
+            engine.open().unwrap();
             engine.receive(*attempt, Puppet::remote(guest).guest()).unwrap();
             tell_and_stay(engine.port())
         }

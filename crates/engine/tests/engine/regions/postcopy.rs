@@ -185,7 +185,7 @@ pub fn a_new_agent_finishes_what_a_killed_one_began(kinds: Kinds) {
 
     let engine = Pair::engine_on(records);
     let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-    engine.open();
+    engine.open().unwrap();
     let mut source = Source::connect(&pair, engine.port());
     source.answer_all_but_its_page(&read, Span::page(awaited));
     source.answer(awaited);
@@ -249,7 +249,7 @@ fn v1_a_new_agent_takes_over_a_guest_that_gave_up_a_dimm_and_leaves_its_successo
 
         let engine = Pair::engine_on(records);
         let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-        engine.open();
+        engine.open().unwrap();
         Source::connect(&pair, engine.port()).finish(&into);
         assert_has_its_other_regions(&pair);
         assert_eq!(dimm.metadata().unwrap().blocks(), 0, "the new DIMM got the old one's pages");
@@ -273,7 +273,7 @@ fn k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_sour
         let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
         thread::sleep(earlier_s.map_or(Duration::ZERO, |_| Duration::from_secs(3)));
         assert_eq!(into.migration().failure, None, "no source can be heard until the port opens");
-        engine.open();
+        engine.open().unwrap();
         if earlier_s.is_some() {
             until("the guest is ended", || into.migration().failure.is_some());
         } else {
@@ -326,7 +326,7 @@ fn w5_a_new_agent_that_is_out_of_descriptors_leaves_the_guest_to_the_next() {
 
     let engine = Pair::engine_on(records);
     let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-    engine.open();
+    engine.open().unwrap();
     Source::connect(&pair, engine.port()).finish(&into);
     pair.assert_differs_in(&[]);
 }

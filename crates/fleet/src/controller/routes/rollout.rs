@@ -60,8 +60,6 @@ async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), 
 
 async fn dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Reply<Forecast> {
     let (intent, reports) = leader.read(Fleet::at_rest);
-    let outcome = tokio::task::spawn_blocking(|| forecast(intent, reports, request)).await;
-    Ok(Json(
-        outcome.map_err(|error| ErrorResponse::new(ProblemKind::Internal, error.to_string()))??,
-    ))
+    let outcome = decant_http::blocking("dry-run", || forecast(intent, reports, request)).await;
+    Ok(Json(outcome.map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??))
 }

@@ -1,0 +1,155 @@
+//! Y5. Hosts that run out of threads, under a real `RLIMIT_NPROC`.
+
+use std::sync::Arc;
+
+use decant_api::agent::Outgoing;
+use decant_api::{Phase, Postcopy};
+use decant_engine::LocalState;
+use decant_protocol::Round;
+use decant_protocol::frame::Kind;
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_thread_res_uid};
+
+use crate::handover::is_commit;
+use crate::pair::{Flag, Moves, Pair, loopback, until};
+use crate::wiretap::Fate;
+
+const WHY: &str = "cannot start a thread";
+
+/// The limit binds `work` and the threads that descend from it, and counts no others.
+fn limited<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let work = || {
+        let user = Uid::from_raw(3_000_000_000 + std::process::id());
+        set_thread_res_uid(user, Uid::ROOT, Uid::ROOT).unwrap();
+        let mut sets = capabilities(None).unwrap();
+        sets.effective -= CapabilitySet::SYS_ADMIN | CapabilitySet::SYS_RESOURCE;
+        set_capabilities(None, sets).unwrap();
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(work).join().unwrap())
+}
+
+fn set_limit(threads: Option<u64>) {
+    let maximum = getrlimit(Resource::Nproc).maximum;
+    setrlimit(Resource::Nproc, Rlimit { current: threads.or(maximum), maximum }).unwrap();
+}
+
+fn pair() -> Pair {
+    let pair = Pair::new(Postcopy::Force);
+    // So that its disks need a thread too.
+    *pair.old.on_protect.lock() = Some(Box::new(|_| Ok(())));
+    pair
+}
+
+#[test]
+fn a_source_with_too_few_threads_fails_only_its_move_and_says_why() {
+    let mut pair = pair();
+    let mut attempt = pair.attempt.clone();
+    for limit in 0..=4 {
+        (attempt.id.0, attempt.epoch) = (attempt.id.0 + 1, attempt.epoch + 1);
+        let new = crate::guest::Puppet::new(&pair.new.path.with_extension(limit.to_string()));
+        pair.destination.receive(attempt.clone(), new.guest()).unwrap();
+        let address = loopback(pair.destination.port());
+        let outgoing = Outgoing { attempt: attempt.clone(), address };
+        // The thread that sends is one of them. No move can do with three more.
+        set_limit(Some(limit));
+        let why = match limited(|| pair.source.send(outgoing, pair.old.guest())) {
+            Err(error) => error.to_string(),
+            Ok(out) => {
+                until("the guest is handed back", || out.local_state() == LocalState::Running);
+                out.migration().failure.unwrap().message
+            }
+        };
+        assert!(why.contains(WHY) && pair.old.is_running(), "{why}");
+    }
+    set_limit(None);
+    pair.attempt.epoch = attempt.epoch + 1;
+    pair.moved(&pair.start(|_| Fate::Pass));
+}
+
+#[test]
+fn a_guest_runs_on_if_either_host_runs_out_in_the_pause() {
+    for is_source in [true, false] {
+        set_limit(None);
+        let pair = pair();
+        *pair.old.on_pause.lock() = Some(Box::new(|_| {
+            set_limit(Some(0));
+            Ok(())
+        }));
+        let address = loopback(pair.destination.port());
+        let moves = if is_source {
+            *pair.new.on_load.lock() = Some(Box::new(|_| Err(decant_vmm::Error::Exited)));
+            Moves { into: pair.receive(), out: limited(|| pair.send(address)) }
+        } else {
+            Moves { into: limited(|| pair.receive()), out: pair.send(address) }
+        };
+        let why = pair.stayed(&moves).message;
+        assert!(is_source || why.contains(WHY), "{why}");
+        until("the new copy is killed", || moves.into.local_state() != LocalState::Incoming);
+    }
+}
+
+#[test]
+fn a_committed_move_completes_with_no_new_thread_on_either_host() {
+    let pair = pair();
+    let address = pair.tapped(|frame| {
+        if is_commit(frame) {
+            set_limit(Some(0));
+        }
+        Fate::Pass
+    });
+    let moves = limited(|| Moves { into: pair.receive(), out: pair.send(address) });
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+/// Its new session has no workers until there are threads again.
+#[test]
+fn a_committed_move_that_loses_its_connections_waits_for_threads() {
+    let pair = pair();
+    let (cut, is_mended, greetings) = (Flag::default(), Flag::default(), Arc::new(Mutex::new(0)));
+    let (mended, count) = (is_mended.clone(), greetings.clone());
+    let address = pair.tapped(move |frame| {
+        if mended.is_raised() {
+            return Fate::Pass;
+        }
+        if (is_commit(frame) || frame.header.round == Round::FINAL) && cut.raise() {
+            set_limit(Some(0));
+        }
+        *count.lock() += u32::from(cut.is_raised() && frame.header.kind == Kind::Handshake);
+        if cut.is_raised() { Fate::Reset } else { Fate::Pass }
+    });
+    let moves = Moves { into: pair.receive(), out: limited(|| pair.send(address)) };
+    until("it dials without threads", || *greetings.lock() > 5);
+    until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
+    is_mended.raise();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    set_limit(None);
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+#[test]
+fn a_destination_without_threads_refuses_a_move_and_keeps_no_record_of_it() {
+    let pair = pair();
+    set_limit(Some(0));
+    let refused = limited(|| pair.destination.receive(pair.attempt.clone(), pair.new.guest()));
+    assert!(refused.err().unwrap().to_string().contains(WHY));
+    pair.moved(&pair.start(|_| Fate::Pass));
+}
+
+#[test]
+fn queued_work_is_done_once_there_are_threads_again() {
+    let (queue, done) = (decant_threads::Queue::default(), Flag::default());
+    let is_done = done.clone();
+    set_limit(Some(0));
+    limited(|| {
+        queue.run("work", move || _ = done.raise());
+        queue.retry();
+        assert!(!is_done.is_raised());
+        set_limit(None);
+        queue.retry();
+    });
+    is_done.wait("the work is done");
+}
