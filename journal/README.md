@@ -54,6 +54,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.
+- [Tests that had been loosened](loosened-tests.md), and what replaced them.
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
 - [The findings against a9b7608](second-findings.md), and the test of each.

@@ -213,8 +213,17 @@ fn a_source_in_doubt_resumes_on_the_word_that_the_guest_never_ran() {
 
 #[test]
 fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
+    cut_past_a_grace_of(SHORT_POSTCOPY_TIMEOUT_MS);
+}
+
+#[test]
+fn a_cut_past_a_short_grace_does_the_same() {
+    cut_past_a_grace_of(1500);
+}
+
+fn cut_past_a_grace_of(postcopy_timeout_ms: u64) {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(postcopy_timeout_ms);
     let (new, cut) = (Arc::clone(&pair.new), Flag::default());
     let moves = pair.start(move |frame| {
         if frame.header.round == Round::FINAL
@@ -237,8 +246,17 @@ fn a_cut_past_the_grace_kills_the_guest_and_holds_the_old_copy() {
 
 #[test]
 fn the_move_of_a_held_copy_is_forgotten_but_not_while_it_is_needed() {
+    held_and_forgotten_after(SHORT_POSTCOPY_TIMEOUT_MS);
+}
+
+#[test]
+fn so_is_that_of_a_copy_that_was_held_with_no_grace() {
+    held_and_forgotten_after(0);
+}
+
+fn held_and_forgotten_after(postcopy_timeout_ms: u64) {
     let mut pair = with_a_missing_page(Postcopy::Force);
-    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(postcopy_timeout_ms);
     let held = pair.start(cut_at(is_commit, &Flag::default())).out;
     until("the source gives up", || held.local_state() == LocalState::Held);
     for id in 2..70 {

@@ -236,16 +236,25 @@ fn a_slow_acknowledgement_that_is_far_within_the_goal_does_not_keep_a_move_from_
     pair.assert_differs_in(&[]);
 }
 
-fn held_while_the_guest_waits(pair: &mut Pair, healed: &Flag) -> Moves {
+fn held_while_the_guest_waits(timeout_ms: u64, pair: &mut Pair, healed: &Flag) -> Moves {
     let healed = healed.clone();
     let cut = in_postcopy(pair, move |_| if healed.is_raised() { Fate::Pass } else { Fate::Reset });
-    held_after(SHORT_POSTCOPY_TIMEOUT_MS, pair, cut)
+    held_after(timeout_ms, pair, cut)
 }
 
 #[test]
 fn a_held_copy_still_serves_a_guest_that_is_alive() {
+    serves_when_held_after(SHORT_POSTCOPY_TIMEOUT_MS);
+}
+
+#[test]
+fn a_copy_that_was_held_after_a_second_still_serves_its_guest() {
+    serves_when_held_after(1000);
+}
+
+fn serves_when_held_after(timeout_ms: u64) {
     let (mut pair, healed) = (with_every_page_missing(), Flag::default());
-    let moves = held_while_the_guest_waits(&mut pair, &healed);
+    let moves = held_while_the_guest_waits(timeout_ms, &mut pair, &healed);
     healed.raise();
     until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
     assert!(!pair.old.is_running());
@@ -254,8 +263,17 @@ fn a_held_copy_still_serves_a_guest_that_is_alive() {
 
 #[test]
 fn a_held_copy_that_was_released_serves_no_page() {
+    released_when_held_after(SHORT_POSTCOPY_TIMEOUT_MS);
+}
+
+#[test]
+fn a_copy_that_was_held_after_a_second_and_released_serves_no_page() {
+    released_when_held_after(1000);
+}
+
+fn released_when_held_after(timeout_ms: u64) {
     let (mut pair, healed) = (with_every_page_missing(), Flag::default());
-    let moves = held_while_the_guest_waits(&mut pair, &healed);
+    let moves = held_while_the_guest_waits(timeout_ms, &mut pair, &healed);
     moves.out.release();
     (0..FILLED).for_each(|page| pair.old.write(page, 2));
     healed.raise();

@@ -42,6 +42,8 @@ pub struct Summary {
     pub faults_fired: u64,
     /// Files and echoes compared, and stressapptest's verdicts.
     pub guest_checks: u64,
+    /// Why moves failed, as decant told it.
+    pub failures: Vec<String>,
     /// What went wrong.
     pub violations: Vec<String>,
 }
@@ -117,6 +119,7 @@ impl Summary {
         let has_completed = moves.iter().any(|it| it.phase == Phase::Completed);
         let failures: Vec<_> = moves.iter().filter_map(|it| it.failure.as_ref()).collect();
         progress(format_args!("  completed: {has_completed}, alive: {is_alive}; {failures:?}"));
+        self.failures.extend(failures.iter().map(|it| it.message.clone()));
         self.completed += u64::from(has_completed);
         self.postcopy_moves +=
             u64::from(moves.iter().any(|it| reached(it, Milestone::Postcopy).is_some()));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
-use decant_api::{Migration, MigrationId, Parameters, Postcopy, VmState};
+use decant_api::{Migration, MigrationId, Postcopy, VmState};
 
 use super::domain::LOCAL_DIRECTORY;
 use crate::clock::{self, Seconds};
@@ -125,7 +125,7 @@ impl Rig {
 
     /// Has decant start a move. With postcopy forbidden, it pauses for whatever one round leaves.
     pub fn send(&self, name: &str, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
-        let parameters = Parameters { postcopy, max_downtime_ms: 8000, ..Parameters::default() };
+        let parameters = crate::qemu::parameters(postcopy);
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
         Ok(self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id)
     }

@@ -96,7 +96,7 @@ impl Rig {
 
     /// Starts to move the VM. With postcopy forbidden, it pauses for whatever one round leaves.
     pub fn send(&self, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
-        self.send_with(to, Parameters { postcopy, max_downtime_ms: 8000, ..Parameters::default() })
+        self.send_with(to, parameters(postcopy))
     }
 
     /// Starts to move the VM, with these goals.
@@ -133,6 +133,14 @@ impl Rig {
             Ok(vm.filter(|_| is_calm).map(|vm| (vm.state, vm.host)))
         })
     }
+}
+
+/// The defaults, but for a move that may not use postcopy. A longer goal would also bear a longer
+/// silence in the pause than a user's move does.
+pub(crate) fn parameters(postcopy: Postcopy) -> Parameters {
+    let default = Parameters::default();
+    let max_downtime_ms = if postcopy == Postcopy::Never { 8000 } else { default.max_downtime_ms };
+    Parameters { postcopy, max_downtime_ms, ..default }
 }
 
 /// Repeats `attempt` until it finds something.

@@ -62,7 +62,7 @@ fn a_domain_moves_to_and_fro_under_the_qemu_of_backports() {
 
 /// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain, but a later pair may.
 #[test]
-fn a_move_to_a_newer_qemu_leaves_a_domain_unharmed_whether_or_not_it_loads() {
+fn a_domain_moves_to_a_newer_qemu_unless_that_refuses_its_virtio_state_and_is_unharmed() {
     in_sandbox(|options| {
         let debian = ["trixie", "trixie-backports"].map(String::from).into();
         let domains = vec![Domain::new(0, Kind::Plain, MEMORY_MIB, 2)];
@@ -70,6 +70,11 @@ fn a_move_to_a_newer_qemu_leaves_a_domain_unharmed_whether_or_not_it_loads() {
         let undisturbed = Trial { postcopy: Postcopy::Force, strikes: Vec::new() };
         let summary = faults::run(&rig, &[undisturbed], domains);
         assert!(summary.ok, "{summary}");
+        match (summary.completed, &summary.failures[..]) {
+            (1, []) => {}
+            (0, [why]) if why.contains("Failed to load element of type virtio") => {}
+            _ => panic!("{summary:?}"),
+        }
         Ok(())
     });
 }

@@ -113,7 +113,11 @@ fn check(file: &Path, report: &Report) {
         "fault-straggler" => vm.rounds > Some(1),
         "fault-postcopy-blip" => vm.fault_max_us > Some(7_000_000),
         "fault-cut-within-grace" => all_acted && vm.postcopy_s > Some(22.6),
-        "fault-mtu-and-cut" => all_acted && vm.postcopy_s > Some(8.0),
+        // The cut fell within postcopy, and held the move up for over 3 s.
+        "fault-mtu-and-cut" => {
+            let idle_s = report.drain_s.zip(report.wire_limit_s).map(|(took, least)| took - least);
+            all_acted && vm.postcopy_s > Some(8.0) && idle_s > Some(3.0)
+        }
         "fault-mtu-on-channels" | "fault-mtu-on-streams" => vm.streams_replaced > Some(0),
         "fault-urgent-alone" => vm.postcopy_s > Some(3.6) && vm.streams_replaced > Some(0),
         "fault-storm" => vm.remote_faults > Some(0) && vm.fault_p99_us.is_some(),

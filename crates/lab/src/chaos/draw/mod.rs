@@ -58,6 +58,20 @@ mod tests {
         assert!(groups().any(|it| it.toggle > 0.0) && groups().any(|it| it.rewrite > 0.0));
     }
 
+    /// A shorter timeout would excuse the loss of the VM, which these runs are there to forbid.
+    #[test]
+    fn no_silence_of_a_network_run_outlasts_its_postcopy_timeout() {
+        for fleet in (0..500).map(|run| network_fleet(1, run)) {
+            let is_silence = |it: &&Fault| matches!(it.kind, Cut | Freeze) && it.target.is_host();
+            for silence in fleet.faults.iter().filter(is_silence) {
+                assert!(
+                    silence.for_s.is_some_and(|it| it <= fleet.postcopy_timeout()),
+                    "{silence}"
+                );
+            }
+        }
+    }
+
     #[test]
     fn five_hundred_runs_draw_each_network_fault_alone_and_with_new_connections_blocked() {
         let runs: Vec<_> = (0..500).map(|run| mixed_fleet(1, run).faults).collect();

@@ -1,0 +1,20 @@
+# Tests that had been loosened
+
+Several tests were changed after they failed, and so hid bugs. Each now has a replacement as strict as its first form. [K6](bug-k6-emulated-boots-abort.md),
+[K7](bug-k7-paging-test-stopped-early.md), [K8](bug-k8-vhost-net-test.md), [K9](bug-k9-hugetlbfs-domain-untested.md), [K20](bug-k20-io-thread-hangs.md) and [K43](bug-k43-tap-stayed-down.md) have files of their own,
+and the checker's excuses went with [C2](bug-c2-timeout-charged-with-recovery.md).
+
+| what was loosened | now |
+| --- | --- |
+| Four tests of the engine had postcopy timeouts of 0 to 1.5 s, which became 10 s. | Each runs with both. |
+| Every move of QEMU or libvirt in the lab had a downtime goal of 8 s, and so bore 8 s of silence in the pause, where users get 1. | They have the default goal, unless postcopy is forbidden. |
+| `fault-mtu-and-cut` had to spend 8 s in postcopy, which it does with no cut. | The drain must also take 3 s more than the link needs. It takes 5.8 s more, and 1.6 with no cut. |
+| The test of a newer QEMU passed whether or not the domain moved. | The domain moves, or stays because [QEMU refuses its virtio state](newer-qemu.md). No other failure passes. |
+| Chaos's network runs once had half their timeout, by mistake, and no test noticed. | `no_silence_of_a_network_run_outlasts_its_postcopy_timeout` |
+
+The engine's own tests keep their downtime goal of 5 s, since a busy machine cannot meet 50 ms. `a_late_pong_ends_the_pause_only_if_…` has the default.
+
+## A step of the wall clock
+
+The lab converted the agents' times to its own clock with one offset, read at its start. A rollout once had 12 true `stayed` outcomes called false, on a machine whose wall clock had stepped by a minute.
+We infer that each retry was blamed on the move before it. The lab now reads the offset at each conversion, and remembers the earlier ones for times from before a step (`lab/src/clock.rs`).
