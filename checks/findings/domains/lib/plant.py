@@ -1,5 +1,5 @@
 """Run inside soak.py, in place of its rounds. Plants a bug for each of the judge's checks, with virsh or by making decant seem to lie,
-and exits with 1 if a check stays silent."""
+and exits with 1 if a check stays silent, or fires on what is no bug: a name that is all in brackets."""
 REST, BARE, STORED, honest_ask, honest_order = 15, "engine-bare", "engine-disk", ask, order
 home = lambda vm: next(h for h in HOSTS if copies.get((vm, h)))
 away = lambda vm: next(h for h in HOSTS if not copies.get((vm, h)))
@@ -56,6 +56,27 @@ def false_stayed():
     lie("migration", lambda it: dict(it, phase="failed", failure={"vm_outcome": "stayed"}, id="stayed-" + it["id"]))
 
 
+def undated_stayed(is_true):
+    """A move with no timeline is said to have stayed: beside the one that really moves the guest, or in its place."""
+    global ask
+    old = set(moves)
+    stayed = lambda it: dict(it, phase="failed", failure={"vm_outcome": "stayed"}, timeline=[], id="undated-" + it["id"])
+    change = lambda it: [it] if it["id"] in old else [stayed(it)] + [it] * is_true
+    ask = lambda *words: [new for it in honest_ask(*words) or [] for new in change(it)] if words[0] == "migration" else honest_ask(*words)
+    order("vm", "migrate", BARE, "--to", away(BARE)), time.sleep(2), judge_moves()
+    ask = honest_ask
+
+
+def held(is_power_cut):
+    """The destination loses its QEMU and its records in postcopy: with its power, which alone is an excuse, or without."""
+    h, to = home(BARE), away(BARE)
+    shell(f"throttle {h} 20mbit"), order("vm", "migrate", BARE, "--to", to, "--postcopy", "force", "--postcopy-timeout", "3s", "--no-wait")
+    shell(f"to_there() {{ decant migration postcopy {BARE}; runs {to} {BARE}; }}; await 60 to_there")
+    for vm in VMS: lives[vm].is_excused |= bool(qemu_state(vm, to))
+    reboot(to), shell(f"throttle {h} 200mbit"), time.sleep(8)
+    if is_power_cut: power_cuts.append((now(), to))
+
+
 def false_completed():
     order("vm", "migrate", BARE, "--to", away(BARE))
     lie("migration", lambda it: dict(it, id="completed-" + it["id"], destination=next(h for h in HOSTS if h not in (it["source"], it["destination"]))))
@@ -87,16 +108,21 @@ PLANTS = {
     "false-dead": lambda: lie("vm", lambda it: dict(it, state="failed") if it["spec"]["name"] == BARE else it),
     "false-completed": false_completed,
     "false-stayed": false_stayed,
+    "false-stayed (undated)": lambda: undated_stayed(False),
+    "(a move that never started)": lambda: undated_stayed(True),
+    "(libvirtd restarted at once)": lambda: [(send(pids["libvirtd-a"], signal.SIGKILL), start("libvirtd-a"), time.sleep(1)) for _ in range(5)],
     "outcome-changed": lambda: lie("migration", lambda it: dict(it, phase="failed", failure={"vm_outcome": "stayed"})),
     "crash libvirtd-exited": lambda: ([send(pids[it], signal.SIGKILL) for it in ("agent-a", "libvirtd-b")], time.sleep(2)),
     "false-drained": false_drained,
+    "no-rest (held)": lambda: held(False),
+    "(held after a power cut)": lambda: held(True),
 }
 silent = []
-for wanted, plant in PLANTS.items():
-    before = violations.copy()
+for name, plant in PLANTS.items():
+    before, wanted = violations.copy(), name.split("(")[0].strip()
     plant(), judge_daemons(), judge()
     fired = {it.split("/")[0] for it in violations - before}
-    print(f"planted {wanted or 'nothing'}: {sorted(fired)}", flush=True)
+    print(f"planted {name or 'nothing'}: {sorted(fired)}", flush=True)
     silent += set(wanted.split()) - fired if wanted else [f"a false alarm: {it}" for it in fired]
 save()
 print(f"BUG: the judge missed {silent}" if silent else "OK: every check fired", flush=True)
