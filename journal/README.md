@@ -112,7 +112,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM cannot be opened never gives up. *Open.*
 - [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
 - [K33](bug-k33-dead-hosts-vms-running.md). A dead host's VMs were listed as `running` until it was removed.
-- [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock is set back, an agent forgets its newest moves first. *Open.*
+- [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock is set back, an agent forgets its newest moves first.
 - [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
 - [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life. *Open.*
 - [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*

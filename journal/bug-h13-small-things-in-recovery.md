@@ -4,12 +4,13 @@
 
 **Cause.** Every bad record was fatal; a missing `boot` was taken for a reboot; a removal was tried once; the package had no check.
 
-**Fix.** A damaged `epochs` or `boot` counts as missing, and is logged. Only another kernel's ID proves a reboot. A damaged `entry` is named, and removed if its VMM and its RAM are gone. A removal is repeated until the shortage has passed. `preinst` refuses such an upgrade.
+**Fix.** A damaged `epochs` or `boot` counts as missing, and is logged. Only another kernel's ID proves a reboot. Each save of an `entry` also writes a copy, in the file `listed`, from which one that is damaged or lost is restored. Without the copy it is named, and removed if its VMM and its RAM are gone.
+A damaged record of libvirt's own migration is named and counts as lost, as the engine's does. A removal is repeated until the shortage has passed. `preinst` refuses such an upgrade.
 
-**Cost.** Without `epochs`, the host no longer remembers which attempts it has seen for VMs that have left.
+**Cost.** Without `epochs`, the host no longer remembers which attempts it has seen for VMs that have left. An entry is written twice.
 
-**Test.** `life::a_vm_outlives_the_damage_or_loss_of_the_hosts_own_records`, `a_damaged_entry_is_named`, `a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_later`, and `checks/findings/newcomer/offline.sh h13`.
+**Test.** `life::a_vm_outlives_the_damage_or_loss_of_the_hosts_own_records`, `an_entry_that_is_damaged_or_lost_is_named_and_restored`, `a_damaged_entry_is_named`, `a_damaged_record_does_not_keep_…`, `a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_later`, and `checks/findings/newcomer/offline.sh h13`.
 
-**Still open.** A live VM's damaged `entry` still keeps the agent from starting. The VM cannot be listed, and a report without it would invite a second copy. `known_issue_h13_a_damaged_entry_keeps_the_agent_from_its_other_vms` shows it.
+**Still open.** If a live VM's `entry` and its copy are both damaged, or the last agent was of a release that kept no copy, the agent does not start. Nothing else has the VM's name and settings, so it cannot be listed, and a report without it would invite a second copy. One copy outranks availability. `known_issue_h13_…` shows it.
 
 **Second reader.** A live VMM with a damaged `entry` and no RAM file was killed. The agent now refuses to start: `life::a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed`. `preinst` let [Linux 6.9](bug-k40-userfaultfd-can-block.md) pass, and no longer does; `make try-package` upgraded through it.

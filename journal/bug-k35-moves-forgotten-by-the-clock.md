@@ -2,8 +2,10 @@
 
 **Showed.** From the code, and then with 64 records that were dated a day ahead: the move that had just ended was the one forgotten.
 
-**Cause.** `Engine::forget_old` orders the moves that have ended by the time of day at which they began. A move that a VM's entry still names is kept.
+**Cause.** `Engine::forget_old` ordered the moves that have ended by the time of day at which they began. A move that a VM's entry still names is kept. So did the records of libvirt's own migrations.
 
-**Test.** `known_issue_k35_…` in `engine/tests/engine/known_issues.rs`.
+**Fix.** Each record has a `sequence`, one above the highest that its host has. Records of earlier releases have none, and go first, by their time of day.
 
-**Still open.** No fix was tried. The records need a counter.
+**Cost.** One more key in a record, which earlier releases ignore.
+
+**Test.** `records::the_oldest_moves_are_forgotten_…` in `engine/tests/engine`, and `k35_…` in `agent/src/domains/fallback/mod.rs`.

@@ -304,7 +304,7 @@ impl Agent {
         }
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
-        let guest = host.guest(name).expect("a running VM has a VMM");
+        let guest = host.guest(name).ok_or_else(|| RequestError::NotRunning(name.clone()))?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
         let moving = self.engine.send(outgoing.clone(), guest).map_err(|error| {

@@ -8,10 +8,11 @@
 //!
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
 //! first, so a directory without one is half made or half removed, and recovery deletes it. But while
-//! the empty file `listed` is there, so should `entry` be: then it has been lost.
+//! the file `listed` is there, so should `entry` be: then it has been lost. `listed` holds a copy of
+//! the entry, or nothing.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -111,12 +112,29 @@ impl VmDir {
     }
 
     pub fn save(&self, entry: &Entry) -> io::Result<()> {
-        write(&self.path.join("entry"), entry).inspect(|()| self.mark_listed())
+        write(&self.path.join("entry"), entry).inspect(|()| self.mark_listed(entry))
     }
 
-    /// Notes that the copy has an entry. A failure only loses a safeguard.
-    pub fn mark_listed(&self) {
-        _ = File::create(self.path.join("listed"));
+    /// Notes that the copy has this entry. A failure only loses a safeguard, and leaves no older entry.
+    pub fn mark_listed(&self, entry: &Entry) {
+        let path = self.path.join("listed");
+        match File::create(&path) {
+            Ok(mut file) => _ = file.write_all(&serde_json::to_vec(entry).unwrap_or_default()),
+            Err(_) => _ = fs::remove_file(path),
+        }
+    }
+
+    /// Puts back an entry that is damaged or lost, if its copy is whole.
+    pub fn restore_entry(&self) -> io::Result<()> {
+        let path = self.path.join("entry");
+        let why = match self.entry() {
+            Ok(None) => format!("{} is lost", path.display()),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => error.to_string(),
+            other => return other.map(drop),
+        };
+        let Ok(Some(entry)) = read::<Entry>(&self.path.join("listed")) else { return Ok(()) };
+        tracing::error!(vm = entry.spec.name, why, "restoring a VM's entry from its copy");
+        write(&path, &entry)
     }
 
     /// Whether the copy had an entry that no agent has removed.

@@ -44,6 +44,7 @@ pub fn recover(
     let fallbacks = fallbacks.map(Fallbacks::all).unwrap_or_default();
     let fallback_of = |entry: &Entry| fallbacks.iter().find(|it| Some(it.id()) == entry.attempt);
     for vm_dir in &vm_dirs {
+        vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
         check_accounted_for(vm_dir, libvirt)?;
     }
     let mut entries = Vec::new();
@@ -57,7 +58,7 @@ pub fn recover(
             }
             Some(entry) => {
                 host.reserve(entry.clone(), vm_dir.clone());
-                vm_dir.mark_listed();
+                vm_dir.mark_listed(&entry);
                 if entry.kind != Kind::Libvirt {
                     reattach(&mut host, &entry, &vm_dir)?;
                 } else if fallback_of(&entry).is_none()

@@ -95,7 +95,10 @@ impl Host {
         guest: &Guest,
         machine: Weak<dyn Cancel>,
     ) -> Result<Move, Error> {
-        let record = Record { ram: Some(guest.ram.clone()), regions: guest.regions(), ..record };
+        let latest = self.moves.lock().values().map(|it| it.order().0).max();
+        let sequence = latest.unwrap_or(0).saturating_add(1);
+        let record =
+            Record { ram: Some(guest.ram.clone()), regions: guest.regions(), sequence, ..record };
         let files = record::create(&self.settings.records, &record, step).map_err(Error::Record)?;
         let this = Move::new(record, step, files, self.settings.on_change.clone());
         this.attach(machine);

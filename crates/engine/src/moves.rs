@@ -370,8 +370,10 @@ impl Move {
         )
     }
 
-    pub(crate) fn started_us(&self) -> Option<u64> {
-        self.0.state.lock().record.migration.timeline.first().map(|mark| mark.at_us)
+    /// Orders attempts by when they began. Those of earlier releases have only their time of day.
+    pub(crate) fn order(&self) -> (u64, Option<u64>) {
+        let record = &self.0.state.lock().record;
+        (record.sequence, record.migration.timeline.first().map(|mark| mark.at_us))
     }
 
     pub(crate) fn forget(&self) {

@@ -12,8 +12,9 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_api::agent::Attempt;
-use decant_api::{Migration, Stats};
+use decant_api::{Migration, Parameters, Stats};
 use decant_core::recovery::Step;
+use decant_protocol::PAGE_BYTES;
 use decant_protocol::handshake::RegionSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,9 @@ pub struct Record {
     /// For how long restarted agents of the destination have run without ever hearing the source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unheard_s: Option<u64>,
+    /// Higher than in any record that this host had when the attempt began. A clock can be set back.
+    #[serde(default)]
+    pub sequence: u64,
 }
 
 impl Record {
@@ -51,7 +55,18 @@ impl Record {
             migration,
             acknowledged: false,
             unheard_s: None,
+            sequence: 0,
         }
+    }
+
+    /// Whether the engine could have written this, and can go on from it.
+    fn is_possible(&self, step: Step) -> bool {
+        let pages = self.migration.stats.total_bytes / PAGE_BYTES as u64;
+        self.attempt.id == self.migration.id
+            && self.address.is_some() == matches!(step, Step::Source(_))
+            && (1..=Parameters::MAX_STREAMS).contains(&self.attempt.parameters.streams)
+            && u32::try_from(pages).is_ok()
+            && u32::try_from(self.unheard_s.unwrap_or(0)).is_ok()
     }
 }
 
@@ -92,10 +107,11 @@ impl Files {
     }
 
     fn load(&self) -> io::Result<(Record, Step)> {
-        let record = serde_json::from_slice(&fs::read(&self.json)?)?;
+        let record: Record = serde_json::from_slice(&fs::read(&self.json)?)?;
         let step = fs::read(self.json.with_extension("step"))?
             .first()
             .and_then(|&byte| Step::from_byte(byte));
+        let step = step.filter(|&step| record.is_possible(step));
         Ok((record, step.ok_or(io::ErrorKind::InvalidData)?))
     }
 }

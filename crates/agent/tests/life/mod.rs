@@ -18,6 +18,11 @@ fn refusal_to_start(host: &Host) -> String {
     String::from_utf8_lossy(&limited.output().unwrap().stdout).into()
 }
 
+fn damage_entry_and_copy(host: &Host, vm: &str) {
+    let home = host.home(vm);
+    ["entry", "listed"].iter().for_each(|file| fs::write(home.join(file), "{").unwrap());
+}
+
 #[tokio::test]
 async fn a_stopping_agent_ends_a_precopy_and_finishes_a_postcopy() {
     let ([mut a, b], _certs) = hosts(["a", "b"]).await;
@@ -92,7 +97,8 @@ async fn a_running_vm_whose_entry_is_lost_is_not_killed() {
     let ([mut host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();
     host.kill_agent();
-    fs::remove_file(host.home("vm").join("entry")).unwrap();
+    let home = host.home("vm");
+    fs::remove_file(home.join("entry")).and_then(|()| fs::write(home.join("listed"), "")).unwrap();
     assert!(refusal_to_start(&host).contains("Unrecorded"));
     assert!(host.vmms()[0].is_alive());
 }
@@ -110,11 +116,31 @@ async fn a_vm_outlives_the_damage_or_loss_of_the_hosts_own_records() {
 }
 
 #[tokio::test]
+async fn an_entry_that_is_damaged_or_lost_is_named_and_restored() {
+    let ([mut a, mut b], _certs) = hosts(["a", "b"]).await;
+    let vm = a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let entry = a.home("vm").join("entry");
+    for damage in [Some("{"), None, Some("")] {
+        a.kill_agent();
+        damage.map_or_else(|| fs::remove_file(&entry), |text| fs::write(&entry, text)).unwrap();
+        assert_eq!(a.restart().await.vms, std::slice::from_ref(&vm));
+    }
+    assert!(fs::read_to_string(a.path("log")).unwrap().contains("/entry is damaged"));
+    let outgoing = plan(1, &vm, &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    let arrived = b.report_when(|report| states(report) == [VmState::Running]).await.vms;
+    b.kill_agent();
+    fs::write(b.home("vm").join("entry"), "{").unwrap();
+    assert_eq!(b.restart().await.vms, arrived);
+}
+
+#[tokio::test]
 async fn a_damaged_entry_is_named() {
     let ([mut host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();
     host.kill_agent();
-    fs::write(host.home("vm").join("entry"), "{").unwrap();
+    damage_entry_and_copy(&host, "vm");
     assert!(refusal_to_start(&host).contains("/entry is damaged"));
     assert!(host.vmms()[0].is_alive());
 }
@@ -125,7 +151,7 @@ async fn a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed() {
     host.api.start_vm(&spec("vm", 2)).await.unwrap();
     host.kill_agent();
     let vmm = host.vmms().remove(0);
-    fs::write(host.home("vm").join("entry"), "{").unwrap();
+    damage_entry_and_copy(&host, "vm");
     fs::remove_file(host.files("memory").remove(0)).unwrap();
     let said = refusal_to_start(&host);
     assert!(vmm.is_alive(), "recovery killed a running VM");
@@ -135,13 +161,13 @@ async fn a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed() {
 /// The agent cannot list that VM, and a report without it would let a second copy be started.
 #[tokio::test]
 #[should_panic(expected = "one damaged entry stops the whole agent")]
-async fn known_issue_h13_a_damaged_entry_keeps_the_agent_from_its_other_vms() {
+async fn known_issue_h13_an_entry_and_its_copy_both_damaged_keep_the_agent_from_its_other_vms() {
     let ([mut host], _certs) = hosts(["a"]).await;
     for name in ["damaged", "sound"] {
         host.api.start_vm(&spec(name, 2)).await.unwrap();
     }
     host.kill_agent();
-    fs::write(host.home("damaged").join("entry"), "{").unwrap();
+    damage_entry_and_copy(&host, "damaged");
     let has_refused = refusal_to_start(&host).contains("is damaged");
     assert!(!has_refused, "one damaged entry stops the whole agent");
 }

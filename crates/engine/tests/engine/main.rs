@@ -30,6 +30,7 @@ mod pair;
 mod peer;
 mod progress;
 mod ram_file;
+mod records;
 mod regions;
 mod revocation;
 mod threads;

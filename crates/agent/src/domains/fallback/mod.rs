@@ -52,7 +52,15 @@ impl Fallbacks {
         for file in fs::read_dir(directory)? {
             let path = file?.path();
             if path.extension().is_some_and(|it| it == "json") {
-                let fallback = this.add(Fallback::load(path, this.changes.clone())?);
+                let fallback = match Fallback::load(path.clone(), this.changes.clone()) {
+                    Ok(fallback) => this.add(fallback),
+                    // As if it were lost. A shortage says nothing of the record, and must not count.
+                    Err(error) if error.raw_os_error().is_none() => {
+                        tracing::error!(?path, %error, "ignoring a damaged record");
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
                 let watcher = Reserved::new("watch-domain")?;
                 match fallback.stage() {
                     Stage::Source(_) => sender::spawn(watcher, &this.libvirt, fallback, None),
@@ -143,6 +151,8 @@ impl Fallbacks {
             return Err(Problem::new(ProblemKind::Unavailable, why));
         }
         self.forget_old();
+        let latest = self.all().iter().map(|it| it.notes().sequence).max();
+        let notes = Notes { sequence: latest.unwrap_or(0).saturating_add(1), ..notes };
         let fallback =
             Fallback::create(attempt, domain, (stage, notes), path, self.changes.clone());
         Ok(self.add(fallback.map_err(internal)?))
@@ -155,10 +165,65 @@ impl Fallbacks {
     fn forget_old(&self) {
         let mut ended = self.all();
         ended.retain(|it| it.is_done());
-        ended.sort_by_cached_key(|it| it.migration().timeline.first().map(|mark| mark.at_us));
+        ended.sort_by_cached_key(|it| {
+            (it.notes().sequence, it.migration().timeline.first().map(|mark| mark.at_us))
+        });
         for old in ended.iter().rev().skip(HISTORY) {
             self.all.lock().remove(&old.id());
             _ = fs::remove_file(&old.path);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_api::VmSpec;
+
+    use super::*;
+
+    fn recover(directory: &Path) -> Fallbacks {
+        let libvirt = toml::from_str("socket = '/nowhere'").unwrap();
+        Fallbacks::recover(libvirt, directory, watch::Sender::new(())).unwrap()
+    }
+
+    /// Records a move that has ended.
+    fn create(fallbacks: &Fallbacks, id: u64) -> Arc<Fallback> {
+        let uuid = decant_libvirt::Uuid([1; 16]).to_string();
+        let vm: VmSpec =
+            decant_api::DomainSettings { uuid, engine: None, why: None }.into_spec("web", 1);
+        let (ticket, source, destination, parameters) = Default::default();
+        let attempt =
+            Attempt { id: MigrationId(id), ticket, vm, epoch: id, source, destination, parameters };
+        let fallback = fallbacks
+            .create(&attempt, Stage::Source(source::Stage::Sending), Notes::default())
+            .unwrap();
+        let cause = (decant_api::FailureKind::Cancelled, String::new());
+        fallback.enter(Stage::Source(source::Stage::Kept), cause).unwrap();
+        fallback
+    }
+
+    #[test]
+    fn a_damaged_record_does_not_keep_the_others_from_loading() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, _] = [1, 2].map(|id| create(&recover(directory.path()), id));
+        fs::write(&first.path, "{").unwrap();
+        assert_eq!(recover(directory.path()).all().len(), 1);
+    }
+
+    #[test]
+    fn k35_the_oldest_moves_are_forgotten_though_the_clock_was_set_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let fallbacks = recover(directory.path());
+        for id in 1..=HISTORY as u64 {
+            let path = create(&fallbacks, id).path.clone();
+            let mut record: serde_json::Value =
+                serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            record["migration"]["timeline"][0]["at_us"] = (1_u64 << 52).into();
+            fs::write(path, record.to_string()).unwrap();
+        }
+        let fallbacks = recover(directory.path());
+        let [newer, _] = [100, 101].map(|id| create(&fallbacks, id));
+        assert_eq!(fallbacks.all().len(), HISTORY + 1);
+        assert!(newer.path.exists(), "the newest move was forgotten");
     }
 }

@@ -59,6 +59,8 @@ pub enum Stage {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
+    /// Higher than in any record that this host had when the attempt began. A clock can be set back.
+    pub sequence: u64,
     pub handover: Handover,
     pub verdict: Option<Verdict>,
     /// The source has changed nothing yet, and has not called Perform.
