@@ -83,7 +83,9 @@ impl<'a> CapacityTable<'a> {
             // patching.
             Cost::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
             // Hosts with small VMs first: those fit in the gaps of other hosts.
-            _ => queue.sort_by_cached_key(|&host| sizes(host).map(|mib| mib * mib).sum::<i64>()),
+            _ => queue.sort_by_cached_key(|&host| {
+                sizes(host).map(|mib| i128::from(mib).pow(2)).sum::<i128>()
+            }),
         }
     }
 

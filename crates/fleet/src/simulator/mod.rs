@@ -96,7 +96,11 @@ impl<'a> FleetSimulator<'a> {
         self.hosts.pass(ms);
         self.now_ms += ms;
         self.deliver_reports();
-        orders.iter().for_each(|order| self.fleet.finished(order, None));
+        // These repairs are not modelled. Called done, they would be ordered again at every tick.
+        let is_done = |order: &&Order| {
+            !matches!(order, Order::Repair { repair: Repair::Resolve(..) | Repair::Tidy(..), .. })
+        };
+        orders.iter().filter(is_done).for_each(|order| self.fleet.finished(order, None));
         orders
     }
 

@@ -67,12 +67,17 @@ impl SmallPages {
     }
 }
 
-/// `None` if no QEMU has such blocks.
-pub fn head(machine: &str, sizes: &Sizes) -> Option<Vec<u8>> {
+/// Whether any QEMU has such blocks. A stream has a record for each of their pages.
+fn are_plausible(sizes: &Sizes) -> bool {
     let is_plausible = |(name, &bytes): (&String, &u64)| {
         name.len() <= u8::MAX.into() && bytes <= MAX_BLOCK_BYTES && bytes % PAGE_BYTES as u64 == 0
     };
-    if sizes.len() > MAX_BLOCKS || !sizes.iter().all(is_plausible) {
+    sizes.len() <= MAX_BLOCKS && sizes.iter().all(is_plausible)
+}
+
+/// `None` if no QEMU has such blocks.
+pub fn head(machine: &str, sizes: &Sizes) -> Option<Vec<u8>> {
+    if !are_plausible(sizes) {
         return None;
     }
     let mut stream = Stream(Vec::new());
@@ -83,10 +88,10 @@ pub fn head(machine: &str, sizes: &Sizes) -> Option<Vec<u8>> {
     Some(stream.0)
 }
 
-/// What follows a [`head`] that was made with the `offered` sizes. `None` if `devices` is not what
-/// QEMU writes.
+/// What follows a [`head`] that was made with the `offered` sizes. `None` if `sizes` or `devices`
+/// is not what QEMU gives.
 pub fn tail(offered: &Sizes, sizes: &Sizes, pages: &SmallPages, devices: &[u8]) -> Option<Vec<u8>> {
-    let devices = devices.strip_prefix(MAGIC_AND_VERSION)?;
+    let devices = devices.strip_prefix(MAGIC_AND_VERSION).filter(|_| are_plausible(sizes))?;
     let mut stream = Stream(Vec::with_capacity(devices.len() + (pages.0.len() + 32) * PAGE_BYTES));
     stream.u8(SECTION_END).u32(RAM_SECTION).ram(sizes, |index, name, offset| {
         let is_zeroed = offered.get(name).is_some_and(|&bytes| offset < bytes);
@@ -195,5 +200,13 @@ mod tests {
         expected.bytes(b"devices").u8(VMDESCRIPTION).text("{}");
         assert_eq!(tail(&sizes(2), &sizes(3), &pages, b"QEVM\0\0\0\x03devices"), Some(expected.0));
         assert_eq!(head("pc", &sizes(1 << 30)), None);
+    }
+
+    /// A QEMU that its guest has taken over is asked for the sizes again in the pause.
+    #[test]
+    fn a_block_that_claims_to_have_grown_huge_gets_no_tail() {
+        let sizes = |bytes| Sizes::from([("/rom@acpi".into(), bytes)]);
+        let tail = tail(&sizes(4096), &sizes(64 << 30), &SmallPages::default(), MAGIC_AND_VERSION);
+        assert_eq!(tail.map(|stream| stream.len()), None);
     }
 }
