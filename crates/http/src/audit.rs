@@ -133,6 +133,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn refusals_are_counted_anew_after_an_hour() {
+        let (refusals, host) = (Refusals::default(), Principal::Host("a".into()));
+        for (seconds, number) in [(3000, 21), (3601, 1)] {
+            let began = Instant::now() - Duration::from_secs(seconds);
+            refusals.0.lock().insert(host.clone(), (began, 20));
+            assert_eq!(refusals.count(&host), number);
+        }
+    }
+
+    #[test]
     fn a_body_loses_its_secrets_its_line_breaks_and_its_tail() {
         let body = br#"{"attempt": {"ticket": "t", "vm": {"name": "a\nb", "settings": [1]}}}"#;
         assert_eq!(describe(body).unwrap(), r#"{"attempt":{"vm":{"name":"a\nb"}}}"#);

@@ -80,6 +80,21 @@ async fn a_servers_error_message_is_cut_short() {
 }
 
 #[tokio::test]
+async fn an_answer_or_a_line_of_a_watch_is_read_up_to_64_mib() {
+    for (mib, is_read) in [(63, true), (65, false)] {
+        let report = serde_json::to_string(&decant_api::agent::Report::default()).unwrap();
+        let body = axum::body::Bytes::from(" ".repeat(mib << 20) + &report + "\n");
+        let answer = get(move || std::future::ready(body));
+        let router = Router::new().route("/v1/report", answer.clone()).route("/v1/watch", answer);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = decant_http::AgentClient::new("a", listener.local_addr().unwrap(), None);
+        tokio::spawn(async { serve(listener, None, router).await });
+        assert_eq!(client.report().await.is_ok(), is_read);
+        assert_eq!(client.watch().await.unwrap().next().await.is_ok(), is_read);
+    }
+}
+
+#[tokio::test]
 async fn odd_names_and_unknown_routes_get_problems() {
     let client = ControllerClient::new(start(None).await, None);
     assert_eq!(refusal(client.host("a/b ?").await), (ProblemKind::Conflict, "a/b ?".into()));

@@ -31,6 +31,35 @@ async fn migrate(outgoing: &Outgoing, from: &Host, to: &Host) {
 }
 
 #[tokio::test]
+async fn a_failed_handshake_is_logged_only_at_debug() {
+    let ([host], _certs) = hosts(["a"]).await;
+    let log = || fs::read_to_string(host.path("log")).unwrap();
+    let notable = || {
+        log()
+            .lines()
+            .filter(|it| [" INFO ", " WARN ", " ERROR "].iter().any(|level| it.contains(level)))
+            .count()
+    };
+    let before = notable();
+    for port in [host.address, host.streams()] {
+        let mut socket = tokio::net::TcpStream::connect(port).await.unwrap();
+        socket.write_all(&[7; 200]).await.unwrap();
+        _ = socket.read_to_end(&mut Vec::new()).await;
+    }
+    until(async || log().contains("turned a caller away").then_some(())).await;
+    assert_eq!(notable(), before, "{}", log());
+}
+
+#[tokio::test]
+async fn an_agent_raises_its_soft_limit_on_open_files() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.restart_under(&["prlimit", "--nofile=256:2048"]).await;
+    let limits = fs::read_to_string(format!("/proc/{}/limits", host.agent_pid())).unwrap();
+    let line = limits.lines().find_map(|line| line.strip_prefix("Max open files")).unwrap();
+    assert_eq!(Vec::from_iter(line.split_whitespace()), ["2048", "2048", "files"]);
+}
+
+#[tokio::test]
 async fn a_hosts_certificate_gives_no_command_and_reads_nothing() {
     let ([a, b], _certs) = hosts(["a", "b"]).await;
     let vm = a.api.start_vm(&spec("vm", 8)).await.unwrap();

@@ -96,6 +96,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn after_its_burst_a_statement_gets_100_bytes_a_second() {
+        let filled_at = Instant::now() - Duration::from_secs(50);
+        let mut bucket = Bucket { bytes: 0.0, filled_at };
+        assert!(bucket.take(5000.0));
+        // What is left is for the time that this test has taken.
+        assert!(bucket.bytes <= 100.0 * filled_at.elapsed().as_secs_f64() - 5000.0);
+    }
+
+    #[test]
     fn a_flood_is_cut_off_and_hides_neither_other_hosts_nor_the_audit_trail() {
         let (mut file, limit) = (Arc::new(tempfile::tempfile().unwrap()), RateLimit::default());
         let logs = tracing_subscriber::fmt().with_writer(file.clone()).finish().with(limit.clone());

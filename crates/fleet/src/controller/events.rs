@@ -111,3 +111,15 @@ fn log(kind: &EventKind) {
         EventKind::Rollout(state) => tracing::info!("the rollout is {}", word(state)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_4096_events_are_kept() {
+        let events = Events::new();
+        (1..=5000).for_each(|term| events.publish(EventKind::Leading { term }));
+        assert!(events.list().iter().map(|event| event.number).eq(5000 - 4095..=5000));
+    }
+}

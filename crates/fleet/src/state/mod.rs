@@ -6,6 +6,8 @@
 
 mod backoff;
 #[cfg(test)]
+mod bounds_tests;
+#[cfg(test)]
 mod domain_tests;
 mod downtime;
 mod drain;
@@ -21,6 +23,8 @@ mod old_store;
 mod orders;
 mod overview;
 mod quota;
+#[cfg(test)]
+mod random_tests;
 mod registry;
 mod repairs;
 mod requests;
