@@ -40,7 +40,12 @@ impl Embedded {
         // A failed write would end the term, so without a thread this one waits for the disk.
         let Ok(thread) = Reserved::new("store") else { return commit(&self.0, records) };
         let (database, (done, outcome)) = (self.0.clone(), tokio::sync::oneshot::channel());
-        thread.run(move || _ = done.send(commit(&database, records)));
+        thread.run(move || {
+            let committed = commit(&database, records);
+            // Whoever has heard of the write may close the file and open it again.
+            drop(database);
+            _ = done.send(committed);
+        });
         outcome.await.expect("a commit does not panic")
     }
 }
