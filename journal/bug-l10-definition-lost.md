@@ -12,11 +12,11 @@ A definition that the destination's libvirt refuses shows only then: the VM stay
 
 **Test.** In `checks/findings/libvirt`: `late-undefine.sh`, `redefined.sh precopy` and `pause`, `define-interrupted.sh none` and `own`.
 
-**Second reader, of the fallback.** A `virsh define` after the last page of libvirt's own migration was lost, since the cancel came too late. The source's agent now defines it again (`fallback-late-edit.sh`, which failed before).
+**The last moment.** libvirt has no conditional undefine, so a define between the last look at the stamp and the undefine was accepted and then removed. Under the fallback that moment lasted for as long as the agent did not look.
+Now the definition is *locked* first. libvirt writes `NAME.xml.new` and renames it, so a directory of that name makes every define fail, with or without the agent. The engine locks just before Confirm, and the fallback from its start.
+That replaced the fallback's defining of a late edit again. A hard link in the draft's place would have kept one define, but not a second.
 
-**Still open.** That definition is lost if the agent is down, or does not look before libvirt removes it: `fallback-late-edit.sh unseen`. Leaving the undefine to the agent would bring [X3](bug-x3-start-waits-for-the-job.md) back.
+*Cost:* under the fallback a define is refused ("Is a directory") where it cancelled the move. A power cut can leave the lock until the agent starts, and a rollback in mid-move until it is removed by hand.
+*Test:* `redefined.sh confirm`, `fallback-late-edit.sh unseen` and `power-cut`. These and `fallback-faults.sh edit` now also accept a refused define, as `definition-lost.sh` always did, and then want one to work after the move.
 
-**Still open,** for the engine. libvirt has no conditional undefine, so a define that lands between the look at the stamp and the next call is still lost: `redefined.sh confirm`.
-A define takes no job, and the undefine deletes the file that it wrote, so nothing is left to put back.
-
-**Second reader.** Defined the domain just before Confirm, which shows what is still open. `late-undefine.sh` now waits for the failed move to be cleared up, and does not count on two seconds for that.
+**Second reader.** Defined the domain just before Confirm, which was then lost. `late-undefine.sh` now waits for the failed move to be cleared up, and does not count on two seconds for that.

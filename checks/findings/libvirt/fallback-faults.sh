@@ -10,7 +10,7 @@
 #   after-confirm   a's libvirtd dies when it has ended its QEMU, and before it undefines the domain
 #   unseen-confirm  the same, and a's agent stands still from precopy until then
 #   agents-die      both agents die in precopy, and come back after libvirt has finished
-#   edit            the definition is changed in precopy
+#   edit            the definition is changed in precopy; or, if that is refused, once the move has been cancelled
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
@@ -55,7 +55,8 @@ agents-die)
     copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000
     await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" || fail "libvirt did not finish"; start_agent a; start_agent b ;;
 edit)
-    copying; define a web "$devices" "<iothreads>1</iothreads><title>edited</title>"
+    xml web "$devices" "<iothreads>1</iothreads><title>edited</title>" >"$W/edited.xml"
+    copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
     home=a ;;
 operator)
     struck; power_off b; await 120 sh -c "decant --json migration list | grep -q in-doubt" || bug "it is not in doubt"
@@ -73,6 +74,7 @@ await 90 is_at_rest; rest=$?
 decant migration list; decant vm list; echo "on a: $(state a web); on b: $([ "$CASE" = operator ] || state b web)"
 [ $rest = 0 ] || { tail -n 12 "$W"/?-agent.log; bug "web is not on $home alone, with its definition, autostart and checkpoint"; }
 await 20 advances $home web || bug "the guest does not run"
+[ -z "$is_refused" ] || v a define "$W/edited.xml" >/dev/null || bug "it cannot be defined after the move"
 [ "$CASE" != edit ] || v a dumpxml --inactive web | grep -q edited || bug "the new definition is lost"
 [ $home = a ] && ticks b web | grep -qv '^0$' && bug "it has stayed, and has run on b"
 v $home suspend web >/dev/null && v $home resume web >/dev/null || bug "it can no longer be resumed"

@@ -69,6 +69,7 @@ impl Agent {
     ) -> Self {
         let gate = FenceGate::new(host.files.boot.clone(), config.state_dir.join("term"));
         let engine = host.engine.clone();
+        domains::unlock_definitions(&config, &host.inventory);
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {

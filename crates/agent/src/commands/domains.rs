@@ -16,6 +16,7 @@ use decant_vmm::libvirt::{
 };
 
 use super::Agent;
+use crate::config::Config;
 use crate::discovery::Baseline;
 use crate::domains::{DomainMove, Fallbacks, handle_of, leftover};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
@@ -279,6 +280,13 @@ impl Agent {
 
     pub fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
         self.fallbacks.as_ref().ok_or_else(no_libvirt)
+    }
+}
+
+/// A move that is still under way unlocks its own.
+pub(super) fn unlock_definitions(config: &Config, inventory: &Inventory) {
+    if config.vmm.libvirt.is_some() {
+        definition::unlock_all(|name| is_in_hand(inventory, name));
     }
 }
 

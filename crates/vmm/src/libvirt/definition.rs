@@ -40,6 +40,48 @@ impl Stamp {
     }
 }
 
+/// Makes libvirt refuse to write the domain's definition, until [`unlock`].
+///
+/// A define takes no job, and no undefine is conditional. So without this, a define that comes after
+/// the last look at the [`Stamp`] is accepted and then removed. libvirt writes a draft and renames it,
+/// which fails if a directory has the draft's name. That holds while the agent is down, too.
+pub fn lock(domain: &Domain) -> Result<(), Error> {
+    let draft = draft_of(domain);
+    // Then nothing will be removed, and a define that is under way could rename the directory.
+    if Stamp::of(domain)? == Stamp::Absent || draft.is_dir() {
+        return Ok(());
+    }
+    // A draft is left by a libvirtd that died, or is of a define that will now fail.
+    let locked = unless_missing(fs::remove_file(&draft)).and_then(|()| fs::create_dir(&draft));
+    locked.map_err(|error| Error::failed("have its definition locked", error))
+}
+
+/// Undoes [`lock`].
+pub fn unlock(domain: &Domain) -> Result<(), Error> {
+    let draft = draft_of(domain);
+    if !draft.is_dir() {
+        return Ok(());
+    }
+    let unlocked = unless_missing(fs::remove_dir(draft));
+    unlocked.map_err(|error| Error::failed("have its definition unlocked", error))?;
+    sync()
+}
+
+/// Removes the locks that a power cut has left: those of domains that are not `is_moving`, by name.
+pub fn unlock_all(is_moving: impl Fn(&str) -> bool) {
+    for file in fs::read_dir(DEFINITION_DIR).into_iter().flatten().flatten() {
+        let name = file.file_name();
+        let name = name.to_str().and_then(|it| it.strip_suffix(".xml.new"));
+        if name.is_some_and(|name| !is_moving(name)) {
+            _ = fs::remove_dir(file.path());
+        }
+    }
+}
+
+fn draft_of(domain: &Domain) -> PathBuf {
+    xml_file(DEFINITION_DIR, domain).with_added_extension("new")
+}
+
 /// Keeps the next boot from starting the domain, even while a job bars libvirt's own call.
 /// libvirtd goes on saying that autostart is on, until [`set_autostart`] or its restart.
 pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
@@ -100,6 +142,16 @@ pub fn undefine_inactive(
     domain: &Domain,
     stamp: Option<Stamp>,
 ) -> Result<bool, Error> {
+    lock(domain)?;
+    let is_gone = undefine_locked(connection, domain, stamp);
+    unlock(domain).and(is_gone)
+}
+
+fn undefine_locked(
+    connection: &mut Connection,
+    domain: &Domain,
+    stamp: Option<Stamp>,
+) -> Result<bool, Error> {
     let failed = |error| Error::failed("be undefined", error);
     if connection.is_persistent(domain).map_err(failed)? {
         let is_active = connection.active_domains().map_err(failed)?.contains(domain);
@@ -118,6 +170,12 @@ pub fn undefine_inactive(
     let [_, aside] = once_links(domain);
     _ = fs::remove_file(aside);
     sync().map(|()| true)
+}
+
+/// Locks the definition, and says whether it is still the one of `stamp` and so may be removed.
+pub fn lock_unchanged(domain: &Domain, stamp: Option<Stamp>) -> Result<bool, Error> {
+    lock(domain)?;
+    Ok(draft_of(domain).is_dir() && is_unchanged(domain, stamp)?)
 }
 
 /// Whether the definition is still the one of `stamp`. An earlier release recorded none.

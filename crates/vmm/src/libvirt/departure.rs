@@ -214,7 +214,8 @@ impl Departure {
     fn confirm(&self, undefines: bool) -> Result<(), Error> {
         let (mut job, domain) = (self.job.lock(), &self.copy.domain);
         let confirmed = self.ensure_job(&mut job).and_then(|job| {
-            let undefines = undefines && self.has_same_definition()?;
+            let undefines =
+                undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
             let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
             job.confirm(domain, flags, false).map_err(|it| self.copy.blame("be ended", it))
         });
@@ -438,6 +439,7 @@ impl Mover for Departure {
         if undefines && self.copy.undefine()? {
             return Ok(());
         }
+        definition::unlock(&self.copy.domain)?;
         match self.may_run_elsewhere() && self.has_same_definition()? {
             true => self.copy.set_autostart(false),
             false => Ok(()),

@@ -1,13 +1,11 @@
 //! libvirt's log of a domain: the only account of why its QEMU ended that outlives libvirtd and the
 //! domain's definition.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use decant_libvirt::Domain;
-use decant_vmm::libvirt::definition::Stamp;
 
 /// QEMU writes there too, as much as it likes.
 const MAX_BYTES: u64 = 2 << 20;
@@ -23,14 +21,6 @@ pub fn length(domain: &Domain) -> Option<u64> {
 /// Whether the one migration since the log had that length ended QEMU. In doubt, the answer is no.
 pub fn says_migrated(domain: &Domain, from: u64) -> bool {
     read(domain, from).is_ok_and(|log| ends_by_its_migration(&log))
-}
-
-/// Whether a definition was written before the migration ended QEMU, and none has started since.
-pub fn ends_after(domain: &Domain, from: u64, stamp: Stamp) -> bool {
-    let Stamp::File(_, seconds, nanoseconds) = stamp else { return false };
-    let is_later = |log: Metadata| (log.mtime(), log.mtime_nsec()) >= (seconds, nanoseconds);
-    let is_last = |log: String| ends_by_its_migration(&log) && !log.contains(": starting up ");
-    path(domain).metadata().is_ok_and(is_later) && read(domain, from).is_ok_and(is_last)
 }
 
 fn read(domain: &Domain, from: u64) -> io::Result<String> {

@@ -52,12 +52,14 @@ pub fn perform(
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
     let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?;
-    let (stamp, hash) = (Stamp::of(domain)?, hash_definition(&mut connection, domain)?);
+    // libvirt sends the definition as it is at the start, and removes whichever is there at the end.
+    definition::lock(domain)?;
+    let stamp = Stamp::of(domain)?;
     fallback.note(|notes| {
         notes.is_untouched = false;
         (notes.qemu, notes.disk_owners) = (Some(qemu.identity), owners);
         (notes.autostart, notes.stamp) = (offer.autostart, Some(stamp));
-        (notes.definition_hash, notes.log_bytes) = (hash, domain_log::length(domain));
+        notes.log_bytes = domain_log::length(domain);
     })?;
     leftover::save(fallback.id(), domain, stamp, offer.autostart)?;
     definition::put_aside_autostart_once(domain)?;
@@ -74,16 +76,6 @@ pub fn perform(
     let paused = if offered.is_some() { flags::PAUSED } else { 0 };
     connection.set_timeout(None)?;
     Ok(connection.perform(domain, &uri, &parameters, flags | paused)?)
-}
-
-/// Stands for the definition's text, which may hold passwords.
-pub fn hash_definition(
-    connection: &mut Connection,
-    domain: &Domain,
-) -> Result<Option<u64>, Trouble> {
-    let is_defined = connection.is_persistent(domain)?;
-    let xml = is_defined.then(|| connection.xml(domain, XmlView::Definition)).transpose()?;
-    Ok(xml.map(|xml| xxhash_rust::xxh3::xxh3_64(xml.as_bytes())))
 }
 
 /// Refuses a domain that is not as its destination expects, or that needs one that got an offer.

@@ -8,18 +8,15 @@ use decant_api::FailureKind;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::{JobStats, State};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::definition::Stamp;
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
-use super::perform::hash_definition;
 use super::progress::{Figures, Progress};
-use super::status::{self, Cause, Fallback, Notes};
+use super::status::{self, Cause, Fallback};
 use super::watcher::{self, Local, Trouble};
 use super::{domain_log, handover::Handover};
 use crate::domains::leftover;
-use crate::moving::Moving;
 
 /// How long a later agent gives libvirtd to take up a Perform that the last one sent as it died.
 const QUEUED_CALL: Duration = Duration::from_secs(1);
@@ -37,7 +34,6 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call:
         call,
         answer: None,
         first_look: None,
-        edited: None,
     };
     watcher::spawn(thread, libvirt, fallback, is_recovered, move |local| sender.step(local));
 }
@@ -49,8 +45,6 @@ struct Sender {
     call: Option<Call>,
     answer: Option<Result<(), Trouble>>,
     first_look: Option<Instant>,
-    /// A definition that was written during the move. It may hold passwords, so it is in no record.
-    edited: Option<String>,
 }
 
 impl Sender {
@@ -64,6 +58,7 @@ impl Sender {
             leftover::forget(&local.domain);
         }
         if then != stage {
+            definition::unlock(&local.domain)?;
             DiskOwner::restore_all(&notes.disk_owners);
             self.fallback.enter(status::Stage::Source(then), self.cause(then))?;
         }
@@ -93,7 +88,11 @@ impl Sender {
             let is_answer_due = self.call.is_some() && !has_migrated;
             return Ok(if is_answer_due { Seen::Migrating } else { Seen::Ended { has_migrated } });
         }
-        self.follow_definition(local, &notes)?;
+        // The lock does not keep `virsh undefine` out.
+        if !definition::is_unchanged(&local.domain, notes.stamp)? {
+            let why = "its definition was changed during the move";
+            self.fallback.ask_to_abort(FailureKind::Host, why);
+        }
         if stage == Stage::Sending {
             let job = local.connection.job(&local.domain, false)?;
             if let Some(job) = job.filter(JobStats::is_outgoing_migration) {
@@ -112,23 +111,6 @@ impl Sender {
             "postmigrate" | "prelaunch" => Seen::Sent,
             _ => Seen::Intact,
         })
-    }
-
-    /// libvirt itself rewrites the definition, unchanged, when it has copied a disk.
-    fn follow_definition(&mut self, local: &mut Local, notes: &Notes) -> Result<(), Trouble> {
-        let stamp = Stamp::of(&local.domain)?;
-        if notes.stamp.is_none_or(|known| known == stamp) {
-            return Ok(());
-        }
-        if hash_definition(&mut local.connection, &local.domain)? == notes.definition_hash {
-            self.edited = None;
-            self.fallback.note(|notes| notes.stamp = Some(stamp))?;
-            return Ok(leftover::save(self.fallback.id(), &local.domain, stamp, notes.autostart)?);
-        }
-        self.edited = local.connection.definition(&local.domain)?.or(self.edited.clone());
-        // libvirt would send the old definition, and remove the new one.
-        self.fallback.ask_to_abort(FailureKind::Host, "its definition was changed during the move");
-        Ok(())
     }
 
     /// Shows the job's progress, and aborts it if it should not go on.
@@ -172,25 +154,10 @@ impl Sender {
                 self.run(local, seen)?;
             }
             Action::End { undefines } => {
-                local.end_copy(undefines && definition::is_unchanged(domain, notes.stamp)?)?
+                local.end_copy(undefines && definition::lock_unchanged(domain, notes.stamp)?)?
             }
             Action::Undefine => {
-                let (connection, now) = (&mut local.connection, Stamp::of(domain)?);
-                // libvirt's own rewriting comes just before the end, and may have gone unseen.
-                let is_same =
-                    notes.log_bytes.is_some_and(|it| domain_log::ends_after(domain, it, now))
-                        && hash_definition(connection, domain)? == notes.definition_hash;
-                let stamp = if is_same { Some(now) } else { notes.stamp };
-                let is_gone = definition::undefine_inactive(connection, domain, stamp)?;
-                // The cancel came too late, so libvirt has removed what the destination never got.
-                if let Some(xml) = self.edited.as_ref().filter(|_| is_gone) {
-                    tracing::warn!(
-                        vm = domain.name,
-                        "keeping a definition that is newer than the move"
-                    );
-                    connection.define(xml)?;
-                    definition::sync()?;
-                }
+                definition::undefine_inactive(&mut local.connection, domain, notes.stamp)?;
             }
         }
         Ok(())

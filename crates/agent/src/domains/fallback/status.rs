@@ -75,7 +75,6 @@ pub struct Notes {
     pub checkpoints: Vec<String>,
     /// At the source, the definition that is being moved.
     pub stamp: Option<Stamp>,
-    pub definition_hash: Option<u64>,
     /// At the source, how long libvirt's log of the domain was at the start.
     pub log_bytes: Option<u64>,
     /// Whether the source may have paused the guest, to take its leases again.
