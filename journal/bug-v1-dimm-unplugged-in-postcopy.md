@@ -8,15 +8,17 @@
 QEMU may have put another DIMM at the same address, so the first agent notes each region's file. A source, and a destination whose guest has not run, still fail on a missing region.
 
 Nothing barred any other change either, and a vhost-user device that is plugged in would map RAM's files and read pages that are not final. So the destination now holds a job from the resume to the last page (`vmm/src/libvirt/protection.rs`).
-It cannot be open during the resume itself, or while the agent is down, so a change can still slip in then.
+libvirt ends a job with its connection. So the agent gives libvirtd its own end of that connection to hold (`virDomainFDAssociate`), and the job outlives the agent with no further process.
+The next agent leaves that job alone, and ends it by replacing the descriptors.
 
-**Cost.** A change to a domain in postcopy waits, and fails after 30 s. One more extended attribute. A move that an older agent began has none, and its regions are judged by the mappings alone.
+**Cost.** A change to a domain in postcopy waits, and fails after 30 s. One more extended attribute, and one more connection. If the agent never comes back, the job lasts until libvirtd or the domain is restarted. A move that an older agent began has none, and its regions are judged by the mappings alone.
 
-**Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh`. For the job, `checks/findings/libvirt/changed-in-postcopy.sh`.
+**Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh dimm monitor`. For the job, `changed-in-postcopy.sh` and `unprotected-in-postcopy.sh` in `checks/findings/libvirt`.
 
-**Still open.** libvirt ends a job with its connection, so a change is not barred while the destination's agent is down: `libvirt/unprotected-in-postcopy.sh`. Only a process that outlives the agent could keep the job.
+**Still open.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down: `unprotected-in-postcopy.sh libvirtd`. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job.
+QEMU itself refuses devices only during an outgoing migration, which would read the pages that are missing. libvirt before 9.0 cannot hold the connection.
 
-**Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `MONITOR=1` it unplugs by QEMU's monitor, which no job bars.
+**Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. It now limits the precopy.
 
 **Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit, which remains: 1 of 10 such moves timed out on the full link, and the VM stayed.

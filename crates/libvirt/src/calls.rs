@@ -35,6 +35,7 @@ const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
 const CREATE_CHECKPOINT: Procedure = Procedure::remote(411);
 const GET_CHECKPOINT_XML: Procedure = Procedure::remote(412);
 const LIST_CHECKPOINTS: Procedure = Procedure::remote(413);
+const ASSOCIATE_DESCRIPTORS: Procedure = Procedure::remote(443);
 const MONITOR_COMMAND: Procedure = Procedure::qemu(1);
 
 /// Which of a domain's two descriptions to get, as it would go to another host.
@@ -221,6 +222,18 @@ impl Connection {
         let mut reply = Decoder::new(&reply);
         let (kind, stats) = (reply.u32()?, Parameter::decode_all(&mut reply)?);
         Ok((kind != 0).then(|| JobStats(stats.into_iter().collect())))
+    }
+
+    /// Keeps this connection and `others` open, and so their jobs, after this process has died.
+    ///
+    /// libvirtd holds the descriptors that a client gives a domain until that client hangs up. These are
+    /// the client's own ends, so it never does by dying. They never reach QEMU. They are let go at
+    /// [`Self::hang_up`], when the domain stops, or at the next such call. It needs libvirt 9.0.
+    pub fn keep_open(&mut self, domain: &Domain, others: &[&Self]) -> Result<(), Error> {
+        let all = others.iter().copied().chain([&*self]).map(Self::descriptor);
+        let descriptors = all.collect::<Result<Vec<_>, _>>()?;
+        let arguments = domain.encode().bytes("decant-job").u32(0);
+        self.call_with(ASSOCIATE_DESCRIPTORS, arguments, &descriptors).map(drop)
     }
 
     /// Cancels libvirt's own migration.

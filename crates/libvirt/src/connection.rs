@@ -1,12 +1,15 @@
 //! A client's connection to libvirtd, on which it makes one call at a time.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use crate::Error;
 use crate::message::{Message, Procedure};
@@ -68,16 +71,47 @@ impl Connection {
 
     /// Makes a call, and returns the body of its reply.
     pub fn call(&mut self, procedure: Procedure, arguments: Encoder) -> Result<Vec<u8>, Error> {
+        self.call_with(procedure, arguments, &[])
+    }
+
+    /// Ends the connection, even if libvirtd [keeps it open](Self::keep_open).
+    pub fn hang_up(&self) {
+        _ = self.socket.shutdown(Shutdown::Both);
+    }
+
+    pub(crate) fn descriptor(&self) -> Result<OwnedFd, Error> {
+        self.socket.try_clone().map(Into::into).map_err(|error| self.close(error))
+    }
+
+    pub(crate) fn call_with(
+        &mut self,
+        procedure: Procedure,
+        arguments: Encoder,
+        descriptors: &[OwnedFd],
+    ) -> Result<Vec<u8>, Error> {
         self.serial = self.serial.wrapping_add(1);
-        let (serial, body) = (self.serial, arguments.finish());
-        let call = Message { procedure, kind: Message::CALL, serial, status: 0, body };
-        call.write(&self.socket).map_err(|error| self.close(error))?;
+        let (serial, mut kind, mut body) = (self.serial, Message::CALL, arguments.finish());
+        if !descriptors.is_empty() {
+            kind = Message::CALL_WITH_DESCRIPTORS;
+            body = [Encoder::default().u32(descriptors.len() as u32).finish(), body].concat();
+        }
+        let sent = Message { procedure, kind, serial, status: 0, body }.write(&self.socket);
+        sent.and_then(|()| descriptors.iter().try_for_each(|it| self.send_descriptor(it)))
+            .map_err(|error| self.close(error))?;
         loop {
             let reply = self.receive()?;
             if (reply.kind, reply.serial) == (Message::REPLY, serial) {
                 return if reply.status == 0 { Ok(reply.body) } else { Err(refusal(&reply.body)?) };
             }
         }
+    }
+
+    fn send_descriptor(&self, descriptor: &OwnedFd) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, rights) = (SendAncillaryBuffer::new(&mut space), [descriptor.as_fd()]);
+        control.push(SendAncillaryMessage::ScmRights(&rights));
+        sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
+        Ok(())
     }
 
     fn receive(&mut self) -> Result<Message, Error> {
@@ -88,7 +122,7 @@ impl Connection {
 
     /// After half a message, nothing more can be read or written.
     fn close(&self, cause: io::Error) -> Error {
-        _ = self.socket.shutdown(Shutdown::Both);
+        self.hang_up();
         Error::Disconnected(match cause.kind() {
             io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
             io::ErrorKind::UnexpectedEof => io::Error::other("libvirtd has exited"),

@@ -57,6 +57,8 @@ impl Message {
     pub const REPLY: u32 = 1;
     /// From the server, unasked.
     pub const EVENT: u32 = 2;
+    /// From a client. The body starts with a count, and that many descriptors follow the message.
+    pub const CALL_WITH_DESCRIPTORS: u32 = 4;
 
     /// Reads one message and not a byte more, since a descriptor may follow it.
     pub fn read(mut from: impl Read) -> io::Result<Self> {

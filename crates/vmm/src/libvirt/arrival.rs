@@ -267,6 +267,11 @@ impl Vmm for Arrival {
 
     fn resume(&self) -> Result<(), Error> {
         let failed = |error| self.copy.blame("resume", error);
+        // An earlier agent has resumed it, and a change that waits for that agent's job must not get in.
+        let state = || self.copy.ask("resume", Connection::state);
+        if self.progress().1 && self.copy.is_alive() && state()? == State::Running {
+            return self.copy.process().and_then(|_| self.on_running());
+        }
         let _lifted = Protection::lift(&self.protection, &self.copy);
         let (mut job, domain, (_, was_asked)) =
             (self.job.lock(), &self.copy.domain, self.progress());
@@ -328,7 +333,7 @@ impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
         if end == End::Runs {
-            Protection::end(&self.protection, &self.copy);
+            Protection::end(&self.protection, &self.copy)?;
             let mut connection = self.copy.connect("be handed back")?;
             // QEMU did that at the load, but the guest may have been resumed much later.
             self.copy.announce(&mut connection);
@@ -341,7 +346,7 @@ impl Mover for Arrival {
             );
         }
         self.kill();
-        Protection::end(&self.protection, &self.copy);
+        Protection::end(&self.protection, &self.copy)?;
         self.job.lock().take();
         self.copy.await_cleanup()?;
         if self.progress().1 { Ok(()) } else { self.undo_define() }
