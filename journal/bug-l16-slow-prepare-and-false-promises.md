@@ -10,7 +10,12 @@
 
 **Test.** `a_slow_prepare_is_given_a_time_that_grows_with_the_ram`; `checks/findings/libvirt/slow-prepare.sh engine` and `promised-to-nobody.sh`.
 
-**Still open.** What else libvirt refuses, such as a block job or a host device, shows only when the move is tried, with libvirt's reason. Nothing falls back when a destination refuses the engine.
-`promised-in-vain.sh block-job` and `destination` show these.
+**What libvirt or the destination refuses.** A block job or a host device showed only when the move was tried, and nothing fell back when a destination refused the engine.
+The survey now reads block jobs from libvirt's status. For a domain that is left to libvirt, it calls Begin with no job, once for each XML, and so gets libvirt's own verdict.
+A host reports whether it can fall back, and which domains the engine cannot bring to it. The controller orders those by libvirt, or else plans no move there, in dry runs too.
+
+*Cost:* two new fields in the report, which older peers ignore. *Test:* `a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine`, and `promised-in-vain.sh block-job`, `device` and `destination`.
+
+**Still open.** What a destination learns only from Prepare is no part of a dry run: see [W9](bug-w9-nested-guests.md).
 
 **Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# destination-adds.sh vhost-net|apparmor [fallback]
+# destination-adds.sh vhost-net|apparmor [fallback|dry-run]
 # b's libvirt adds something to an arriving domain that the engine does not move. The source cannot know that.
 # The real things need KVM and another kernel: QEMU gets a plain file named /dev/vhost-net, and a relay adds the label.
 . "$(dirname "$0")/lib/hosts.sh"
@@ -16,6 +16,7 @@ esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "$label" &
 [ "$2" = fallback ] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
+[ "$2" != dry-run ] || decant host drain a --dry-run >"$W/plan" 2>&1
 timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
 if runs b web; then
     decant migration list --json | jq -e 'any(.. | .engine?; . == "libvirt")' >/dev/null || bug "the engine moved the guest to a QEMU with $1"
@@ -23,4 +24,6 @@ if runs b web; then
 fi
 grep -q "as this host runs it, .*$1" "$W/said" && runs a web || fail "the move failed in another way"
 [ "$2" != fallback ] || bug "the guest stays, though libvirt could move it"
+await 20 sh -c 'decant host drain a --dry-run 2>&1 | grep -q "^web cannot leave.*as this host runs it"' || bug "dry runs go on promising the move"
+[ "$2" != dry-run ] || grep -q '^web cannot leave' "$W/plan" || bug "the first dry run promised a move that is refused"
 fine "b refused it, and said why"

@@ -24,7 +24,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::proxied::StartError;
 use crate::config::Config;
-use crate::domains::Fallbacks;
+use crate::domains::{Engines, Fallbacks};
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
@@ -51,6 +51,8 @@ pub struct Agent {
     disks: disks::Pending,
     /// What the last survey found, so that a report waits for no disk. Lock it after the host.
     leftovers: Mutex<Vec<(MigrationId, String)>>,
+    /// Lock it last.
+    engines: Mutex<Engines>,
     vm_locks: VmLocks,
     strangers: Strangers,
     is_stopping: AtomicBool,
@@ -68,7 +70,8 @@ impl Agent {
         changes: watch::Sender<()>,
     ) -> Self {
         let gate = FenceGate::new(host.files.boot.clone(), config.state_dir.join("term"));
-        let engine = host.engine.clone();
+        let (engine, engines) = (host.engine.clone(), Mutex::default());
+        config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt));
         domains::unlock_definitions(&config, &host.inventory);
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
@@ -82,6 +85,7 @@ impl Agent {
             offers,
             disks: Default::default(),
             leftovers: Default::default(),
+            engines,
             vm_locks,
             memory_stats,
             totals,
@@ -168,6 +172,10 @@ impl Agent {
         let doubt = self.strangers.doubt(is_listed, Instant::now());
         // A host that may have unlisted guests must not be taken for empty, by any release.
         watermark.busy += usize::from(!host.knows_domains() || doubt.is_some());
+        let (can_fall_back, engine_refusals) = {
+            let engines = self.engines.lock();
+            (engines.can_fall_back, engines.refusals())
+        };
         Report {
             host: self.config.name.clone(),
             boot_id: host.files.boot.clone(),
@@ -178,6 +186,8 @@ impl Agent {
             features: self.engine.features(),
             parameters_version: decant_api::Parameters::VERSION,
             verifies_disks: true,
+            can_fall_back,
+            engine_refusals,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -63,6 +63,12 @@ pub struct Report {
     /// Whether the agent marks and verifies [disks](crate::disks). Earlier releases do not.
     #[serde(default)]
     pub verifies_disks: bool,
+    /// Whether a domain that the engine could move may be ordered away by libvirt's own migration.
+    #[serde(default)]
+    pub can_fall_back: bool,
+    /// The domains that the engine cannot bring to this host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub engine_refusals: Vec<EngineRefusal>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -82,6 +88,15 @@ pub struct Report {
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
+}
+
+/// Why decant's engine cannot bring a domain to a host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EngineRefusal {
+    /// The domain's name. Without one, it holds for every domain.
+    pub vm: Option<String>,
+    /// The cause.
+    pub why: String,
 }
 
 /// What has changed since a host's last report. Most of a report is the same as in the last, and a
@@ -105,6 +120,7 @@ impl Delta {
             host: new.host.clone(),
             boot_id: new.boot_id.clone(),
             features: new.features.clone(),
+            engine_refusals: new.engine_refusals.clone(),
             vmms: new.vmms.clone(),
             vms,
             unlisted: new.unlisted.clone(),

@@ -56,6 +56,15 @@ impl VmSpec {
         self.domain().map_or(Some(MigrationEngine::Decant), |domain| domain.engine)
     }
 
+    /// The same domain, to go by libvirt's own migration for this reason. `None` unless it is a domain
+    /// that decant's engine would move.
+    pub fn by_libvirt(&self, why: String) -> Option<Self> {
+        let domain = self.domain().filter(|it| it.engine == Some(MigrationEngine::Decant))?;
+        let domain =
+            DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
+        Some(Self { settings: domain.into_spec(&self.name, 0).settings, ..self.clone() })
+    }
+
     /// Why decant's engine would not move it, fit for a terminal.
     pub fn why_not_decant(&self) -> Option<String> {
         Some(self.domain()?.why?.chars().filter(|it| !it.is_control()).take(1000).collect())

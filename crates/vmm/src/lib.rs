@@ -42,6 +42,9 @@ pub enum Error {
         /// What went wrong.
         reason: String,
     },
+    /// This host's libvirt runs an arriving domain in a way that the engine is not known to move.
+    #[error("as this host runs it, {0}")]
+    Untested(String),
 }
 
 impl Error {

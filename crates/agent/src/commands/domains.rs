@@ -18,7 +18,7 @@ use decant_vmm::libvirt::{
 use super::Agent;
 use crate::config::Config;
 use crate::discovery::Baseline;
-use crate::domains::{DomainMove, Fallbacks, handle_of, leftover};
+use crate::domains::{DomainMove, Engines, Fallbacks, handle_of, leftover};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::moving::{from_engine, internal};
 
@@ -39,6 +39,7 @@ impl Agent {
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
+            Engines::refresh(&agent.engines, libvirt);
             if outcome == Ok(true) {
                 agent.seal_places(libvirt);
             }
@@ -105,6 +106,9 @@ impl Agent {
         let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
         self.receive_domain(attempt, size_mib, |file| {
             let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, file);
+            if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
+                self.engines.lock().note_refusal(name, refusal);
+            }
             let arrival: Arc<dyn Mover> = arrival.map_err(internal)?;
             self.host.lock().attach_mover(name, arrival.clone());
             let guest = Guest { vmm: arrival.clone(), ram: file.into() };

@@ -5,6 +5,7 @@
 //! a [`DomainMove`] or a `Fallback` instead.
 
 mod domain_move;
+mod engines;
 mod fallback;
 pub mod leftover;
 
@@ -12,6 +13,7 @@ use decant_api::{Problem, ProblemKind, VmSpec};
 use decant_libvirt::Domain;
 
 pub use self::domain_move::DomainMove;
+pub use self::engines::Engines;
 pub use self::fallback::Fallbacks;
 
 /// libvirt's handle on a VM that is a domain.

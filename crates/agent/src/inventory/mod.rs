@@ -175,11 +175,12 @@ impl Inventory {
         let name = &attempt.vm.name;
         self.check_fresh(attempt)?;
         let entry = self.entries.get(name).ok_or_else(|| RequestError::Unknown(name.clone()))?;
+        // The attempt lacks the parameters that an older destination does not know.
+        let wanted = VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() };
+        // The destination may be what keeps the engine from moving a domain.
+        let by_libvirt = wanted.domain().and_then(|it| entry.spec.by_libvirt(it.why?));
         match &entry.state {
-            // The attempt lacks the parameters that an older destination does not know.
-            _ if entry.spec
-                != (VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() }) =>
-            {
+            _ if entry.spec != wanted && by_libvirt != Some(wanted) => {
                 Err(RequestError::Different(name.clone()))
             }
             _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),

@@ -63,6 +63,8 @@ pub(super) enum Unsuitable<'a> {
     NoVmm(&'a str),
     #[error("has `{0}`, which is in the same anti-affinity group")]
     SameGroup(&'a str),
+    #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
+    NoEngine(&'a str),
     #[error("is incompatible: {0}")]
     Incompatible(&'a str),
     #[error("will be tried again after this failure: {0}")]
@@ -249,6 +251,11 @@ impl<'a> CapacityTable<'a> {
         }
         self.check_features(subject, host.features, strictness)?;
         if let Some(source) = subject.source.map(|source| &self.snapshot.hosts[source]) {
+            if let Some(why) =
+                host.engines.refusal_of(spec).filter(|_| !source.engines.can_fall_back)
+            {
+                return Err(Unsuitable::NoEngine(why));
+            }
             let applies = |known: &&Compatibility| {
                 known.only.as_ref().is_some_and(|only| *only == [source.name, host.name])
                     && (&*known.from, &*known.to) == (source.features, host.features)

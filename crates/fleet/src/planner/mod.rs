@@ -26,7 +26,8 @@ use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
-    Compatibility, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot, Transfer, Vm,
+    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot,
+    Transfer, Vm,
 };
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the
@@ -93,8 +94,10 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
     };
     let named = |assignment: &&Assignment| {
         let [source, destination] =
-            [assignment.source, assignment.destination].map(|it| snapshot.hosts[it].name);
-        ProposedMove::new(assignment.vm.spec, source, destination)
+            [assignment.source, assignment.destination].map(|it| &snapshot.hosts[it]);
+        let vm =
+            source.engines.as_sent(assignment.vm.spec, (destination.name, destination.engines));
+        ProposedMove::new(&vm, source.name, destination.name)
     };
     DrainPlan {
         moves: assignment.iter().map(named).collect(),

@@ -1,7 +1,7 @@
 //! The planner's input: a snapshot of the fleet.
 
-use decant_api::VmSpec;
-use decant_api::agent::MemoryStats;
+use decant_api::agent::{EngineRefusal, MemoryStats};
+use decant_api::{MigrationEngine, VmSpec};
 
 use super::PathRates;
 
@@ -60,6 +60,8 @@ pub struct Host<'a> {
     pub features: &'a [String],
     /// The VMMs that the host can launch.
     pub vmms: &'a [String],
+    /// How domains can come and go.
+    pub engines: Engines<'a>,
     /// Every VM that takes up the host's capacity. A moving VM is on both of its hosts.
     pub vms: Vec<Vm<'a>>,
 }
@@ -72,6 +74,31 @@ impl Host<'_> {
     /// The host's free memory, ignoring reservations.
     pub(super) fn free_mib(&self) -> i64 {
         self.capacity_mib as i64 - self.vms.iter().map(Vm::mib).sum::<i64>()
+    }
+}
+
+/// What a host has said of the two ways to move a domain.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Engines<'a> {
+    /// Whether it can send a domain by libvirt's own migration in place of the engine.
+    pub can_fall_back: bool,
+    /// The domains that the engine cannot bring to it.
+    pub refusals: &'a [EngineRefusal],
+}
+
+impl<'a> Engines<'a> {
+    /// Why the host refuses the engine for a domain that its source would send that way.
+    pub fn refusal_of(&self, vm: &VmSpec) -> Option<&'a str> {
+        let applies = |it: &&EngineRefusal| it.vm.as_ref().is_none_or(|name| *name == vm.name);
+        let refusal = self.refusals.iter().find(applies)?;
+        (vm.domain()?.engine == Some(MigrationEngine::Decant)).then_some(&refusal.why)
+    }
+
+    /// A VM as it would go from this host to `destination`.
+    pub fn as_sent(&self, vm: &VmSpec, (destination, its): (&str, Self)) -> VmSpec {
+        let refusal = its.refusal_of(vm).filter(|_| self.can_fall_back);
+        let why = refusal.map(|why| format!("host `{destination}` refuses decant's engine: {why}"));
+        why.and_then(|why| vm.by_libvirt(why)).unwrap_or_else(|| vm.clone())
     }
 }
 

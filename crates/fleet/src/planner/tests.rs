@@ -58,6 +58,7 @@ impl HostCapacity {
             capacity_mib: machine.capacity_mib,
             features: &machine.features,
             vmms: &self.vmms,
+            engines: Default::default(),
             vms: (machine.vms.iter())
                 .map(|(spec, mobility)| Vm {
                     failed_moves: &self.failed_moves,

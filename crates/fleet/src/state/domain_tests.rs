@@ -1,6 +1,6 @@
 //! libvirt's domains, which others start and stop, and which may have no engine to move them.
 
-use decant_api::agent::{Attempt, Report};
+use decant_api::agent::{Attempt, EngineRefusal, Report};
 use decant_api::controller::{MigrateVm, ResolveVm};
 use decant_api::{
     DomainSettings, Failure, FailureKind, Migration, MigrationEngine, Phase, Vm, VmOutcome, VmState,
@@ -63,6 +63,31 @@ fn a_dry_run_says_which_engine_and_why_and_a_domain_with_none_blocks_the_drain()
     assert!(refusal.to_string().contains("TPM"), "{refusal}");
     script.drain("a");
     assert!(script.step().is_empty() && script.blocker().contains("TPM"));
+}
+
+#[test]
+fn a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine() {
+    use MigrationEngine::{Decant, Libvirt};
+    for (refused, can_fall_back, engine) in [
+        (None, true, Some(Libvirt)),
+        (Some("web"), true, Some(Libvirt)),
+        (Some("db"), false, Some(Decant)),
+        (None, false, None),
+    ] {
+        let mut script = with_a_domain(Some(Decant));
+        let refusal = EngineRefusal { vm: refused.map(Into::into), why: "AppArmor".into() };
+        let vms = vec![domain("a", "1", Some(Decant), VmState::Running)];
+        let a = Report { vms, can_fall_back, ..script.report("a", None, None) };
+        let b = Report { engine_refusals: vec![refusal], ..script.report("b", None, None) };
+        for report in [a, b] {
+            script.fleet.handle_report(Report { vmms: vec!["libvirt".into()], ..report });
+        }
+        let plan = script.fleet.drain_plan("a", 0).unwrap();
+        assert_eq!(plan.moves.first().map(|it| it.engine), engine);
+        assert_eq!(plan.blockers.iter().any(|it| it.reason.contains("AppArmor")), engine.is_none());
+        let order = script.fleet.migrate_vm("web", MigrateVm::default());
+        assert_eq!(order.ok().and_then(|it| it.attempt.vm.engine()), engine);
+    }
 }
 
 #[test]

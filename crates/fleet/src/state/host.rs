@@ -121,6 +121,8 @@ impl HostRecord {
             || !gone.is_empty()
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
+            || report.can_fall_back != last.can_fall_back
+            || report.engine_refusals != last.engine_refusals
             || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
@@ -204,6 +206,13 @@ impl HostRecord {
         self.report.as_ref().map_or(0, |report| report.capacity_mib)
     }
 
+    pub fn engines(&self) -> planner::Engines<'_> {
+        self.report.as_ref().map_or_else(Default::default, |report| planner::Engines {
+            can_fall_back: report.can_fall_back,
+            refusals: &report.engine_refusals,
+        })
+    }
+
     pub fn features(&self) -> &[String] {
         self.report.as_ref().map_or(&[], |report| &report.features)
     }
@@ -238,6 +247,7 @@ impl HostRecord {
             capacity_mib: self.capacity_mib(),
             features: self.features(),
             vmms: self.report.as_ref().map_or(&[], |report| &report.vmms),
+            engines: self.engines(),
             vms: self.occupants().map(vm).collect(),
         }
     }

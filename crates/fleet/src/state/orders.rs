@@ -104,6 +104,17 @@ impl Fleet {
         Parameters { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
     }
 
+    /// A VM as it would go between two hosts: a domain goes by libvirt if the engine is refused.
+    pub(super) fn as_sent(&self, vm: &VmSpec, source: &str, destination: &str) -> VmSpec {
+        self.hosts[source].engines().as_sent(vm, (destination, self.hosts[destination].engines()))
+    }
+
+    /// Whether an attempt that did not start would now be made by libvirt's own migration instead.
+    pub fn would_fall_back(&self, Attempt { vm, source, destination, .. }: &Attempt) -> bool {
+        [source, destination].iter().all(|host| self.hosts.contains_key(*host))
+            && self.as_sent(vm, source, destination) != *vm
+    }
+
     /// Builds the order for a move. The planner must have found that the VM runs on `source` and
     /// suits `destination`.
     pub(super) fn order_move(
@@ -128,7 +139,10 @@ impl Fleet {
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
-            vm: VmSpec { parameters: copy.spec.parameters.known_to(version), ..copy.spec.clone() },
+            vm: VmSpec {
+                parameters: copy.spec.parameters.known_to(version),
+                ..self.as_sent(&copy.spec, source, destination)
+            },
             epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),

@@ -233,7 +233,9 @@ impl Fleet {
                 reason: spec.why_not_decant().unwrap_or_default(),
             }),
             Mobility::Movable => {
-                Ok(ProposedMove::new(spec, source, &self.choose(spec, Some(source), wanted)?))
+                let destination = self.choose(spec, Some(source), wanted)?;
+                let vm = self.as_sent(spec, source, &destination);
+                Ok(ProposedMove::new(&vm, source, &destination))
             }
         }
     }

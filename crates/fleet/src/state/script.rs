@@ -83,6 +83,8 @@ impl Script {
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
             unlisted: None,
+            can_fall_back: false,
+            engine_refusals: Vec::new(),
             untidy: Vec::new(),
             host: host.into(),
             boot_id: "first".into(),

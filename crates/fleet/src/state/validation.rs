@@ -75,9 +75,13 @@ pub(super) fn validate(
         memory_stats,
         unlisted,
         untidy,
+        engine_refusals,
         ..
     } = &mut delta.report;
     untidy.truncate(MAX_VMS);
+    engine_refusals.truncate(MAX_ITEMS);
+    engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
+    check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
     unlisted.iter_mut().for_each(make_printable);
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;

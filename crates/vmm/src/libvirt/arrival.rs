@@ -93,7 +93,7 @@ impl Arrival {
         let mut prepared = Prepared { job: None, domain };
         let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
-        accepted.check_started(libvirt, job, (domain, &process)).map_err(|it| failed(&it))?;
+        accepted.check_started(libvirt, job, (domain, &process))?;
         let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
         let maps = maps.map_err(|_| Error::Exited)?;
         let find = |name: &String| {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::resolved::Resolved;
 use super::{ALIGN_LIBRARY, Libvirt, check_no_vhost_net, check_qemu_version};
-use crate::Process;
+use crate::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,12 +76,17 @@ impl Accepted {
         libvirt: &Libvirt,
         job: &mut Connection,
         (domain, qemu): (&Domain, &Process),
-    ) -> Result<(), String> {
-        let xml = job.xml(domain, XmlView::Live).map_err(|error| error.to_string())?;
-        (libvirt.policy().vet(&parse(&xml)?))
+    ) -> Result<(), Error> {
+        let failed = |reason| Error::failed("be prepared", reason);
+        let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
+        let version = version_of(qemu).map_err(failed)?;
+        let tested = (libvirt.policy().vet(&parse(&xml).map_err(failed)?))
             .and_then(|()| check_no_vhost_net(qemu))
-            .and_then(|()| check_qemu_version(version_of(qemu)?))
-            .map_err(|reason| format!("as this host runs it, {reason}"))?;
+            .and_then(|()| check_qemu_version(version));
+        self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
+    }
+
+    fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
         let files = self.files.files.iter().map(|it| it.0.clone()).collect();
         Resolved::live(files, &libvirt.directories)?;
         match self.files.is_open_in(qemu.pid()).map_err(|error| error.to_string())? {

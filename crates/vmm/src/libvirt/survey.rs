@@ -5,7 +5,9 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine};
-use decant_libvirt::{Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView};
+use decant_libvirt::{
+    Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
+};
 use serde_json::json;
 
 use super::layout::{Layout, check_small};
@@ -59,6 +61,15 @@ pub struct Survey {
     libvirt: Libvirt,
     connection: Connection,
     verdicts: BTreeMap<Uuid, Verdict>,
+    /// Whether libvirt would migrate each domain that is left to it.
+    answers: BTreeMap<Uuid, Answer>,
+}
+
+/// What Begin said of a domain with this XML.
+struct Answer {
+    xml: String,
+    refusal: Option<String>,
+    at: Instant,
 }
 
 /// Whether the engine can move a domain.
@@ -76,7 +87,12 @@ impl Survey {
     pub fn open(libvirt: &Libvirt) -> Result<Self, Error> {
         let mut connection = libvirt.connect()?;
         connection.subscribe()?;
-        Ok(Self { libvirt: libvirt.clone(), connection, verdicts: BTreeMap::new() })
+        Ok(Self {
+            libvirt: libvirt.clone(),
+            connection,
+            verdicts: BTreeMap::new(),
+            answers: BTreeMap::new(),
+        })
     }
 
     /// Returns when a domain may have changed, or after `timeout`.
@@ -88,6 +104,7 @@ impl Survey {
     pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
+        self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
         let mut found = Vec::new();
         for domain in domains.iter().filter(|domain| !skipped(&domain.name)) {
             match self.look_at(domain) {
@@ -162,17 +179,44 @@ impl Survey {
             Ok(why) => return (None, why),
             Err(cause) => return (None, Some(format!("its disks cannot be found: {cause}"))),
         }
-        match self.judge(domain, xml, activity) {
+        match self.judge(domain, xml.clone(), activity) {
             Ok(None) => (Some(MigrationEngine::Decant), None),
             Ok(why) if self.libvirt.fallback_uri.is_some() => {
                 match self.libvirt.check_fallback_tls() {
-                    Ok(()) => (Some(MigrationEngine::Libvirt), why),
+                    Ok(()) => match self.ask_libvirt(domain, xml, activity) {
+                        None => (Some(MigrationEngine::Libvirt), why),
+                        refusal => (None, refusal),
+                    },
                     Err(cause) => (None, why.map(|why| format!("{why}, and {cause}"))),
                 }
             }
             Ok(why) => (None, why.map(|why| format!("{why}; {REMEDY}"))),
             Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
         }
+    }
+
+    /// Why libvirt would not migrate a domain, as for a host device. A Begin that opens no job tells.
+    fn ask_libvirt(&mut self, domain: &Domain, xml: String, activity: &Activity) -> Option<String> {
+        let last = self.answers.get(&domain.uuid).filter(|last| last.xml == xml);
+        let is_current = |it: &Answer| it.refusal.is_none() || it.at.elapsed() < VERDICT_LIFETIME;
+        // Begin would wait for another job.
+        let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
+        if last.is_some_and(is_current) || *activity != Activity::Running || !is_idle() {
+            return last?.refusal.clone();
+        }
+        let begun = self.libvirt.connect().and_then(|mut connection| {
+            connection.set_timeout(Some(MONITOR_TIMEOUT))?;
+            // The disks have been judged already, and may be copied.
+            connection.begin(domain, flags::LIVE | flags::UNSAFE)
+        });
+        let refusal = match begun {
+            Ok(_) => None,
+            Err(error @ Error::Refused { .. }) => Some(format!("it cannot be migrated; {error}")),
+            Err(_) => return last?.refusal.clone(),
+        };
+        let answer = Answer { xml, refusal: refusal.clone(), at: Instant::now() };
+        self.answers.insert(domain.uuid, answer);
+        refusal
     }
 
     /// What keeps the engine from moving a domain, if that can be told.
@@ -266,6 +310,11 @@ impl Libvirt {
         }
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
     }
+}
+
+/// Whether the status shows a migration, a save, a backup or the like.
+fn has_long_job(status: &str) -> bool {
+    status.contains(" async='") && !status.contains(" async='none'")
 }
 
 /// Neither its state nor its job's statistics say which way a domain is migrating.

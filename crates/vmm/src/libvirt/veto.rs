@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
-use super::Libvirt;
+use super::{Libvirt, read_status};
 
 /// Why neither the engine nor libvirt's own migration may move the domain, if so.
 pub fn of_domain(
@@ -15,6 +15,10 @@ pub fn of_domain(
 ) -> Result<Option<String>, Error> {
     if let Some(reason) = of_xml(&DomainXml::parse(xml)?) {
         return Ok(Some(reason.into()));
+    }
+    if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
+        let why = "libvirt migrates no domain that has a block job; see `virsh blockjob`";
+        return Ok(Some(why.into()));
     }
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";

@@ -256,11 +256,18 @@ async fn migrate_vm(
     Path(name): Path<String>,
     Json(request): Json<MigrateVm>,
 ) -> Reply<Migration> {
-    wait_until_settled(&leader, &name).await;
-    let outgoing = leader.update(|fleet| fleet.migrate_vm(&name, request))?;
-    let id = outgoing.attempt.id;
-    leader.start_move(outgoing).await?;
-    migration(Leading(leader), Path(id)).await
+    let start = async || {
+        wait_until_settled(&leader, &name).await;
+        let outgoing = leader.update(|fleet| fleet.migrate_vm(&name, request.clone()))?;
+        Ok::<_, ErrorResponse>((outgoing.attempt.clone(), leader.start_move(outgoing).await))
+    };
+    let (mut attempt, mut started) = start().await?;
+    // A destination may learn only from Prepare that the engine will not do.
+    if started.is_err() && leader.read(|fleet| fleet.would_fall_back(&attempt)) {
+        (attempt, started) = start().await?;
+    }
+    started?;
+    migration(Leading(leader), Path(attempt.id)).await
 }
 
 async fn plan_move(

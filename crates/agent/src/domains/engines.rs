@@ -1,0 +1,42 @@
+//! What a controller must know of a host to choose between the engine and libvirt's own migration.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::EngineRefusal;
+use decant_vmm::libvirt::Libvirt;
+
+/// Only another try can show that the host has been mended.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(300);
+
+/// It is kept from the last survey, so that a report waits for no disk.
+#[derive(Default)]
+pub struct Engines {
+    pub can_fall_back: bool,
+    /// Why the engine can bring no domain here.
+    refusal: Option<String>,
+    /// The domains that it could not bring lately, by name.
+    refused: BTreeMap<String, (Instant, String)>,
+}
+
+impl Engines {
+    /// Looks at the host anew, without the lock.
+    pub fn refresh(this: &parking_lot::Mutex<Self>, libvirt: &Libvirt) {
+        let can_fall_back = libvirt.fallback_uri.is_some() && libvirt.check_fallback_tls().is_ok();
+        let refusal = libvirt.check_destination().err();
+        let mut this = this.lock();
+        (this.can_fall_back, this.refusal) = (can_fall_back, refusal);
+        this.refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_LIFETIME);
+    }
+
+    pub fn note_refusal(&mut self, vm: &str, why: &impl ToString) {
+        let why = format!("{}; a restart of its agent has that tried again", why.to_string());
+        self.refused.insert(vm.into(), (Instant::now(), why));
+    }
+
+    pub fn refusals(&self) -> Vec<EngineRefusal> {
+        let of_all = self.refusal.iter().map(|why| (None, why));
+        let of_one = self.refused.iter().map(|(vm, (_, why))| (Some(vm.clone()), why));
+        of_all.chain(of_one).map(|(vm, why)| EngineRefusal { vm, why: why.clone() }).collect()
+    }
+}
