@@ -234,8 +234,18 @@ impl DomainQemu {
     /// they are made inactive again, and QEMU looks anew as it resumes.
     pub fn refresh_disk_sizes(&self, libvirt: &mut Connection, domain: &Domain) -> io::Result<()> {
         crate::disks::handover::refresh_sizes(self.process.pid())?;
-        let mut qmp = |name, with| libvirt.qmp(domain, name, with).map_err(io::Error::other);
-        let nodes = qmp("query-named-block-nodes", json!({ "flat": true }))?;
+        let deactivate = |libvirt: &mut Connection| {
+            let inactive = libvirt.qmp(domain, "blockdev-set-active", json!({ "active": false }));
+            inactive.map(drop).map_err(io::Error::other)
+        };
+        let nodes = match libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true })) {
+            // It reads each disk, and fails with any. A QEMU that cannot take the bar cannot deactivate.
+            Err(decant_libvirt::Error::Monitor(_)) => {
+                let is_old = bar::why_not(libvirt, domain).map_err(io::Error::other)?.is_some();
+                return if is_old { Ok(()) } else { deactivate(libvirt) };
+            }
+            nodes => nodes.map_err(io::Error::other)?,
+        };
         let (nodes, storage) = (nodes.as_array().into_iter().flatten(), Storage::spawn()?);
         for node in nodes.filter(|it| it["drv"] == "file" && it["active"] == true) {
             let path = Path::new(node["file"].as_str().unwrap_or_default());
@@ -244,7 +254,7 @@ impl DomainQemu {
                 file => file.map_or(0, |it| it.bytes),
             };
             if node["image"]["virtual-size"].as_u64().is_some_and(|known| known < bytes) {
-                return qmp("blockdev-set-active", json!({ "active": false })).map(drop);
+                return deactivate(libvirt);
             }
         }
         Ok(())

@@ -135,7 +135,12 @@ impl Receiver {
             },
             Action::Resume => {
                 if let Some(qemu) = &self.qemu {
-                    qemu.refresh_disk_sizes(&mut local.connection, domain)?;
+                    qemu.refresh_disk_sizes(&mut local.connection, domain).inspect_err(
+                        |error| {
+                            let why = format!("its disks' sizes cannot be refreshed: {error}");
+                            self.fallback.update(|it| it.resume_error = Some(why));
+                        },
+                    )?;
                 }
                 local.resume(&self.fallback)?;
             }
