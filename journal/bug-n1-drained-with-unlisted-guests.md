@@ -4,11 +4,11 @@
 
 **Cause.** `enroll` skipped a host that had any configuration. The agent and the doctor looked only at the VMMs in it.
 
-**Fix.** The agent looks for guests that it does not list (`agent/src/strangers.rs`): libvirt's pid files, and other processes that have a KVM VM open. It then reports itself busy, which no release of the controller takes for empty, and says why in `unlisted`.
+**Fix.** The agent looks for guests that it does not list (`agent/src/strangers.rs`): libvirt's pid files, and other processes that have a KVM VM open or are a QEMU, in any network namespace. Only an agent that is not in the first process's network namespace, as in the lab, keeps to its own. It then reports itself busy, which no release of the controller takes for empty, and says why in `unlisted`.
 The drain is blocked with their names, and the doctor fails. `ignored_guests` lets an operator vouch for one. `enroll` adds the table.
 
 **Cost.** A new field in the report, and a new key. The agent reads each process's descriptors every 5 s. A host with such a guest cannot be drained until it is dealt with.
 
 **Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
 
-**Still open.** A guest in another network namespace is taken for another host's, and an emulated one that libvirt did not start cannot be told from any process. `known_issue_n1_a_guest_in_another_network_namespace_is_not_seen` shows the first.
+**Limits.** An emulator that is not QEMU cannot be told from any other process. An agent in a container sees no process outside it.

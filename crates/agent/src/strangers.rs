@@ -1,5 +1,6 @@
 //! Guests that the inventory does not list. A reboot would stop them, so a host that has one is not empty.
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -36,8 +37,17 @@ pub struct Strangers {
     proc: PathBuf,
     /// When the last question was put that libvirtd has answered.
     answered: Mutex<Instant>,
-    /// When the processes were last looked at, and the names of those that run a guest under KVM.
-    processes: Mutex<(Instant, Vec<String>)>,
+    processes: Mutex<Processes>,
+}
+
+/// The last look at the processes that run a guest.
+struct Processes {
+    at: Instant,
+    found: Vec<(OsString, String)>,
+    /// Whether `found` has changed, so that the next look is due at once.
+    has_new: bool,
+    /// Of those that the look before found too.
+    names: Vec<String>,
 }
 
 impl Strangers {
@@ -47,15 +57,20 @@ impl Strangers {
 
     fn under(root: &Path, libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
         let (status_dir, proc) = (root.join(STATUS_DIR.trim_start_matches('/')), root.join("proc"));
-        let (answered, processes) = (Instant::now().into(), (Instant::now(), Vec::new()).into());
+        let (at, (found, names)) = (Instant::now(), Default::default());
+        let (answered, processes) =
+            (at.into(), Processes { at, found, has_new: false, names }.into());
         let this = Self { libvirt, ignored, status_dir, proc, answered, processes };
+        // The first report must not miss a guest.
+        this.look_at_processes();
         this.look_at_processes();
         this
     }
 
     /// Call it every [`INTERVAL`]. It waits while libvirtd hangs.
     pub fn look(&self, connection: &mut Option<decant_libvirt::Connection>) {
-        if self.processes.lock().0.elapsed() > PROCESS_INTERVAL {
+        let is_due = |last: &Processes| last.has_new || last.at.elapsed() > PROCESS_INTERVAL;
+        if is_due(&self.processes.lock()) {
             self.look_at_processes();
         }
         let (Some(libvirt), asked) = (&self.libvirt, Instant::now()) else { return };
@@ -73,7 +88,7 @@ impl Strangers {
         let domains = self.domains().into_iter().map(|(name, _)| name);
         let domains: Vec<_> =
             domains.filter(|name| !is_listed(name) && !self.ignored.contains(name)).collect();
-        let processes = self.processes.lock().1.clone();
+        let processes = self.processes.lock().names.clone();
         let silence = self.libvirt.as_ref().map(|_| now - *self.answered.lock());
         match silence {
             Some(silence) if silence > SILENCE_TIMEOUT => Some(Doubt::Lasting(
@@ -111,34 +126,57 @@ impl Strangers {
         domains
     }
 
-    /// Finds the processes that have a KVM VM open, but for libvirt's and decant's. One in another
-    /// network namespace is taken for another host's, since several hosts may share a kernel.
+    /// A process counts at its second sighting, since a VMM that is starting does not yet show whose it is.
     fn look_at_processes(&self) {
+        let (found, mut last) = (self.find_processes(), self.processes.lock());
+        let lasting = found.iter().filter(|it| last.found.contains(it));
+        let mut names: Vec<_> = lasting.map(|(_, name)| name.clone()).collect();
+        names.sort();
+        names.dedup();
+        *last = Processes { at: Instant::now(), has_new: found != last.found, found, names };
+    }
+
+    /// The pid and the name of each process that runs a guest, but for libvirt's and decant's.
+    ///
+    /// An agent that is not in the first process's network namespace is one of several hosts on one
+    /// kernel, and looks only in its own.
+    fn find_processes(&self) -> Vec<(OsString, String)> {
         let network = |process: &Path| fs::read_link(process.join("ns/net")).ok();
         let own = network(&self.proc.join("self"));
-        let has_vm = |process: &Path| {
-            let mut descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-            descriptors
-                .any(|it| fs::read_link(it.path()).is_ok_and(|to| to == *"anon_inode:kvm-vm"))
-        };
+        let has_kernel_alone = own == network(&self.proc.join("1"));
         let stranger = |process: fs::DirEntry| {
             let (pid, process) = (process.file_name(), process.path());
-            if network(&process) != own || !has_vm(&process) {
+            if !has_kernel_alone && network(&process) != own || !runs_guest(&process) {
                 return None;
             }
             // A process that is exiting maps nothing.
             let maps = fs::read(process.join("maps")).ok().filter(|maps| !maps.is_empty())?;
-            let is_ours = String::from_utf8_lossy(&maps).lines().any(crate::files::names_ram_file);
+            // A QEMU that is starting has only named its RAM file.
+            let words = [maps, fs::read(process.join("cmdline")).unwrap_or_default()].concat();
+            let words = String::from_utf8_lossy(&words);
+            let is_ours = words.split(['\n', '\0']).any(crate::files::names_ram_file);
             let is_libvirts = self.domains().iter().any(|(_, its)| pid == **its);
             let name = fs::read_to_string(process.join("comm")).ok()?.trim_end().to_owned();
-            (!is_ours && !is_libvirts && !self.ignored.contains(&name)).then_some(name)
+            (!is_ours && !is_libvirts && !self.ignored.contains(&name)).then_some((pid, name))
         };
-        let processes = fs::read_dir(&self.proc).into_iter().flatten().flatten();
-        let mut names: Vec<_> = processes.filter_map(stranger).collect();
-        names.sort();
-        names.dedup();
-        *self.processes.lock() = (Instant::now(), names);
+        fs::read_dir(&self.proc).into_iter().flatten().flatten().filter_map(stranger).collect()
     }
+}
+
+/// Whether a process has a KVM VM open, or is a QEMU that emulates one.
+fn runs_guest(process: &Path) -> bool {
+    let arguments = || fs::read(process.join("cmdline")).unwrap_or_default();
+    // libvirt starts a QEMU with no machine to ask what it can do.
+    let is_probe = || String::from_utf8_lossy(&arguments()).contains("\0-machine\0none");
+    let is_qemu = fs::read_link(process.join("exe")).is_ok_and(|program| {
+        let name = program.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
+    });
+    let has_vm = || {
+        let mut descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|to| to == *"anon_inode:kvm-vm"))
+    };
+    (is_qemu || has_vm()) && !is_probe()
 }
 
 fn quoted(names: &[String]) -> String {
@@ -194,15 +232,37 @@ mod tests {
         }
     }
 
+    fn is_seen(root: &tempfile::TempDir) -> bool {
+        Strangers::under(root.path(), None, Vec::new()).doubt(|_| false, Instant::now()).is_some()
+    }
+
     #[test]
-    #[should_panic(expected = "the guest is not seen")]
-    fn known_issue_n1_a_guest_in_another_network_namespace_is_not_seen() {
-        let root = root_with_guest("[heap]");
-        fs::create_dir(root.path().join("proc/7/ns")).unwrap();
-        symlink("net:[7]", root.path().join("proc/7/ns/net")).unwrap();
-        let doubt =
-            Strangers::under(root.path(), None, Vec::new()).doubt(|_| false, Instant::now());
-        assert!(doubt.is_some(), "the guest is not seen");
+    fn a_guest_in_another_network_namespace_is_seen_unless_hosts_share_the_kernel() {
+        for (agents, wanted) in [("net:[1]", true), ("net:[2]", false), ("net:[7]", true)] {
+            let root = root_with_guest("[heap]");
+            for (pid, network) in [("1", "net:[1]"), ("7", "net:[7]"), ("self", agents)] {
+                let namespaces = root.path().join("proc").join(pid).join("ns");
+                fs::create_dir_all(&namespaces).unwrap();
+                symlink(network, namespaces.join("net")).unwrap();
+            }
+            assert_eq!(is_seen(&root), wanted, "{agents}");
+        }
+    }
+
+    #[test]
+    fn an_emulated_guest_is_seen_and_libvirts_probe_is_not() {
+        for (program, arguments, wanted) in [
+            ("/usr/bin/qemu-system-aarch64 (deleted)", "qemu\0-machine\0virt\0", true),
+            ("/usr/bin/qemu-system-x86_64", "qemu\0-machine\0none,accel=kvm:tcg\0", false),
+            ("/usr/bin/qemu-img", "qemu-img\0", false),
+        ] {
+            let root = root_with_guest("[heap]");
+            let process = root.path().join("proc/7");
+            fs::remove_file(process.join("fd/9")).unwrap();
+            symlink(program, process.join("exe")).unwrap();
+            fs::write(process.join("cmdline"), arguments).unwrap();
+            assert_eq!(is_seen(&root), wanted, "{program}");
+        }
     }
 
     #[test]

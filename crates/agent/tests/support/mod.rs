@@ -113,6 +113,7 @@ impl Host {
         format!(
             "name = '{name}'\nlisten = '{address}'\nstream_port = 7802\ncapacity_mib = 100
             memory_dir = {memory:?}\nstate_dir = {state:?}\ncerts = {certs:?}
+            ignored_guests = ['qemu-system-x86'] # Of other tests.
             vmm.idle = {{ kind = 'process', command = [{program:?}, '--ignored', 'support::vmm'] }}
             vmm.mute = {{ kind = 'process', command = ['sleep', '1000'] }}"
         )

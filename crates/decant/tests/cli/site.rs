@@ -38,6 +38,7 @@ impl Site {
         let agent = format!(
             "name = 'a'\nlisten = 'IP:7401'\nstream_port = 7402\ncapacity_mib = 64\n\
              memory_dir = {memory:?}\nstate_dir = {state:?}\ncerts = 'certs/hosts/a'\n\
+             ignored_guests = ['qemu-system-x86'] # Of other tests.\n\
              [vmm.mine]\nkind = 'process'\ncommand = ['sleep', '60']"
         );
         site.write("agent.toml", &agent);
