@@ -104,7 +104,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K13](bug-k13-freed-page-tables.md). A discarded range could scan as clean.
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
-- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
+- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread.
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM. *Open.*
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh. *Open.*
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*

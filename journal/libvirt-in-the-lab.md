@@ -44,8 +44,8 @@ We blamed the refused `cont`, and were wrong. With a bare QEMU, no decant, and t
 | Only `stop` and `cont` | Not run | Hung within 10 times, under 10.0.13 and 11.1.4 |
 | Only the drain | Not run | Fine, 1,450 times |
 
-Every request had been completed, so the guest has missed an interrupt. This is QEMU's fault, and `virsh suspend` would meet it too. It may well be confined to emulation,
-but that could not be tested. So the engine no longer takes a domain with `<iothreads>`, and the lab's kind keeps only its io_uring.
+Every request had been completed, so the guest has missed an interrupt. This is QEMU's fault, and `virsh suspend` would meet it too. It happens [under KVM too](bug-k20-io-thread-hangs.md).
+So the engine no longer takes a domain with `<iothreads>`, and the lab's kind keeps only its io_uring.
 
 ## vhost-net
 

@@ -25,11 +25,11 @@ pub fn of_domain(
     Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
 }
 
-/// With a bare QEMU, `stop` and `cont` alone have hung such a disk within ten tries.
+/// `stop` and `cont` alone can lose the interrupt of a request that ends in the stop, under KVM too.
 fn of_xml(xml: &DomainXml<'_>) -> Option<&'static str> {
-    (!xml.uses_kvm() && xml.has_device_with_io_thread()).then_some(
-        "without KVM, a disk that has an I/O thread may hang when its guest is resumed; \
-         remove its `iothread`, or run the domain under KVM",
+    xml.has_device_with_io_thread().then_some(
+        "QEMU can lose an interrupt of a disk that has an I/O thread when it pauses the guest, and \
+         that disk then hangs; remove its `iothread`, or use `virsh migrate` while the disk is idle",
     )
 }
 
@@ -69,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_emulated_domain_whose_device_uses_an_io_thread_is_kept() {
+    fn a_domain_whose_device_uses_an_io_thread_is_kept() {
         let is_kept = |kind, devices| {
             let text = format!(
                 "<domain type='{kind}'><iothreads>1</iothreads><devices>{devices}</devices></domain>"
@@ -81,18 +81,9 @@ mod tests {
             "<disk><driver><iothreads><iothread id='1'/></iothreads></driver></disk>",
             "<controller type='scsi'><driver iothread='1'/></controller>",
         ] {
-            assert!(is_kept("qemu", devices) && !is_kept("kvm", devices), "{devices}");
+            assert!(is_kept("qemu", devices) && is_kept("kvm", devices), "{devices}");
         }
         assert!(!is_kept("qemu", "<disk><driver type='raw'/></disk>"));
-    }
-
-    #[test]
-    #[should_panic(expected = "is paused and resumed, though that was never tried")]
-    fn known_issue_k20_a_kvm_domain_whose_disk_has_an_io_thread_is_moved_untried() {
-        let text =
-            "<domain type='kvm'><devices><disk><driver iothread='1'/></disk></devices></domain>";
-        let veto = of_xml(&DomainXml::parse(text).unwrap());
-        assert!(veto.is_some(), "it is paused and resumed, though that was never tried");
     }
 
     #[test]
