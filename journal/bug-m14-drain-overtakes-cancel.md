@@ -4,10 +4,8 @@
 
 **Cause.** A cancel is answered before the move has ended. The repeated drain cleared the VM's backoff, and then the cancel's outcome arrived and set it.
 
-**Fix.** The controller notes which moves an operator has cancelled. If the drain is asked for after that, their ends set no backoff.
+**Fix.** The controller notes which moves an operator has cancelled. If the drain is asked for after that, their ends set no backoff. The operator's last word counts: a further cancel sets it after all, and so does a cancel of a move that the planner was redirecting. A cancel is noted before the source is told, since the move's end can overtake the answer.
 
 **Cost.** None.
 
-**Test.** `fleet/src/state/tests.rs`: `a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end`.
-
-**Still open.** From the code: after a cancel, a drain and a second cancel, that last cancel's backoff is overruled too, so the move is tried again at once. No test shows it.
+**Test.** `fleet/src/state/tests.rs`: `a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end` and `a_cancel_backs_off_though_an_earlier_one_was_overruled_…`.

@@ -28,7 +28,7 @@ pub(super) struct MoveRecord {
     pub planned: bool,
     /// The planner wants the move cancelled, to send the VM down a faster path.
     pub redirected: bool,
-    /// An operator has cancelled the move. It may take a while to end.
+    /// An operator has asked to cancel the move. It may take a while to end.
     pub is_cancelled: bool,
     /// Its source's drain was asked for after that, which overrules the cancel's backoff.
     pub is_drain_repeated: bool,

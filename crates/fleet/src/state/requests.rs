@@ -298,9 +298,12 @@ impl Fleet {
         if is_destroying { Err(Error::Destroying(vm.into())) } else { Ok(()) }
     }
 
-    /// Notes that a migration's source has taken an operator's cancel.
+    /// Notes an operator's cancel. Call this before the source is told, since the move's end may be
+    /// reported before the source's answer comes.
     pub fn note_cancel(&mut self, id: MigrationId) {
-        self.moves.get_mut(id).into_iter().for_each(|record| record.is_cancelled = true);
+        if let Some(record) = self.moves.get_mut(id) {
+            (record.is_cancelled, record.is_drain_repeated) = (true, false);
+        }
     }
 
     /// Why a migration's source may not know of it just now.

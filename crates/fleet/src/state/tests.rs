@@ -201,6 +201,26 @@ fn a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet
 }
 
 #[test]
+fn a_cancel_backs_off_though_an_earlier_one_was_overruled_or_the_move_was_redirected() {
+    for is_redirected in [false, true] {
+        let (mut script, attempt) = Script::draining();
+        if is_redirected {
+            script.fleet.moves.get_mut(attempt.id).unwrap().redirected = true;
+        } else {
+            script.fleet.note_cancel(attempt.id);
+            script.drain("a");
+        }
+        script.fleet.note_cancel(attempt.id);
+        let (kind, vm_outcome) = (FailureKind::Cancelled, VmOutcome::Stayed);
+        let failure = Some(Failure { kind, vm_outcome, message: String::new() });
+        let cancelled = Some(Migration { failure, ..going(&attempt, Phase::Cancelled) });
+        script.says("a", Some((Running, 2)), cancelled.clone());
+        script.says("b", None, cancelled);
+        assert_eq!(script.step(), [], "{is_redirected}");
+    }
+}
+
+#[test]
 fn a_destination_is_not_left_waiting_in_the_handover_once_the_vm_has_stayed() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Handover)));

@@ -327,10 +327,8 @@ async fn watch_migration(
 }
 
 async fn cancel(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    let leader = leading.0.clone();
-    let reply = steer(leading, id, async |agent| agent.cancel(id).await).await?;
-    leader.update(|fleet| fleet.note_cancel(id));
-    Ok(reply)
+    leading.0.update(|fleet| fleet.note_cancel(id));
+    steer(leading, id, async |agent| agent.cancel(id).await).await
 }
 
 async fn postcopy(leading: Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
