@@ -343,9 +343,9 @@ impl Fleet {
             for vm in &mut host.vms {
                 let is_leaving = match vm.mobility {
                     Mobility::Movable => self.is_being_destroyed(vm.spec, name),
-                    Mobility::Held => {
-                        self.fetcher_of(vm.spec).is_some_and(|it| self.is_reachable(&it.host))
-                    }
+                    Mobility::Held => (self.hosts[name].live_copy(&vm.spec.name))
+                        .and_then(|held| self.fetcher_of(held))
+                        .is_some_and(|it| self.is_reachable(&it.host)),
                     _ => false,
                 };
                 if is_leaving {

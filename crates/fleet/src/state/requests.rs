@@ -344,7 +344,7 @@ impl Fleet {
         let is_rival =
             |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);
         let rival =
-            if request.resume { self.copies().find(is_rival) } else { self.fetcher_of(&held.spec) };
+            if request.resume { self.copies().find(is_rival) } else { self.fetcher_of(held) };
         self.check_hosts_confirmed()?;
         match rival.map(|rival| rival.host.clone()) {
             Some(host) if !self.is_reachable(&host) => Err(Error::Silent { hosts: vec![host], vm }),
@@ -358,12 +358,10 @@ impl Fleet {
         ))
     }
 
-    /// The copy that needs the pages of a VM's held copy, or will once the commit reaches it.
-    pub(super) fn fetcher_of(&self, held: &VmSpec) -> Option<&Vm> {
-        let same = |copy: &&Vm| is_same_vm(&copy.spec, held);
-        let held = self.copies().filter(same).filter(|copy| copy.state == VmState::Held);
-        let epoch = held.map(|copy| copy.epoch).max()?;
-        let mut copies = self.copies().filter(|copy| same(copy) && copy.epoch == epoch);
+    /// The copy that needs the pages of a held copy, or will once the commit reaches it.
+    pub(super) fn fetcher_of(&self, held: &Vm) -> Option<&Vm> {
+        let mut copies =
+            self.copies().filter(|it| it.epoch == held.epoch && is_same_vm(&it.spec, &held.spec));
         copies.find(|copy| matches!(copy.state, VmState::Incoming | VmState::Postcopy))
     }
 

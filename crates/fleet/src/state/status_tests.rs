@@ -273,6 +273,18 @@ fn a_held_copy_whose_pages_a_guest_needs_is_not_discarded_and_its_drain_waits() 
 }
 
 #[test]
+fn nor_is_it_discarded_because_another_host_holds_a_copy_with_a_higher_epoch() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((VmState::Postcopy, 2)), Some(going(&attempt, Phase::PostcopyActive)));
+    script.says("a", Some((VmState::Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+    script.add("c");
+    script.says("c", Some((VmState::Held, 9)), None);
+    let discard = |vm| script.fleet.resolve_vm(vm, ResolveVm { resume: false });
+    assert!(matches!(discard("vm@a"), Err(Error::Serving { .. })));
+    assert_eq!(discard("vm@c").unwrap().0.host, "c");
+}
+
+#[test]
 fn a_vm_that_could_not_be_reported_or_moved_is_not_booted() {
     let mut script = Script::without_the_vm();
     let flaws: [fn(&mut VmSpec); 3] = [
