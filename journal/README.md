@@ -145,7 +145,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
-- [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name. *Open.*
+- [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
 - [M4](bug-m4-rollout-waits-for-ever.md). A rollout waited for ever for a host that could not be emptied.
 - [M5](bug-m5-old-store-believed.md). An old store was believed from its second term on.
 - [M6](bug-m6-old-store-mid-rollout.md). An old store that was noticed still ran a hook again, or opened its host.

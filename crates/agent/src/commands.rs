@@ -53,6 +53,8 @@ pub struct Agent {
     leftovers: Mutex<Vec<(MigrationId, String)>>,
     /// Lock it last.
     engines: Mutex<Engines>,
+    /// See [`Report::scanned_us`].
+    scanned_us: Mutex<Option<u64>>,
     vm_locks: VmLocks,
     strangers: Strangers,
     is_stopping: AtomicBool,
@@ -86,6 +88,7 @@ impl Agent {
             disks: Default::default(),
             leftovers: Default::default(),
             engines,
+            scanned_us: Default::default(),
             vm_locks,
             memory_stats,
             totals,
@@ -162,6 +165,7 @@ impl Agent {
 
     pub fn report(&self) -> Report {
         let mut watermark = self.gate.watermark();
+        let scanned_us = *self.scanned_us.lock();
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let host = self.fresh_host();
@@ -191,6 +195,7 @@ impl Agent {
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
+            scanned_us,
             migrations,
             untidy: self.untidy(&host.inventory),
             memory_stats: self.memory_stats.lock().clone(),

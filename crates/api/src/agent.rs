@@ -80,6 +80,10 @@ pub struct Report {
     /// Why the host may have guests that `vms` does not list, and what to do. It cannot be drained.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unlisted: Option<String>,
+    /// The [`Watermark::clock_us`] at which the latest good scan of libvirt's domains began. `vms` may
+    /// lack what others have done to them since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scanned_us: Option<u64>,
     /// The host's migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
     /// The moves that left a domain's definition here, and do not know what became of the VM.

@@ -33,7 +33,11 @@ impl Agent {
         let (mut survey, mut trouble) = (None, None);
         while let Some(agent) = this.upgrade() {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
+            let began_us = agent.gate.watermark().clock_us;
             let outcome = agent.survey(libvirt, &mut survey);
+            if outcome.is_ok() {
+                *agent.scanned_us.lock() = Some(began_us);
+            }
             agent.host.lock().set_knows_domains(outcome.is_ok());
             // While libvirtd is away, nothing could be done about them.
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };

@@ -20,6 +20,15 @@ fn lists(script: &mut Script, host: &str, vms: Vec<Vm>) {
     script.fleet.handle_report(report);
 }
 
+/// The host finds its domains as they were, five seconds later.
+fn scans(script: &mut Script, host: &str) {
+    let mut report = script.fleet.hosts[host].report.clone().unwrap();
+    report.watermark.clock_us += 5_000_000;
+    report.scanned_us = Some(report.watermark.clock_us);
+    script.fleet.handle_report(report);
+    script.step();
+}
+
 fn with_a_domain(engine: Option<MigrationEngine>) -> Script {
     let mut script = Script::without_the_vm();
     lists(&mut script, "a", vec![domain("a", "1", engine, VmState::Running)]);
@@ -277,6 +286,8 @@ fn namesakes_on_two_draining_hosts_each_get_a_destination() {
 #[test]
 fn a_domain_that_runs_on_two_hosts_raises_an_alarm_and_either_copy_can_be_killed() {
     let mut script = two_webs(["1", "1"]);
+    script.step();
+    ["a", "b"].into_iter().for_each(|host| scans(&mut script, host));
     let alarms = script.fleet.overview(0).unhealthy_vms;
     assert_eq!(Vec::from_iter(alarms.iter().map(|it| &*it.host)), ["a", "b"]);
     assert!(alarms.iter().all(|it| it.reason.as_ref().unwrap().contains("TWO COPIES")));
@@ -372,13 +383,24 @@ fn of_two_held_copies_a_resolve_takes_the_one_on_the_host_that_it_names() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")]
-fn known_issue_m3_a_move_that_decant_did_not_order_raises_no_alarm_before_its_source_is_scanned() {
+fn a_move_that_decant_did_not_order_raises_no_alarm_before_its_source_is_scanned() {
     let mut script = with_a_domain(None);
     for state in [VmState::Incoming, VmState::Running] {
+        scans(&mut script, "a");
         lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", None, state) }]);
+        assert_eq!(script.fleet.overview(0).unhealthy_vms, [], "a false alarm");
+        script.step();
+        scans(&mut script, "b");
     }
+    let is_doubted = |vm: &Vm| vm.reason.as_ref().unwrap().contains("may just have moved");
     assert_eq!(script.fleet.overview(0).unhealthy_vms, [], "a false alarm");
+    assert_eq!(script.fleet.vms().iter().filter(|vm| is_doubted(vm)).count(), 2);
+
+    // The source's libvirtd hangs, so there may be two after all.
+    script.now_ms += 30_000;
+    script.step();
+    assert_eq!(script.fleet.overview(0).unhealthy_vms.len(), 2);
+    assert!(script.fleet.vms().iter().all(is_doubted));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use decant_api::{Vm, VmOutcome, VmSpec, VmState, word};
 
 use super::moves::MoveRecord;
 use super::names::{identity, is_same_vm};
+use super::rivals::Certainty;
 use super::views::rank;
 use super::{Fleet, HostRecord};
 
@@ -46,8 +47,9 @@ impl Fleet {
             let first =
                 best[..count].partition_point(|vm| identity(&vm.spec) < identity(&rival.spec));
             if best[first].host != rival.host {
-                let reason = second_copy(&best[first], &rival.host);
-                rival.to_mut().reason = Some(second_copy(&rival, &best[first].host));
+                let certainty = self.certainty_of_rivals(&rival);
+                let reason = second_copy(&best[first], &rival.host, certainty);
+                rival.to_mut().reason = Some(second_copy(&rival, &best[first].host, certainty));
                 best[first].to_mut().reason = Some(reason);
                 best.push(rival);
             }
@@ -174,7 +176,14 @@ struct Evidence<'a> {
     live: Vec<&'a Vm>,
 }
 
-fn second_copy(Vm { spec: VmSpec { name, .. }, host, .. }: &Vm, other: &str) -> String {
+fn second_copy(vm: &Vm, other: &str, certainty: Certainty) -> String {
+    let Vm { spec: VmSpec { name, .. }, host, .. } = vm;
+    if certainty != Certainty::Sure {
+        return format!(
+            "host `{other}` lists this domain too, and one of the two has yet to look again; \
+             it may just have moved. `virsh domstate` on each tells"
+        );
+    }
     format!(
         "TWO COPIES: host `{other}` has this VM too, and they may corrupt its disks; \
          `decant vm destroy {name}@{host}` kills only this one"

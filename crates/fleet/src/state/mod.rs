@@ -28,6 +28,7 @@ mod random_tests;
 mod registry;
 mod repairs;
 mod requests;
+mod rivals;
 mod rollout;
 #[cfg(test)]
 mod rollout_tests;
@@ -59,6 +60,7 @@ pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 pub use repairs::Repair;
 pub use requests::Error;
+use rivals::Rivals;
 pub use rollout::HookEnd;
 pub(crate) use validation::make_printable;
 
@@ -72,6 +74,8 @@ pub struct Fleet {
     registry: BTreeMap<String, Vm>,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
+    /// By `NAME/UUID`.
+    rivals: BTreeMap<String, Rivals>,
     rollout: Option<RolloutIntent>,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
@@ -106,6 +110,7 @@ impl Fleet {
                 .collect(),
             registry: intent.vms,
             destroying: Vec::new(),
+            rivals: BTreeMap::new(),
             rollout: intent.rollout,
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
@@ -243,6 +248,7 @@ impl Fleet {
             self.needs_step = false;
             return Vec::new();
         }
+        self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_rollout(now_ms);

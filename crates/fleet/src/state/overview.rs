@@ -10,6 +10,7 @@ use decant_api::rollout::Stage;
 use decant_api::{Vm, VmState};
 
 use super::names::runs_twice;
+use super::rivals::Certainty;
 use super::{Fleet, HostRecord};
 
 /// An overview has this many of the latest migrations, besides those under way.
@@ -92,8 +93,11 @@ impl Fleet {
             return Vec::new();
         }
         let best = self.best_copies(|name| suspects.contains(name));
+        let is_double = |vm: &Vm| {
+            runs_twice(&best, vm) && self.certainty_of_rivals(vm) != Certainty::AwaitsScan
+        };
         let unhealthy =
-            best.iter().map(AsRef::as_ref).filter(|vm| is_unhealthy(vm) || runs_twice(&best, vm));
+            best.iter().map(AsRef::as_ref).filter(|vm| is_unhealthy(vm) || is_double(vm));
         unhealthy.map(summarise_vm).collect()
     }
 

@@ -85,6 +85,7 @@ impl Script {
             unlisted: None,
             can_fall_back: false,
             engine_refusals: Vec::new(),
+            scanned_us: None,
             untidy: Vec::new(),
             host: host.into(),
             boot_id: "first".into(),
