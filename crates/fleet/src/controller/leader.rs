@@ -142,9 +142,8 @@ impl Leader {
             self.term.wake_saver.notified().await;
             let (changes, count) = self.term.fleet.lock().take_changes();
             if !changes.is_empty() {
-                // Losing a registry entry or an outcome could not send a VM into a reboot.
-                let irreplaceable =
-                    changes.iter().any(|it| !matches!(it, Change::Vm(..) | Change::Outcome(..)));
+                // Losing an outcome could not send a VM into a reboot, or have a dead one listed.
+                let irreplaceable = changes.iter().any(|it| !matches!(it, Change::Outcome(..)));
                 if let Err(error) = self.term.leadership.save(changes).await {
                     return error;
                 }

@@ -132,6 +132,10 @@ pub struct HostIntent {
     /// found.
     #[serde(default)]
     pub outdated: bool,
+    /// The same, but no operator's word clears it: what the registry says of this host's VMs may
+    /// be older than its last report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_outdated_vms: bool,
     /// The host's boot ID when its hook was ordered. It is kept while that hook, or what it began on
     /// the host, may still reboot it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -152,6 +156,7 @@ impl HostIntent {
             max_brownout_ms: None,
             rollout_step: None,
             outdated: false,
+            has_outdated_vms: false,
             unfinished_hook: None,
             cordoned_by_failure: false,
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use decant_api::{Vm, VmOutcome, VmSpec, VmState, word};
 
 use super::moves::MoveRecord;
-use super::names::{identity, is_same_vm};
+use super::names::{either, identity, is_same_vm};
 use super::rivals::Certainty;
 use super::views::rank;
 use super::{Fleet, HostRecord};
@@ -188,10 +188,4 @@ fn second_copy(vm: &Vm, other: &str, certainty: Certainty) -> String {
         "TWO COPIES: host `{other}` has this VM too, and they may corrupt its disks; \
          `decant vm destroy {name}@{host}` kills only this one"
     )
-}
-
-/// Lists hosts for a message, as in "host `a` or `b`".
-pub(super) fn either<'a>(hosts: impl IntoIterator<Item = &'a String>) -> String {
-    let names: Vec<_> = hosts.into_iter().map(|host| format!("`{host}`")).collect();
-    format!("host {}", names.join(" or "))
 }

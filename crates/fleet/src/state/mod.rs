@@ -152,6 +152,7 @@ impl Fleet {
         self.close_if_it_may_reboot(&name);
         let boot_now = self.hosts[&name].report.as_ref().map(|report| report.boot_id.clone());
         self.amend(&name, |it| {
+            it.has_outdated_vms = false;
             drop(it.unfinished_hook.take_if(|it| Some(&*it) != boot_now.as_ref()))
         });
     }

@@ -134,3 +134,9 @@ pub(super) fn runs_twice(list: &[Cow<Vm>], vm: &Vm) -> bool {
     let same = |other: &&Cow<Vm>| identity(&other.spec) == identity(&vm.spec);
     namesakes(list, &vm.spec.name).iter().filter(same).count() > 1
 }
+
+/// Lists hosts for a message, as in "host `a` or `b`".
+pub(super) fn either<'a>(hosts: impl IntoIterator<Item = &'a String>) -> String {
+    let names: Vec<_> = hosts.into_iter().map(|host| format!("`{host}`")).collect();
+    format!("host {}", names.join(" or "))
+}

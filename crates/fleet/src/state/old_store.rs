@@ -28,7 +28,8 @@ impl Fleet {
             "the store is older than what agents remember; check which hosts are being patched",
         );
         for name in self.hosts_where(|_| true) {
-            self.amend(&name, |intent| intent.outdated = true);
+            let is_unheard = self.hosts[&name].report.is_none();
+            self.amend(&name, |it| (it.outdated, it.has_outdated_vms) = (true, is_unheard));
             self.close_if_it_may_reboot(&name);
         }
     }

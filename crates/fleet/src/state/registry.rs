@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use decant_api::agent::Report;
 use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
 
-use super::names::{Target, is_same_vm, uuid};
+use super::names::{Target, either, is_same_vm, uuid};
 use super::validation::MAX_VMS;
 use super::views::rank;
 use super::{Change, Fleet, HostRecord};
@@ -128,6 +128,14 @@ impl Fleet {
         let name = &vm.host;
         let reason = match self.hosts.get(name) {
             _ if vm.state == VmState::Failed => return vm,
+            Some(host) if host.is_unknown() && host.intent.has_outdated_vms => {
+                let hosts = either(&self.hosts_where(HostRecord::is_unknown));
+                let reason = format!(
+                    "only an old copy of the store tells of it; if it lives, it may be on {hosts}. \
+                     See `decant host list`"
+                );
+                return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
+            }
             Some(host) if host.is_unknown() => return vm,
             Some(_) => format!("it was last seen on host `{name}`, which no longer has it"),
             None => format!("it was last seen on host `{name}`, which was removed"),

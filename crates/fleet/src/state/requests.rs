@@ -5,8 +5,7 @@ use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ResolveVm, StartV
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
-use super::liveness::either;
-use super::names::{Target, is_alive, is_same_vm};
+use super::names::{Target, either, is_alive, is_same_vm};
 use super::validation::{check_new_spec, check_parameters};
 use super::{Boot, Change, Fleet, HostIntent, HostRecord};
 use crate::planner::{self, Mobility};

@@ -258,6 +258,26 @@ fn a_vm_is_unknown_once_its_host_has_long_been_silent() {
 }
 
 #[test]
+fn a_vm_that_only_an_old_store_tells_of_is_unknown_until_its_host_is_heard() {
+    let mut script = Script::new();
+    script.add("c");
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_old_store("b", 5);
+    let mut script = script.with_a_new_controller();
+    script.says("b", None, None);
+    ["a", "c"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    assert!(shown_as(&script, "unknown").contains("`a` or `c`"));
+    script.fleet.confirm_hosts();
+    script.fleet.uncordon("a").unwrap();
+    shown_as(&script, "unknown");
+
+    script.says("a", Some((Running, 1)), None);
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("a", "cut off");
+    assert_eq!(script.fleet.vm_states(), [Running]);
+}
+
+#[test]
 fn a_held_copy_whose_pages_a_guest_needs_is_not_discarded_and_its_drain_waits() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((VmState::Postcopy, 2)), Some(going(&attempt, Phase::PostcopyActive)));
