@@ -1,4 +1,4 @@
-# M7 (K34). An empty store was believed, against an agent's word
+# M7. An empty store was believed, against an agent's word
 
 **Showed.** The store's file came back empty. The first host that was added proved it. Yet that host, which had been called drained, was open, and `vm start` booted a second copy on it.
 
@@ -11,6 +11,5 @@
 **Test.** `fleet/src/state/rollout_tests.rs`: `after_a_lost_store_empty_hosts_are_cordoned_…`. `fleet/src/store/mod.rs`: `an_old_or_lost_store_is_found_out_…`. `http/tests/fencing.rs`: `only_a_current_fence_gets_through`.
 
 **Still open.** A host that has rebooted since the loss is no witness, and until a witness is added, a lost store is just like a new one (`known_issue_m7_…`). An agent would have to keep the position on a disk, which was not tried. Outcomes that only the lost store had are gone with it.
-From K34, a move that is under way is not in the store. If its controller and both its hosts forget it at once, it leaves the list with no outcome, though its VM is rightly shown (`known_issue_k34_…`). Storing each order would mend that, for one more write a move; it was not tried.
 
 **Second reader.** A store that was put back a second time before `host confirm`, with the same sole witness, left a host open that had been called drained. Such a claim now closes empty hosts and pauses the rollout once in each term, which a liar can do too (`fleet/tests/fake_agents.rs`: `a_store_that_is_old_again_…`).

@@ -142,8 +142,9 @@ impl Leader {
             self.term.wake_saver.notified().await;
             let (changes, count) = self.term.fleet.lock().take_changes();
             if !changes.is_empty() {
-                // Losing an outcome could not send a VM into a reboot, or have a dead one listed.
-                let irreplaceable = changes.iter().any(|it| !matches!(it, Change::Outcome(..)));
+                // Losing a move's records could not send a VM into a reboot, or have a dead one listed.
+                let irreplaceable =
+                    changes.iter().any(|it| !matches!(it, Change::Outcome(..) | Change::Order(..)));
                 if let Err(error) = self.term.leadership.save(changes).await {
                     return error;
                 }
@@ -212,7 +213,7 @@ impl Leader {
         self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= count).then_some(())).await
     }
 
-    /// Holds back a view that has just been read until every final outcome in it is safe in the store.
+    /// Holds back a view that has just been read until every move and final outcome in it is safe in the store.
     pub async fn once_durable<T>(&self, view: T) -> Result<T, ErrorResponse> {
         self.saved_up_to(Fleet::last_outcome_change).await.map(|()| view)
     }

@@ -202,6 +202,10 @@ impl HostRecord {
         self.report.is_none() && (!self.is_patching() || self.intent.outdated)
     }
 
+    pub fn boot_id(&self) -> Option<&str> {
+        Some(&self.report.as_ref()?.boot_id)
+    }
+
     pub fn capacity_mib(&self) -> u64 {
         self.report.as_ref().map_or(0, |report| report.capacity_mib)
     }

@@ -7,7 +7,7 @@ use decant_api::agent::Attempt;
 use decant_api::rollout::{Policy, State};
 use decant_api::{
     Failure, FailureKind, Mark, Migration, MigrationEngine, MigrationId, Milestone, Parameters,
-    Phase, Stats, Vm, VmSpec,
+    Phase, Stats, Vm, VmOutcome, VmSpec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct Intent {
     pub rollout: Option<RolloutIntent>,
     /// The final outcomes of the migrations that an agent may still report.
     pub outcomes: BTreeMap<MigrationId, Outcome>,
+    /// The moves that were ordered, and have no final outcome yet.
+    pub orders: BTreeMap<MigrationId, MoveOrder>,
     /// The hosts that have shown the store to be old or lost, each with the term that it knew. While
     /// there are any, the list of hosts may be incomplete.
     pub witnesses: BTreeMap<String, u64>,
@@ -42,13 +44,41 @@ pub struct Outcome {
     /// Earlier releases did not store this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary: Option<Summary>,
+    /// No controller is known to have ordered the move, and only one host has reported it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_hearsay: bool,
+}
+
+/// A move that was ordered. Its controller and both its hosts may forget it at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveOrder {
+    /// The source and the destination.
+    pub(super) hosts: [String; 2],
+    /// Their boot IDs then.
+    pub(super) boots: [String; 2],
+    /// The epoch of the source's copy then. The source raises it as it begins.
+    pub(super) source_epoch: u64,
+    pub(super) summary: Summary,
+}
+
+impl MoveOrder {
+    /// The outcome of a move that no host reports.
+    pub(super) fn failed(&self, kind: FailureKind, vm_outcome: VmOutcome, why: &str) -> Outcome {
+        Outcome {
+            hosts: self.hosts.clone(),
+            failure: Some(Failure { kind, vm_outcome, message: why.into() }),
+            downtime_us: None,
+            summary: Some(self.summary.clone()),
+            is_hearsay: false,
+        }
+    }
 }
 
 /// Enough of a migration to show it once no agent lists it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    vm: String,
-    epoch: u64,
+    pub(super) vm: String,
+    pub(super) epoch: u64,
     #[serde(with = "decant_api::stored")]
     parameters: Parameters,
     #[serde(with = "decant_api::stored")]
@@ -78,7 +108,7 @@ impl Summary {
 
 impl Outcome {
     pub(super) fn show(&self, id: MigrationId) -> Migration {
-        let Self { hosts: [source, destination], failure, downtime_us, summary } = self.clone();
+        let Self { hosts: [source, destination], failure, downtime_us, summary, .. } = self.clone();
         let Summary {
             vm,
             epoch,
@@ -220,6 +250,8 @@ pub enum Change {
     Vm(String, Option<Box<Vm>>),
     /// Records or forgets a final outcome.
     Outcome(MigrationId, Option<Outcome>),
+    /// Records or forgets a move's order.
+    Order(MigrationId, Option<MoveOrder>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
     /// Replaces [`Intent::witnesses`].
@@ -234,7 +266,7 @@ pub(super) struct Changes {
     pub made: u64,
     /// How many of them the store has confirmed.
     pub saved: u64,
-    /// The number of the last change that recorded an outcome.
+    /// The number of the last change that recorded an outcome or an order.
     pub last_outcome: u64,
     /// The number of the last change to each VM in the registry, until it is saved.
     pub unsaved_vms: BTreeMap<String, u64>,
@@ -245,7 +277,9 @@ impl Changes {
     pub fn record(&mut self, change: Change) -> u64 {
         self.made += 1;
         match &change {
-            Change::Outcome(_, Some(_)) => self.last_outcome = self.made,
+            Change::Outcome(_, Some(_)) | Change::Order(_, Some(_)) => {
+                self.last_outcome = self.made
+            }
             Change::Vm(key, vm) => {
                 let name = vm.as_ref().map_or(key, |vm| &vm.spec.name);
                 self.unsaved_vms.insert(name.clone(), self.made);

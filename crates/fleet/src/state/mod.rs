@@ -45,7 +45,7 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Mobility, PathRates, Plan, Snapshot};
@@ -53,7 +53,9 @@ use backoff::Backoff;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
 use intent::Changes;
-pub use intent::{Change, HostIntent, Intent, Outcome, RolloutIntent, RolloutStep, Summary};
+pub use intent::{
+    Change, HostIntent, Intent, MoveOrder, Outcome, RolloutIntent, RolloutStep, Summary,
+};
 use moves::{MoveRecord, MoveRecords};
 pub use names::Target;
 pub(crate) use orders::ordered;
@@ -101,6 +103,7 @@ impl Fleet {
     /// Starts from what the store holds. Tickets are drawn from `random`, so outside tests it must
     /// be secret.
     pub fn new(intent: Intent, random: StdRng) -> Self {
+        let mut changes = Changes::default();
         Self {
             unheard: intent.hosts.keys().cloned().collect(),
             hosts: intent
@@ -115,12 +118,12 @@ impl Fleet {
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             has_hook: false,
-            moves: MoveRecords::new(intent.outcomes),
+            moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             backoff: Backoff::default(),
             rates: PathRates::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
-            changes: Changes::default(),
+            changes,
             needs_step: true,
             now_ms: 0,
             random,
@@ -295,7 +298,7 @@ impl Fleet {
         self.changes.saved
     }
 
-    /// How many changes must be saved before an outcome is shown, so that the next leader agrees.
+    /// How many changes must be saved before a move is shown, so that the next leader agrees.
     pub fn last_outcome_change(&self) -> u64 {
         self.changes.last_outcome
     }
@@ -310,6 +313,18 @@ impl Fleet {
         if self.has_caught_up() {
             let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
             self.moves.settle(is_reachable, &mut self.changes);
+            // A host that reports in this term, and is not busy, has had its last command from any
+            // earlier one. If neither has lost its records since, each would list a move that began.
+            let is_unsent = |MoveOrder { hosts, boots, source_epoch, summary }: &MoveOrder| {
+                let idle = |side: usize| {
+                    let host = self.hosts.get(&hosts[side]).filter(|host| host.reachable)?;
+                    let report = host.report.as_ref()?;
+                    (report.boot_id == boots[side] && report.watermark.busy == 0).then_some(host)
+                };
+                let copy = idle(1).and(idle(0)).and_then(|source| source.live_copy(&summary.vm));
+                copy.is_some_and(|it| (it.state, it.epoch) == (VmState::Running, *source_epoch))
+            };
+            self.moves.settle_unsent(is_unsent, &mut self.changes);
         }
     }
 

@@ -9,7 +9,7 @@ use decant_api::{
 };
 
 use super::downtime;
-use super::intent::{Change, Changes, Outcome, Summary, final_phase};
+use super::intent::{Change, Changes, MoveOrder, Outcome, Summary, final_phase};
 use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
@@ -24,6 +24,8 @@ pub(super) struct MoveRecord {
     pub destination: Option<Migration>,
     /// This controller ordered the move.
     pub ordered: bool,
+    /// An earlier controller did, and saw no final outcome.
+    was_ordered_earlier: bool,
     /// The planner chose the move, not an operator.
     pub planned: bool,
     /// The planner wants the move cancelled, to send the VM down a faster path.
@@ -219,6 +221,12 @@ impl MoveRecord {
         self.ordered || self.source.is_some() && self.destination.is_some()
     }
 
+    /// Whether the move rests on one host's word, for this controller and for every earlier one.
+    pub fn is_hearsay(&self) -> bool {
+        !(self.is_confirmed() || self.was_ordered_earlier)
+            && self.settled.as_ref().is_none_or(|it| it.is_hearsay)
+    }
+
     /// Whether the VM may run on the destination, which has not said how the move ended.
     pub fn may_have_arrived_unseen(&self) -> bool {
         let has_told = self.destination.as_ref().is_some_and(|view| view.phase.is_over());
@@ -295,8 +303,11 @@ pub(super) struct MoveRecords {
     untidy: BTreeSet<MigrationId>,
     /// The moves with no final outcome yet.
     unsettled: BTreeSet<MigrationId>,
-    /// Outcomes from the store, of attempts that no agent has reported in this term.
+    /// Outcomes from the store, of attempts that no agent has reported in this term. One that is
+    /// also in `orders` is in doubt, and not final.
     inherited: BTreeMap<MigrationId, Outcome>,
+    /// See [`Intent::orders`](super::Intent::orders).
+    orders: BTreeMap<MigrationId, MoveOrder>,
     /// The `inherited` attempts that may yet be reported, by a host that has not reported so far.
     expected: BTreeSet<MigrationId>,
     retired: VecDeque<MigrationId>,
@@ -306,8 +317,41 @@ pub(super) struct MoveRecords {
 }
 
 impl MoveRecords {
-    pub fn new(inherited: BTreeMap<MigrationId, Outcome>) -> Self {
-        Self { expected: inherited.keys().copied().collect(), inherited, ..Self::default() }
+    pub fn new(
+        mut inherited: BTreeMap<MigrationId, Outcome>,
+        mut orders: BTreeMap<MigrationId, MoveOrder>,
+        changes: &mut Changes,
+    ) -> Self {
+        // Earlier releases store an outcome, and leave its order.
+        for (id, _) in orders.extract_if(.., |id, _| inherited.contains_key(id)) {
+            changes.record(Change::Order(id, None));
+        }
+        let why = "an earlier controller ordered it, and no host that answers remembers it; \
+                   `decant vm list` shows what became of the VM";
+        inherited.extend(orders.iter().map(|(&id, order)| {
+            (id, order.failed(FailureKind::PeerLost, VmOutcome::InDoubt, why))
+        }));
+        Self { expected: inherited.keys().copied().collect(), inherited, orders, ..Self::default() }
+    }
+
+    /// Notes a move that this controller orders, and queues the order for the store.
+    pub fn order(&mut self, attempt: &Migration, order: MoveOrder, changes: &mut Changes) {
+        changes.record(Change::Order(attempt.id, Some(order.clone())));
+        let record = self.entry(attempt);
+        (record.ordered, record.ordering) = (true, true);
+        self.orders.insert(attempt.id, order);
+    }
+
+    /// Gives a final outcome to each move of an earlier controller that never began.
+    pub fn settle_unsent(&mut self, is_unsent: impl Fn(&MoveOrder) -> bool, changes: &mut Changes) {
+        let is_unsent = |id: &_, order: &mut _| self.inherited.contains_key(id) && is_unsent(order);
+        for (id, order) in self.orders.extract_if(.., is_unsent).collect::<Vec<_>>() {
+            let why = "its controller lost the lead before it began";
+            let outcome = order.failed(FailureKind::Cancelled, VmOutcome::Stayed, why);
+            changes.record(Change::Outcome(id, Some(outcome.clone())));
+            changes.record(Change::Order(id, None));
+            self.inherited.insert(id, outcome);
+        }
     }
 
     pub fn get(&self, id: MigrationId) -> Option<&MoveRecord> {
@@ -358,17 +402,21 @@ impl MoveRecords {
             let epoch = self.epochs.entry(attempt.vm.clone()).or_default();
             *epoch = attempt.epoch.max(*epoch);
             self.count += 1;
-            let settled = self.inherited.remove(&attempt.id);
+            let inherited = self.inherited.remove(&attempt.id);
+            if inherited.is_some() && !self.expected.remove(&attempt.id) {
+                self.retired.retain(|&id| id != attempt.id);
+            }
+            let was_ordered_earlier = self.orders.contains_key(&attempt.id);
+            let settled = inherited.filter(|_| !was_ordered_earlier);
             if settled.is_none() {
                 self.unsettled.insert(attempt.id);
-            } else if !self.expected.remove(&attempt.id) {
-                self.retired.retain(|&id| id != attempt.id);
             }
             MoveRecord {
                 attempt: attempt.clone(),
                 source: None,
                 destination: None,
                 ordered: false,
+                was_ordered_earlier,
                 planned: false,
                 redirected: false,
                 is_cancelled: false,
@@ -393,13 +441,17 @@ impl MoveRecords {
             Some(MoveRecord { attempt: it, .. }) => {
                 (&it.vm, it.epoch, [&it.source, &it.destination]) != (&view.vm, view.epoch, hosts)
             }
-            None => self.inherited.get(&view.id).is_some_and(|it| it.hosts.each_ref() != hosts),
+            None => self.inherited.get(&view.id).is_some_and(|it| {
+                let is_other = |it: &Summary| (&it.vm, it.epoch) != (&view.vm, view.epoch);
+                it.hosts.each_ref() != hosts || it.summary.as_ref().is_some_and(is_other)
+            }),
         }
     }
 
     /// Whether a view may give its attempt a final outcome, which the store has yet to get.
     pub fn may_settle(&self, view: &Migration) -> bool {
         let is_settled = self.inherited.contains_key(&view.id)
+            && !self.orders.contains_key(&view.id)
             || self.all.get(&view.id).is_some_and(|record| record.settled.is_some());
         !is_settled && (view.phase.is_over() || view.failure.is_some())
     }
@@ -414,8 +466,12 @@ impl MoveRecords {
             {
                 let (hosts, downtime_us) = (record.hosts(), record.downtime_us());
                 let summary = Some(Summary::of(&record.merged(&is_reachable)));
-                record.settled = Some(Outcome { hosts, failure, downtime_us, summary });
+                let is_hearsay = record.is_hearsay();
+                record.settled = Some(Outcome { hosts, failure, downtime_us, summary, is_hearsay });
                 changes.record(Change::Outcome(*id, record.settled.clone()));
+                if self.orders.remove(id).is_some() {
+                    changes.record(Change::Order(*id, None));
+                }
             }
             record.settled.is_none()
         });
@@ -505,6 +561,9 @@ impl MoveRecords {
             }
             if record.and_then(|it| it.settled).or(self.inherited.remove(&old)).is_some() {
                 changes.record(Change::Outcome(old, None));
+            }
+            if self.orders.remove(&old).is_some() {
+                changes.record(Change::Order(old, None));
             }
             self.open.remove(&old);
             self.untidy.remove(&old);

@@ -6,7 +6,7 @@ use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
 use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
 use rand::RngExt;
 
-use super::{Fleet, HostRecord, Repair};
+use super::{Fleet, HostRecord, MoveOrder, Repair, Summary};
 
 /// Work for the driver.
 ///
@@ -148,8 +148,13 @@ impl Fleet {
             destination: destination.into(),
             parameters: parameters.known_to(version),
         };
-        let record = self.moves.entry(&ordered(&attempt));
-        (record.ordered, record.ordering) = (true, true);
+        let (view, hosts) = (ordered(&attempt), [source, destination]);
+        let mut summary = Summary::of(&view);
+        summary.started_us = Some(self.now_ms.saturating_mul(1000));
+        let boots = hosts.map(|it| self.hosts[it].boot_id().unwrap_or_default().into());
+        let order =
+            MoveOrder { hosts: hosts.map(String::from), boots, source_epoch: copy.epoch, summary };
+        self.moves.order(&view, order, &mut self.changes);
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());

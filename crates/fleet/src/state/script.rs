@@ -15,14 +15,15 @@ pub struct Script {
     reports: BTreeMap<String, Report>,
     /// As the store has them.
     outcomes: BTreeMap<MigrationId, Outcome>,
+    pub orders: BTreeMap<MigrationId, MoveOrder>,
     pub now_ms: u64,
 }
 
 impl Script {
     pub fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let mut script =
-            Self { fleet, reports: BTreeMap::new(), outcomes: BTreeMap::new(), now_ms: 0 };
+        let (reports, outcomes, orders) = Default::default();
+        let mut script = Self { fleet, reports, outcomes, orders, now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -50,15 +51,18 @@ impl Script {
     pub fn with_a_new_controller(mut self) -> Self {
         for change in self.fleet.take_changes().0 {
             match change {
-                Change::Outcome(id, Some(outcome)) => self.outcomes.insert(id, outcome),
-                Change::Outcome(id, None) => self.outcomes.remove(&id),
-                _ => None,
-            };
+                Change::Outcome(id, Some(outcome)) => drop(self.outcomes.insert(id, outcome)),
+                Change::Outcome(id, None) => drop(self.outcomes.remove(&id)),
+                Change::Order(id, Some(order)) => drop(self.orders.insert(id, order)),
+                Change::Order(id, None) => drop(self.orders.remove(&id)),
+                _ => {}
+            }
         }
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
         let (vms, rollout, outcomes) =
             (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
-        let intent = Intent { hosts, vms, rollout, outcomes, witnesses: self.fleet.witnesses };
+        let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
+        let intent = Intent { hosts, vms, rollout, outcomes, orders, witnesses };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 

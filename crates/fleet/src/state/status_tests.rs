@@ -340,11 +340,44 @@ fn a_big_fleets_list_has_only_the_latest_moves_and_the_others_are_found_by_their
 }
 
 #[test]
-#[should_panic(expected = "NoSuchMigration")]
-fn known_issue_k34_a_move_gets_an_outcome_though_its_controller_and_both_hosts_forget_it() {
+fn a_move_gets_an_outcome_though_its_controller_and_both_hosts_forget_it() {
+    let (mut script, attempt) = Script::draining();
+    for _ in 0..2 {
+        script = script.with_a_new_controller();
+        script.reboots("a");
+        script.reboots("b");
+        assert_eq!(failure(&script, &attempt).unwrap().vm_outcome, VmOutcome::InDoubt);
+        assert_eq!(Vec::from_iter(script.fleet.migrations().iter().map(|it| &*it.vm)), ["vm"]);
+    }
+}
+
+#[test]
+fn a_move_that_its_controller_never_sent_has_stayed_once_both_hosts_vouch_for_that() {
+    let mut script = Script::new();
+    script.drain("a");
+    let attempt = script.expect_move();
+    let vm_outcome = |script: &Script| failure(script, &attempt).unwrap().vm_outcome;
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("b", "cut off");
+    script.says("a", Some((Running, 1)), None);
+    assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
+    let mut busy = script.report("a", Some((Running, 1)), None);
+    busy.watermark.busy = 1;
+    script.fleet.handle_report(busy);
+    script.says("b", None, None);
+    assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
+    script.says("a", Some((Running, 1)), None);
+    let script = script.with_a_new_controller();
+    assert_eq!((vm_outcome(&script), script.orders.len()), (VmOutcome::Stayed, 0));
+}
+
+#[test]
+fn a_move_whose_hosts_were_silent_at_first_gets_its_true_outcome() {
     let (script, attempt) = Script::draining();
     let mut script = script.with_a_new_controller();
-    script.reboots("a");
-    script.reboots("b");
-    script.fleet.migration(attempt.id).unwrap();
+    ["a", "b"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    assert_eq!(failure(&script, &attempt).unwrap().vm_outcome, VmOutcome::InDoubt);
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    let script = script.with_a_new_controller();
+    assert_eq!((failure(&script, &attempt), script.orders.len()), (None, 0));
 }

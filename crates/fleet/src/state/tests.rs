@@ -489,7 +489,7 @@ fn a_dead_copy_that_was_left_behind_does_not_pass_for_the_vm() {
 fn a_vm_is_not_simply_called_dead_while_it_may_have_moved_to_a_host_that_is_not_known() {
     let (old, attempt) = Script::draining();
     let mut script = old.with_a_new_controller();
-    let attempt = Attempt { destination: "c".into(), ..attempt };
+    let attempt = Attempt { id: MigrationId(7), destination: "c".into(), ..attempt };
     script.says("b", None, None);
     script.says("a", Some((VmState::Failed, 2)), failed(&attempt, VmOutcome::InDoubt));
     let Vm { state, reason, .. } = script.fleet.vms().remove(0);

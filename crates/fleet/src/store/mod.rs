@@ -1,7 +1,7 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
 //! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`,
-//! `hosts/NAME`, `vms/NAME` and `outcomes/ID`.
+//! `hosts/NAME`, `vms/NAME`, `orders/ID` and `outcomes/ID`.
 
 mod embedded;
 mod etcd;
@@ -32,6 +32,7 @@ const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
+const ORDERS: &str = "orders/";
 const OUTCOMES: &str = "outcomes/";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
@@ -199,6 +200,7 @@ fn record(change: Change) -> Record {
         Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
         Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
         Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
+        Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
     }
@@ -235,6 +237,8 @@ fn decode(records: Vec<Entry>) -> Result<(Position, Gaps, Intent), Error> {
         } else if let Some(name) = key.strip_prefix(VMS) {
             let Stored(vm) = parse(&key, &value)?;
             intent.vms.insert(name.into(), vm);
+        } else if let Some(id) = key.strip_prefix(ORDERS) {
+            intent.orders.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         } else if let Some(id) = key.strip_prefix(OUTCOMES) {
             intent.outcomes.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         }
