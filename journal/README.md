@@ -154,6 +154,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M8](bug-m8-discard-kills-guest.md). The advice of a drain, `vm resolve --discard`, killed a guest that ran.
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
+- [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
 - [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.

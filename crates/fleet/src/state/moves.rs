@@ -384,9 +384,14 @@ impl MoveRecords {
         self.count
     }
 
-    /// The moves with a higher `number` that were still under way when first reported.
+    /// The moves with a higher `number` whose end is news: they were under way when first reported, or
+    /// an earlier controller ordered them and this one has stored their outcome.
     pub fn started_after(&self, number: u64) -> impl Iterator<Item = &MoveRecord> {
-        self.all().filter(move |record| record.number > number && !record.attempt.phase.is_over())
+        let is_news = |it: &MoveRecord| {
+            let goes_on = || it.is_open() || it.settled.is_some();
+            !it.attempt.phase.is_over() || it.was_ordered_earlier && goes_on()
+        };
+        self.all().filter(move |record| record.number > number && is_news(record))
     }
 
     pub fn last_epoch(&self, vm: &str) -> u64 {

@@ -381,3 +381,36 @@ fn a_move_whose_hosts_were_silent_at_first_gets_its_true_outcome() {
     let script = script.with_a_new_controller();
     assert_eq!((failure(&script, &attempt), script.orders.len()), (None, 0));
 }
+
+#[test]
+fn a_move_that_ends_while_nobody_leads_gives_one_event() {
+    let (mut script, attempt) = Script::draining();
+    let mut completed = going(&attempt, Phase::Completed);
+    completed.stats.downtime_us = Some(1);
+    for expected in [vec![Phase::Completed], vec![]] {
+        script = script.with_a_new_controller();
+        script.says("a", None, Some(completed.clone()));
+        script.says("b", Some((Running, 2)), Some(completed.clone()));
+        let events = EventRecorder::default().poll(&script.fleet).into_iter();
+        let phase = |it| if let EventKind::Migration(it) = it { Some(it.phase) } else { None };
+        assert_eq!(Vec::from_iter(events.filter_map(phase)), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "its end gives no event")]
+fn known_issue_e10_an_end_gives_an_event_though_its_leader_dies_just_after_storing_it() {
+    let (mut script, attempt) = Script::draining();
+    let mut completed = going(&attempt, Phase::Completed);
+    completed.stats.downtime_us = Some(1);
+    for _ in 0..2 {
+        script = script.with_a_new_controller();
+        script.says("a", None, Some(completed.clone()));
+        script.says("b", Some((Running, 2)), Some(completed.clone()));
+    }
+    let events = EventRecorder::default().poll(&script.fleet);
+    assert!(
+        events.iter().any(|it| matches!(it, EventKind::Migration(_))),
+        "its end gives no event"
+    );
+}

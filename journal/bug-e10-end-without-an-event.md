@@ -1,0 +1,13 @@
+# E10. A move that ended while nobody led gave no event
+
+**Showed.** `vm migrate --no-wait`, a kill of the controller, and a restart once the move had completed. The list had the move, but the events and `decant_migrations_ended_total` did not.
+
+**Cause.** A new leader took every move that had already ended for old news, since agents list hundreds.
+
+**Fix.** A move whose [order](bug-k34-forgotten-move.md) is still in the store has had no final outcome. The leader that stores one publishes it.
+
+**Cost.** None.
+
+**Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`.
+
+**Still open.** There is no event if the proxy ordered that move, if it is `in-doubt`, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
