@@ -8,10 +8,15 @@
 
 A copy that runs is [always listed](bug-m3-destroy-kills-namesakes.md). A host that has called the store old is not believed again, by any leader, until `host confirm`. An incompatibility binds only its two hosts, until two others meet it too.
 
-**Cost.** A drain tries each incompatible host once, where it tried one of them. Lists may lack those settings and details, and have only the latest 10,000 ended moves; any other is still found by its ID.
+A `lost` move rules out a host that has never been heard only if [the store has its order](bug-k34-forgotten-move.md), or both its hosts reported it; the stored outcome says which. A host's capacity is at most what it reported when it was added. It can still hide its VMs, but so claims only room that it could make by killing them.
+
+**Cost.** A drain tries each incompatible host once, where it tried one of them. Lists may lack those settings and details, and have only the latest 10,000 ended moves; any other is still found by its ID. After raising `capacity_mib` the operator must say `host add` again, as a blocked drain and a refused boot tell. A VM that is lost in a move of the proxy's is `unknown` to a leader that has not heard its source. Two new fields in the store.
 
 **Test.** `fleet/src/state/lying_host_tests.rs`: the tests from `a_report_that_lists_a_name_twice_is_rejected` on. `fleet/tests/fake_agents.rs`: `a_host_whose_term_keeps_rising_ends_only_one_term`.
 
-**Still open.** A controller that has never heard a VM's silent host believes a liar's `lost` move, since it looks just like a true one whose source died with the last leader. The VM is shown as `failed`, but is neither cleared away nor booted again (`known_issue_m10_…`). A liar can still claim room that it lacks, and keep a name from being booted (two more `known_issue_m10_…`).
+**Still open.** No controller can fix the two lies that are left, since an honest host sends the very same reports, and a promise binds the controller to believe those (`known_issue_m10_…`).
+
+- A liar lists a VM, and so keeps its name from being booted. An honest host does that with a domain that `virsh` started, or a VM that it could not kill, and booting the name would then make two copies. Revoking the host's certificate and `host remove` free the name.
+- The true destination of a move calls it `lost` while its source is silent. An honest one does that when the source dies in postcopy, and the VM must then be `failed`. The source's next report puts it right.
 
 **Second reader.** Read the changes to lists, repairs and witnesses, and ran all seven reproductions again. Found nothing new, and added the tests of what a liar can still claim. A liar has gained [one thing](bug-m7-empty-store-believed.md).

@@ -67,7 +67,10 @@ impl Fleet {
     pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {
         match self.plan.blocked.get(name) {
             _ if self.is_drained(name, host) => Drain::Drained,
-            Some(blockers) => Drain::Blocked { blockers: blockers.clone() },
+            Some(blockers) => {
+                let advice = self.unbelieved_room().map(|reason| Blocker { vm: None, reason });
+                Drain::Blocked { blockers: blockers.iter().cloned().chain(advice).collect() }
+            }
             None => Drain::Draining,
         }
     }

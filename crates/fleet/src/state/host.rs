@@ -207,6 +207,10 @@ impl HostRecord {
     }
 
     pub fn capacity_mib(&self) -> u64 {
+        self.claimed_mib().min(self.intent.capacity_mib.unwrap_or(u64::MAX))
+    }
+
+    pub fn claimed_mib(&self) -> u64 {
         self.report.as_ref().map_or(0, |report| report.capacity_mib)
     }
 

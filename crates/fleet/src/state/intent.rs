@@ -148,6 +148,10 @@ pub struct HostIntent {
     pub address: SocketAddr,
     /// The host's rack.
     pub rack: Option<String>,
+    /// The capacity that the host first reported after it was last added. It cannot raise that by
+    /// itself, or one that was taken over could draw in every VM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity_mib: Option<u64>,
     /// The host takes no further VMs.
     pub cordoned: bool,
     /// The host's VMs must leave.
@@ -181,6 +185,7 @@ impl HostIntent {
         Self {
             address,
             rack,
+            capacity_mib: None,
             cordoned: false,
             drain: false,
             max_brownout_ms: None,

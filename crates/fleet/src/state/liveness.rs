@@ -127,7 +127,7 @@ impl Fleet {
         }
 
         let mut hosts: BTreeSet<_> = live.iter().map(|copy| &copy.host).collect();
-        if fatal_move.is_none() {
+        if fatal_move.is_none_or(|record| record.is_hearsay()) {
             hosts.extend(
                 self.possible_holders(name, &moves).into_iter().filter(|&host| *host != dead.host),
             );

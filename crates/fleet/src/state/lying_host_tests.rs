@@ -1,7 +1,7 @@
 //! One host reports what no honest agent would. The others, and their VMs, must come to no harm.
 
 use decant_api::agent::Attempt;
-use decant_api::controller::Drain;
+use decant_api::controller::{AddHost, Drain, StartVm};
 use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
 
 use super::script::{Script, failed, going, spec};
@@ -264,15 +264,42 @@ fn an_invented_loss_does_not_make_a_vm_on_a_silent_host_failed() {
 }
 
 #[test]
-#[should_panic(expected = "a liar's word made it failed")]
-fn known_issue_m10_nor_under_a_controller_that_has_never_heard_that_host() {
+fn nor_under_a_controller_that_has_never_heard_that_host() {
     let mut script = Script::new();
     script.add("c");
-    let mut script = script.with_a_new_controller();
-    script.fleet.handle_unreachable("a", "cut off");
-    script.says("b", None, None);
-    script.says("c", Some((Failed, 9)), failed(&forged(9), VmOutcome::Lost));
-    assert_ne!(script.fleet.vm_states(), [Failed], "a liar's word made it failed");
+    // The second reads the move's outcome from the store.
+    for _ in 0..2 {
+        script = script.with_a_new_controller();
+        script.fleet.handle_unreachable("a", "cut off");
+        script.says("b", None, None);
+        script.says("c", Some((Failed, 9)), failed(&forged(9), VmOutcome::Lost));
+        assert_eq!(script.fleet.vm_states(), [VmState::Unknown], "a liar's word made it failed");
+    }
+}
+
+/// The VM's move is under way, and each of two new controllers hears only `b`, which calls it lost.
+fn states_once_b_calls_it_lost() -> Vec<VmState> {
+    let (mut script, attempt) = Script::draining();
+    let mut states = Vec::new();
+    for _ in 0..2 {
+        script = script.with_a_new_controller();
+        script.fleet.handle_unreachable("a", "cut off");
+        script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
+        states.extend(script.fleet.vm_states());
+    }
+    states
+}
+
+#[test]
+fn the_loss_of_a_move_that_was_ordered_is_believed_by_every_controller() {
+    assert_eq!(states_once_b_calls_it_lost(), [Failed; 2]);
+}
+
+/// Here `b` lies, and `a` never committed. The controllers hear just what they do in the test above.
+#[test]
+#[should_panic(expected = "a liar's word made it failed")]
+fn known_issue_m10_a_true_destination_cannot_call_the_vm_of_a_silent_source_lost() {
+    assert!(!states_once_b_calls_it_lost().contains(&Failed), "a liar's word made it failed");
 }
 
 #[test]
@@ -329,24 +356,38 @@ fn one_hosts_refusal_does_not_rule_out_the_others_of_its_release() {
 }
 
 #[test]
-#[should_panic(expected = "the liar is sent a VM")]
-fn known_issue_m10_a_host_that_claims_room_which_it_lacks_is_sent_no_vm() {
+fn a_host_that_claims_room_which_it_lacks_is_sent_no_vm() {
+    let add = |script: &mut Script, capacity_mib| {
+        let address = "127.0.0.1:1".parse().unwrap();
+        script.fleet.add_host("c", AddHost { address, rack: None }).unwrap();
+        script.fleet.handle_report(Report { capacity_mib, ..script.report("c", None, None) });
+    };
     let mut script = Script::new();
-    script.add("c");
-    let report = Report { capacity_mib: 1 << 30, ..script.report("c", None, None) };
-    script.fleet.handle_report(report);
-    assert_eq!(
-        script.fleet.plan_move("vm", None).unwrap().destination,
-        "b",
-        "the liar is sent a VM"
-    );
+    add(&mut script, 3);
+    let mut script = script.with_a_new_controller();
+    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    script.fleet.handle_report(Report { capacity_mib: 1 << 30, ..script.report("c", None, None) });
+    let destination = |script: &Script| script.fleet.plan_move("vm", None).map(|it| it.destination);
+    assert_eq!(destination(&script).unwrap(), "b", "the liar is sent a VM");
+
+    // It may have been given more RAM, which the operator can vouch for.
+    script.fleet.cordon("b").unwrap();
+    script.drain("a");
+    let Drain::Blocked { blockers } = script.progress("a") else { panic!("not blocked") };
+    for why in [&destination(&script).unwrap_err().to_string(), &blockers.last().unwrap().reason] {
+        assert!(why.contains("`decant host add c 127.0.0.1:1`"), "{why}");
+    }
+    add(&mut script, 1 << 30);
+    assert_eq!(destination(&script).unwrap(), "c");
 }
 
+/// An honest host whose VM was booted by others, or by a store that is lost, says just the same.
 #[test]
 #[should_panic(expected = "the liar keeps the name")]
 fn known_issue_m10_a_host_that_invents_a_vm_does_not_keep_its_name_from_being_booted() {
     let mut script = Script::without_the_vm();
     script.says("b", Some((Running, 9)), None);
-    let start = decant_api::controller::StartVm { spec: spec(), host: Some("a".into()) };
+    let start = StartVm { spec: spec(), host: Some("a".into()) };
     script.fleet.start_vm(start).expect("the liar keeps the name");
 }

@@ -185,6 +185,9 @@ impl Fleet {
 
     fn apply(&mut self, Delta { mut report, vms_gone, mut migrations_gone }: Delta) {
         let name = report.host.clone();
+        if self.hosts[&name].intent.capacity_mib.is_none() {
+            self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
+        }
         report.vms.iter().for_each(|copy| self.register(copy));
         let host = self.hosts.get_mut(&name).expect("the host is known");
         let views = std::mem::take(&mut report.migrations);
@@ -428,6 +431,19 @@ impl Fleet {
 
     fn hosts_where(&self, wanted: impl Fn(&HostRecord) -> bool) -> Vec<String> {
         self.hosts.iter().filter(|(_, host)| wanted(host)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Advice for when room is short, if a host claims more than it is believed to have.
+    fn unbelieved_room(&self) -> Option<String> {
+        let (name, host) =
+            self.hosts.iter().find(|(_, it)| it.claimed_mib() > it.capacity_mib())?;
+        Some(format!(
+            "host `{name}` claims {} MiB, and had {} when it was added; if that is true, say \
+             `decant host add {name} {}`",
+            host.claimed_mib(),
+            host.capacity_mib(),
+            host.intent.address
+        ))
     }
 
     fn is_reachable(&self, host: &str) -> bool {

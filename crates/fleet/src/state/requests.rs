@@ -123,7 +123,8 @@ impl From<Error> for Problem {
 }
 
 impl Fleet {
-    /// Makes a host known, or changes its address or rack. An empty rack is none.
+    /// Makes a host known, or changes its address or rack. An empty rack is none. The capacity that it
+    /// reports next is believed.
     pub fn add_host(
         &mut self,
         name: &str,
@@ -133,7 +134,7 @@ impl Fleet {
         let rack = rack.or_else(|| self.hosts.get(name)?.intent.rack.clone());
         let rack = rack.filter(|rack| !rack.is_empty());
         if self.hosts.contains_key(name) {
-            self.amend(name, |intent| (intent.address, intent.rack) = (address, rack));
+            self.amend(name, |it| (it.address, it.rack, it.capacity_mib) = (address, rack, None));
         } else {
             let outdated = !self.witnesses.is_empty();
             let intent = HostIntent { outdated, ..HostIntent::new(address, rack) };
@@ -391,6 +392,9 @@ impl Fleet {
         }
         planner::choose(&self.snapshot(0), &self.plan.reservations, spec, source, wanted)
             .map(String::from)
-            .map_err(|reason| Error::NoRoom { vm: spec.name.clone(), reason })
+            .map_err(|mut reason| {
+                reason.extend(self.unbelieved_room().map(|advice| format!("; {advice}")));
+                Error::NoRoom { vm: spec.name.clone(), reason }
+            })
     }
 }
