@@ -6,11 +6,12 @@
 
 **Fix.** The path outside is a link into the sandbox, through `/proc/PID/root`. A bind mount would not do: the old agent deletes the file after reading it, and QEMU could fill `state_dir`.
 
-**Cost.** None.
+The first release also did not start if a VM, a move or a rollout had its own `--max-brownout` or `--max-throttle`: it refuses unknown keys among the goals. Those two are now stored beside the goals, under a key that it ignores (`api/src/stored.rs`).
 
-**Test.** `handover::the_saved_state_is_where_the_first_release_reads_it`, in the QEMU adapter. `checks/findings/host/h12-rollback.sh` first showed it.
+**Cost.** New keys in such records. Any earlier release, not only the first, takes the defaults for those two goals after a rollback.
+
+**Test.** `handover::the_saved_state_is_where_the_first_release_reads_it`, in the QEMU adapter. `checks/findings/host/h12-rollback.sh` first showed it. For the goals, `later_goals_are_kept_where_the_first_release_does_not_look` in `api/src/stored.rs`, and `a_vms_own_brownout_goal_is_kept_…` in the agent's tests.
 
 **Still open.** The old agent deletes the link as it reads it, so a move that fails after that point cannot be repeated until the host is upgraded again.
-And the first release refuses the record of a VM that has its own `--max-brownout` or `--max-throttle`, and so does not start. `known_issue_h12_a_vm_with_its_own_brownout_goal_keeps_the_first_release_from_starting` shows that.
 
 **Second reader.** Read it. The present agent opens the state through the process, and does not use the link.

@@ -7,7 +7,8 @@
 //!
 //! **Never change a key or a word.** Older releases read these records too: after a rollback, and
 //! when an old controller takes the lead. Give a new field `#[serde(default)]`. Older releases refuse
-//! unknown keys in `VmSpec`, `Parameters` and `Policy`, so there also skip the default when writing.
+//! unknown keys in `VmSpec`, `Parameters` and `Policy`, so what those gain is stored beside them: see
+//! [`spec`].
 
 use std::net::SocketAddr;
 
@@ -104,6 +105,97 @@ storable! {
     State => StoredState,
 }
 
+/// The goals that the first release does not know.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct LaterGoals {
+    max_throttle_percent: Option<u8>,
+    max_brownout_ms: Option<u64>,
+}
+
+trait HasGoals {
+    /// Leaves the defaults in their place, which are not written.
+    fn take_later_goals(&mut self) -> LaterGoals;
+    fn put_later_goals(&mut self, later: LaterGoals);
+}
+
+impl HasGoals for Parameters {
+    fn take_later_goals(&mut self) -> LaterGoals {
+        let all = std::mem::replace(self, self.known_to(0));
+        LaterGoals {
+            max_throttle_percent: Some(all.max_throttle_percent)
+                .filter(|it| !is_default_throttle(it)),
+            max_brownout_ms: Some(all.max_brownout_ms).filter(|it| !is_default_brownout(it)),
+        }
+    }
+
+    fn put_later_goals(&mut self, later: LaterGoals) {
+        self.max_throttle_percent = later.max_throttle_percent.unwrap_or(self.max_throttle_percent);
+        self.max_brownout_ms = later.max_brownout_ms.unwrap_or(self.max_brownout_ms);
+    }
+}
+
+impl HasGoals for VmSpec {
+    fn take_later_goals(&mut self) -> LaterGoals {
+        self.parameters.take_later_goals()
+    }
+
+    fn put_later_goals(&mut self, later: LaterGoals) {
+        self.parameters.put_later_goals(later);
+    }
+}
+
+impl HasGoals for Policy {
+    fn take_later_goals(&mut self) -> LaterGoals {
+        LaterGoals { max_brownout_ms: self.max_brownout_ms.take(), ..LaterGoals::default() }
+    }
+
+    fn put_later_goals(&mut self, later: LaterGoals) {
+        self.max_brownout_ms = later.max_brownout_ms.or(self.max_brownout_ms);
+    }
+}
+
+fn is_default(later: &LaterGoals) -> bool {
+    *later == LaterGoals::default()
+}
+
+macro_rules! with_later_goals {
+    ($($key:ident and $later:ident: $type:ident,)*) => {$(
+        #[doc = concat!("For `#[serde(flatten, with)]`: the key `", stringify!($key), "` as the first ")]
+        #[doc = concat!("release reads it, and beside it `", stringify!($later), "`, which that ignores.")]
+        pub mod $key {
+            use super::*;
+
+            #[derive(Serialize, Deserialize)]
+            struct Keys {
+                $key: Stored<$type>,
+                #[serde(default, skip_serializing_if = "is_default")]
+                $later: LaterGoals,
+            }
+
+            /// Writes both keys.
+            pub fn serialize<S: Serializer>(value: &$type, to: S) -> Result<S::Ok, S::Error> {
+                let mut value = value.to_owned();
+                let $later = value.take_later_goals();
+                Keys { $key: Stored(value), $later }.serialize(to)
+            }
+
+            /// Reads both keys. The releases in between kept all goals in the first.
+            pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<$type, D::Error> {
+                let Keys { $key: Stored(mut value), $later } = Keys::deserialize(from)?;
+                value.put_later_goals($later);
+                Ok(value)
+            }
+        }
+    )*};
+}
+
+with_later_goals! {
+    spec and later_goals: VmSpec,
+    vm and later_vm_goals: VmSpec,
+    goals and later_goals: Parameters,
+    policy and later_goals: Policy,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "VmSpec")]
 struct StoredVmSpec {
@@ -121,7 +213,7 @@ struct StoredVmSpec {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Vm")]
 struct StoredVm {
-    #[serde(with = "self")]
+    #[serde(flatten, with = "spec")]
     spec: VmSpec,
     host: String,
     epoch: u64,
@@ -176,12 +268,12 @@ enum StoredPostcopy {
 struct StoredAttempt {
     id: MigrationId,
     ticket: String,
-    #[serde(with = "self")]
+    #[serde(flatten, with = "vm")]
     vm: VmSpec,
     epoch: u64,
     source: String,
     destination: String,
-    #[serde(rename = "goals", with = "self")]
+    #[serde(flatten, with = "goals")]
     parameters: Parameters,
 }
 
@@ -193,7 +285,7 @@ struct StoredMigration {
     epoch: u64,
     source: String,
     destination: String,
-    #[serde(rename = "goals", with = "self")]
+    #[serde(flatten, with = "goals")]
     parameters: Parameters,
     #[serde(default, with = "self", skip_serializing_if = "is_decant")]
     engine: MigrationEngine,
@@ -421,4 +513,41 @@ fn default_throttle() -> u8 {
 
 fn default_brownout() -> u64 {
     Parameters::default().max_brownout_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, from_value, to_value};
+
+    use super::*;
+
+    /// Whether the first release, which refuses unknown keys under these, could read a record.
+    fn suits_the_first_release(record: &Value) -> bool {
+        let text = ["goals", "vm", "spec"].map(|key| record[key].to_string()).concat();
+        !["max_brownout_ms", "max_throttle_percent", "later"].iter().any(|it| text.contains(it))
+    }
+
+    #[test]
+    fn later_goals_are_kept_where_the_first_release_does_not_look() {
+        let parameters =
+            Parameters { max_brownout_ms: 7, max_throttle_percent: 0, ..Default::default() };
+        let own = Parameters { max_brownout_ms: 8, ..parameters };
+        let vm = VmSpec { parameters: own, ..VmSpec::new("vm", 1, "vmm") };
+        let (ticket, source, destination) = Default::default();
+        let attempt =
+            Attempt { id: MigrationId(1), ticket, vm, epoch: 1, source, destination, parameters };
+        let migration = attempt.unstarted(Stats::default());
+
+        let record = to_value(Stored(attempt.clone())).unwrap();
+        assert!(suits_the_first_release(&record), "{record}");
+        assert_eq!(from_value::<Stored<Attempt>>(record).unwrap().0, attempt);
+        let mut record = to_value(Stored(migration.clone())).unwrap();
+        assert!(suits_the_first_release(&record), "{record}");
+        assert_eq!(from_value::<Stored<Migration>>(record.clone()).unwrap().0, migration);
+
+        // As the releases in between wrote it.
+        record.as_object_mut().unwrap().remove("later_goals").unwrap();
+        record["goals"] = to_value(Stored(parameters)).unwrap();
+        assert_eq!(from_value::<Stored<Migration>>(record).unwrap().0, migration);
+    }
 }

@@ -24,7 +24,7 @@ const MAX_NAME_BYTES: usize = 63;
 /// This host's copy of a VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    #[serde(with = "decant_api::stored")]
+    #[serde(flatten, with = "decant_api::stored::spec")]
     pub spec: VmSpec,
     pub kind: Kind,
     pub epoch: u64,

@@ -189,9 +189,8 @@ async fn a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_lat
 }
 
 #[tokio::test]
-#[should_panic(expected = "the first release refuses this entry")]
-async fn known_issue_h12_a_vm_with_its_own_brownout_goal_keeps_the_first_release_from_starting() {
-    let ([host], _certs) = hosts(["a"]).await;
+async fn a_vms_own_brownout_goal_is_kept_where_the_first_release_does_not_refuse_it() {
+    let ([mut host], _certs) = hosts(["a"]).await;
     let mut spec = spec("vm", 2);
     spec.parameters.max_brownout_ms = 7;
     host.api.start_vm(&spec).await.unwrap();
@@ -199,4 +198,5 @@ async fn known_issue_h12_a_vm_with_its_own_brownout_goal_keeps_the_first_release
     let entry: serde_json::Value = serde_json::from_slice(&entry).unwrap();
     let goals = entry["spec"]["goals"].as_object().unwrap();
     assert!(!goals.contains_key("max_brownout_ms"), "the first release refuses this entry");
+    assert_eq!(host.restart().await.vms[0].spec, spec);
 }

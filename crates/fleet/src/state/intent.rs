@@ -232,7 +232,7 @@ pub struct RolloutIntent {
     /// The hosts to patch.
     pub hosts: BTreeSet<String>,
     /// The rollout's limits.
-    #[serde(with = "decant_api::stored")]
+    #[serde(flatten, with = "decant_api::stored::policy")]
     pub policy: Policy,
     /// Never `Blocked`, which is worked out afresh.
     #[serde(with = "decant_api::stored")]
