@@ -150,7 +150,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M5](bug-m5-old-store-believed.md). An old store was believed from its second term on.
 - [M6](bug-m6-old-store-mid-rollout.md). An old store that was noticed still ran a hook again, or opened its host.
 - [K34](bug-k34-forgotten-move.md). A move that its controller and both hosts forgot got no outcome.
-- [M7](bug-m7-empty-store-believed.md). An empty store was believed, against an agent's word. *Open.*
+- [M7](bug-m7-empty-store-believed.md). An empty store was believed, against an agent's word.
 - [M8](bug-m8-discard-kills-guest.md). The advice of a drain, `vm resolve --discard`, killed a guest that ran.
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.

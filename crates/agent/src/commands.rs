@@ -71,7 +71,8 @@ impl Agent {
         fallbacks: Option<Fallbacks>,
         changes: watch::Sender<()>,
     ) -> Self {
-        let gate = FenceGate::new(host.files.boot.clone(), config.state_dir.join("term"));
+        let (boot, term) = (host.files.boot.clone(), config.state_dir.join("term"));
+        let gate = FenceGate::new(boot, term, config.term_file.clone());
         let (engine, engines) = (host.engine.clone(), Mutex::default());
         config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt));
         domains::unlock_definitions(&config, &host.inventory);

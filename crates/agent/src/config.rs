@@ -57,6 +57,10 @@ pub struct Config {
     /// The VMMs that the agent may use.
     #[serde(default)]
     pub vmm: Vmms,
+    /// Where the controller's term outlasts a reboot. It is no key of the file, since older agents
+    /// would refuse that after a rollback.
+    #[serde(skip)]
+    pub term_file: PathBuf,
 }
 
 /// The `[vmm.NAME]` tables.
@@ -83,6 +87,7 @@ impl Config {
         let text = std::fs::read_to_string(path)
             .map_err(|error| format!("{error}; give `--config` a file that this user may read"));
         text.and_then(|text| Self::parse(&text))
+            .map(|config| Self { term_file: path.with_extension("term"), ..config })
             .map_err(|cause| Error::Config { path: path.into(), cause })
     }
 

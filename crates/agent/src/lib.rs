@@ -110,8 +110,9 @@ pub enum Error {
 
 /// Runs the agent that the file `config` describes. Returns if it cannot start, or after `SIGTERM`
 /// once no guest needs it. The process should then exit, since the agent's threads go on.
-pub async fn run(config: &Path) -> Result<(), Error> {
-    let config = Config::load(config)?;
+pub async fn run(config: &Path, term_file: Option<PathBuf>) -> Result<(), Error> {
+    let mut config = Config::load(config)?;
+    config.term_file = term_file.unwrap_or(config.term_file);
     decant_memory::check_host(&config.memory_dir)?;
     let identity = config.identity()?;
     // Start even with an expired certificate: a paused guest may be waiting for this agent.

@@ -70,6 +70,9 @@ enum Command {
         /// Its configuration, in TOML
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Where the controller's term outlasts a reboot [default: beside the configuration]
+        #[arg(long, value_name = "FILE", env = "DECANT_TERM_FILE")]
+        term_file: Option<PathBuf>,
     },
     /// Run the proxy through which OpenStack and virsh migrate with decant's engine
     #[command(after_help = "Example:\n  sudo decant proxy --config /etc/decant/agent.toml")]
@@ -130,9 +133,9 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Man { dir } => manual::write_pages(&dir),
         Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(&session).await,
-        Command::Agent { config } => {
+        Command::Agent { config, term_file } => {
             let log = logs::start()?;
-            decant_agent::run(&config).await?;
+            decant_agent::run(&config, term_file).await?;
             drop(log);
             // Ending the runtime would wait for any command that hangs.
             std::process::exit(0)

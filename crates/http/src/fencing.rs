@@ -1,10 +1,12 @@
 //! Fencing tokens: an agent refuses the commands of a controller that may no longer lead.
 
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::UNIX_EPOCH;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -19,6 +21,8 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{Caller, ErrorResponse};
 
 pub(crate) const TOKEN_HEADER: &str = "decant-fence";
+/// The least time between two writes of the term to the disk, which guests may share.
+const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Checks the [`FencingToken`] of each request to an agent, and counts the controllers' commands that it
 /// let in.
@@ -29,21 +33,33 @@ pub(crate) const TOKEN_HEADER: &str = "decant-fence";
 #[derive(Debug)]
 pub struct FenceGate {
     boot: String,
-    /// The highest term seen, and the highest store revision in it.
-    latest: Mutex<(u64, u64)>,
+    latest: Arc<Mutex<Position>>,
     /// Keeps `latest` for the agent's successor, which may be the only witness of an old store.
     file: PathBuf,
+    /// Wakes the thread that keeps `latest` on a disk too, so that a reboot loses no witness.
+    wake_writer: SyncSender<()>,
     busy: AtomicUsize,
 }
 
+/// The highest term seen, and the highest store revision in it.
+type Position = (u64, u64);
+
 impl FenceGate {
-    /// `boot` is the boot ID in the agent's reports. `file` need not exist.
-    pub fn new(boot: String, file: PathBuf) -> Arc<Self> {
-        let saved = fs::read(&file).ok().and_then(|json| serde_json::from_slice(&json).ok());
+    /// `boot` is the boot ID in the agent's reports. `file` is on a tmpfs and `lasting_file` on a
+    /// disk, which no request waits for. Neither need exist.
+    pub fn new(boot: String, file: PathBuf, lasting_file: PathBuf) -> Arc<Self> {
+        let load = |file| serde_json::from_slice::<Position>(&fs::read(file).ok()?).ok();
         // A restart is the cure for a term that no controller can have had.
         let limit = counter_limit(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-        let latest = saved.filter(|&(term, _)| term <= limit).unwrap_or_default();
-        Arc::new(Self { boot, latest: Mutex::new(latest), file, busy: AtomicUsize::new(0) })
+        let saved = [&file, &lasting_file].into_iter().filter_map(load);
+        let latest = saved.filter(|&(term, _)| term <= limit).max().unwrap_or_default();
+        let (latest, (wake_writer, wakes)) = (Arc::new(Mutex::new(latest)), sync_channel(1));
+        let position = latest.clone();
+        let write = move || keep_on_disk(&lasting_file, &position, wakes);
+        if let Err(error) = thread::Builder::new().name("term".into()).spawn(write) {
+            tracing::warn!(%error, "cannot keep the controller's term on a disk");
+        }
+        Arc::new(Self { boot, latest, file, wake_writer, busy: AtomicUsize::new(0) })
     }
 
     fn note(&self, FencingToken { term, store_revision, .. }: &FencingToken) {
@@ -56,6 +72,7 @@ impl FenceGate {
             if let Err(error) = saved.and_then(|()| fs::rename(draft, &self.file)) {
                 tracing::warn!(%error, "cannot save the controller's term");
             }
+            _ = self.wake_writer.try_send(());
         }
     }
 
@@ -88,6 +105,33 @@ impl FenceGate {
             ProblemKind::Unavailable,
             format!("the command was refused: {cause}"),
         ))
+    }
+}
+
+fn keep_on_disk(file: &Path, latest: &Mutex<Position>, wakes: Receiver<()>) {
+    let directory = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let write = |(term, store_revision): Position| {
+        fs::create_dir_all(directory)?;
+        let draft = file.with_added_extension("new");
+        fs::write(&draft, format!("[{term},{store_revision}]"))?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, file)?;
+        File::open(directory)?.sync_all()
+    };
+    let mut has_warned = false;
+    for () in wakes {
+        let position = *latest.lock();
+        if let Err(error) = write(position)
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            tracing::warn!(
+                %error,
+                ?file,
+                "cannot keep the controller's term, so after a reboot this host could not tell that \
+                 the store was lost; give `--term-file` a place on a disk"
+            );
+        }
+        thread::sleep(WRITE_INTERVAL);
     }
 }
 

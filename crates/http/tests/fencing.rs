@@ -7,10 +7,13 @@ use decant_http::{AgentClient, FenceGate, serve};
 use decant_trust::{Authority, Identity, Principal};
 use tokio::net::TcpListener;
 
+/// A disk that cannot be written must keep no command out.
+const NO_DISK: &str = "/dev/null/term";
+
 #[tokio::test]
 async fn only_a_current_fence_gets_through() {
     let directory = tempfile::tempdir().unwrap();
-    let start = || FenceGate::new("boot".into(), directory.path().join("term"));
+    let start = || FenceGate::new("boot".into(), directory.path().join("term"), NO_DISK.into());
     let gate = start();
     let inside = gate.clone();
     let destroy_vm = move || async move { assert_eq!(inside.watermark().busy, 1) };
@@ -48,7 +51,7 @@ async fn only_a_controllers_request_makes_a_host_busy() {
         Authority::open_or_create(&directory).unwrap().issue(&principal, &holder).unwrap();
         Identity::load(&holder).unwrap()
     };
-    let gate = FenceGate::new("boot".into(), directory.path().join("term"));
+    let gate = FenceGate::new("boot".into(), directory.path().join("term"), NO_DISK.into());
     let (inside, (tell, counts)) = (gate.clone(), std::sync::mpsc::channel());
     let count = move || async move { tell.send(inside.watermark().busy).unwrap() };
     let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(count)));

@@ -40,7 +40,7 @@ async fn agent() {
         refusal::refuse_threads();
         tracing::info!("{NO_THREADS}");
     });
-    decant_agent::run(&config).await.unwrap();
+    decant_agent::run(&config, None).await.unwrap();
 }
 
 #[test]

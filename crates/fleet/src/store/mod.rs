@@ -248,6 +248,9 @@ fn decode(records: Vec<Entry>) -> Result<(Position, Gaps, Intent), Error> {
 
 #[cfg(test)]
 mod tests {
+    use axum::routing::get;
+    use decant_api::agent::FencingToken;
+    use decant_http::{AgentClient, FenceGate, serve};
     use serde_json::{Value, json};
 
     use super::*;
@@ -290,20 +293,28 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it is taken for a new store")]
-    async fn known_issue_m7_a_lost_store_is_found_out_by_a_host_that_has_rebooted() {
+    async fn a_lost_store_is_found_out_by_a_host_that_has_rebooted() {
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-        let [store, memory] = ["store", "term"].map(|name| directory.path().join(name));
+        let [store, tmpfs, disk] =
+            ["store", "tmpfs", "disk/term"].map(|it| directory.path().join(it));
+        let boot = || FenceGate::new("boot".into(), tmpfs.clone(), disk.clone());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let agent = AgentClient::new("a", listener.local_addr().unwrap(), None);
+        let router = boot().guard(axum::Router::new().route("/v1/stamp", get(async || ())));
+        tokio::spawn(async { serve(listener, None, router).await });
         let Watermark { term, store_revision, .. } = term(&store, 1).await;
-        std::fs::write(&memory, format!("[{term},{store_revision}]")).unwrap();
-        let remembered = || decant_http::FenceGate::new("boot".into(), memory.clone()).watermark();
-        std::fs::remove_file(&store).unwrap();
-        let (leadership, _) = Store::embedded(&store).unwrap().lead().await.unwrap();
-        assert!(leadership.is_behind(&remembered()));
+        let token = FencingToken { term, store_revision, boot_id: "boot".into(), until_us: 0 };
+        _ = agent.fenced(&token).watermark().await;
 
-        // An agent's `state_dir` is on a tmpfs.
-        std::fs::remove_file(&memory).unwrap();
-        assert!(leadership.is_behind(&remembered()), "it is taken for a new store");
+        [&store, &tmpfs].into_iter().for_each(|file| std::fs::remove_file(file).unwrap());
+        let (leadership, _) = Store::embedded(&store).unwrap().lead().await.unwrap();
+        let found_out = async {
+            while !leadership.is_behind(&boot().watermark()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let found_out = tokio::time::timeout(Duration::from_secs(30), found_out).await;
+        found_out.expect("it is taken for a new store");
     }
 
     /// Controllers of two releases may share etcd, so each must read what the other writes.
