@@ -4,12 +4,14 @@
 
 **Cause.** The timeout, the kill and the exit status were in a task of the term.
 
-**Fix.** The hook runs under `timeout`, which needs no controller. The controller waits for it outside any term, and hands its end to each of its leaders until one has saved it. The handover also stores `unfinished_hook`, which only a seen exit, a new boot ID or `rollout done` clears. A kill does not, since the command may live on at the far end of `ssh`. Until then the host cannot be uncordoned, put in a rollout, or removed while it answers.
+**Fix.** The hook runs under `timeout`, which needs no controller. The handover also stores `unfinished_hook`, which only a seen exit, a new boot ID or `rollout done` clears. A kill does not, since the command may live on at the far end of `ssh`. Until then the host cannot be uncordoned, put in a rollout, or removed while it answers.
 
-**Cost.** One more step for the operator after a timeout. The controller needs coreutils. A new field in a host's record.
+A controller that died round a hook still left its host to time out, unpatched (K29) or with an end that nobody heard. Each run now has a file on the controller's machine, made before the handover is saved (`controller/hook.rs`). The hook's shell renames it to begin, and again with its status. Between terms the controller renames it to withdraw it. Only one rename can win, so a run that was withdrawn never began, and its host is handed over afresh. A controller that does not lead posts both kinds of end in etcd.
 
-**Test.** `fleet/src/controller/hook.rs`: `a_hook_is_killed_at_its_limit_though_its_controller_has_gone`. `fleet/tests/fake_agents.rs`: `a_hook_that_outlasts_its_term_is_heard_by_the_next`. `fleet/src/state/rollout_tests.rs`: `a_host_whose_hook_was_not_seen_to_end_stays_closed_…`.
+**Cost.** One more step for the operator after a timeout. The controller needs `sh`, coreutils and a directory (`--hook-dir`). Two new fields in a host's record, and keys under `decant/hook-ends/`. A hook that exits with 129 to 192 counts as killed.
 
-**Still open.** K29: if a controller dies between saving a handover and starting its hook, that host times out unpatched. It stays closed, and the reason is true. A second run would be the worse fault, and no other controller can tell whether there was a first (`known_issue_k29_…`). For the same reason, with `--no-reboot` a hook's end is heard only by the controller that ran it (`known_issue_m2_…`).
+**Test.** `fleet/src/controller/hook.rs`: `a_hook_is_killed_at_its_limit_though_its_controller_has_gone`. `fleet/tests/fake_agents.rs`: `a_hook_that_outlasts_its_term_is_heard_by_the_next`. `fleet/src/state/rollout_tests.rs`: `a_host_whose_hook_was_not_seen_to_end_stays_closed_…` and `a_hook_that_its_controller_died_before_starting_…`. `checks/findings/fleet/m2-controller-dies.sh` kills a real controller before and during a hook, with and without etcd.
+
+**Still open.** If the controller's machine is lost or reboots between the handover and the hook's end, or its controller stays down, that host times out, closed and perhaps unpatched (`known_issue_k29_…`). No fix is possible while a hook must not run twice: a machine that stops just before the hook's first act leaves the same records as one that stops just after, wherever they are kept. A hook that was running has died with it.
 
 **Second reader.** Read the fix and ran its reproduction again, in both modes. Found nothing new, and added the test of what is open with `--no-reboot`.

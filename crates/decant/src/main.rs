@@ -87,6 +87,9 @@ enum Command {
         /// Its configuration, in TOML
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Where the patch hook's runs are recorded [default: beside the configuration]
+        #[arg(long, value_name = "DIR", env = "DECANT_HOOK_DIR")]
+        hook_dir: Option<PathBuf>,
     },
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  decant completions bash >/etc/bash_completion.d/decant")]
@@ -144,9 +147,11 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             let _log = logs::start()?;
             match decant_proxy::run(proxy_settings(&config)?)? {}
         }
-        Command::Controller { config } => {
+        Command::Controller { config, hook_dir } => {
             let _log = logs::start()?;
-            match Controller::bind(Config::load(&config)?).await?.run().await? {}
+            let mut config = Config::load(&config)?;
+            config.hook_dir = hook_dir.unwrap_or(config.hook_dir);
+            match Controller::bind(config).await?.run().await? {}
         }
     }
 }

@@ -17,7 +17,7 @@ use decant_api::rollout::{Policy, Stage, StartRollout};
 use decant_api::{
     DomainSettings, Migration, MigrationEngine, Phase, ProblemKind, Stats, Vm, VmSpec, VmState,
 };
-use decant_fleet::controller::Controller;
+use decant_fleet::controller::{Config, Controller};
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
 use futures_util::stream::{repeat, unfold};
 use parking_lot::Mutex;
@@ -109,7 +109,8 @@ async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
     let store = directory.path().join("store");
     let config = format!("listen = '127.0.0.1:0'\nstore = {store:?}\nplaintext = true");
     let config = format!("{config}\npatch_hook = ['sh', '-c', '{hook}']");
-    let controller = Controller::bind(toml::from_str(&config).unwrap()).await.unwrap();
+    let config = Config { hook_dir: directory.path().into(), ..toml::from_str(&config).unwrap() };
+    let controller = Controller::bind(config).await.unwrap();
     let api = ControllerClient::new(controller.address(), None);
     tokio::spawn(controller.run());
 

@@ -22,6 +22,10 @@ pub struct Config {
     /// The program, with its arguments, that patches and reboots the host named in `DECANT_HOST`.
     #[serde(default)]
     pub patch_hook: Vec<String>,
+    /// Where the hook's runs are recorded. It is no key of the file, since older controllers would
+    /// refuse that after a rollback.
+    #[serde(skip)]
+    pub hook_dir: PathBuf,
     /// A certificate directory for the controller.
     pub certs: Option<PathBuf>,
     /// Does without TLS, so that whoever reaches the API may do anything.
@@ -34,7 +38,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let bad = |cause: String| Error::Config(format!("{}: {cause}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
-        toml::from_str(&text).map_err(|error| bad(error.to_string()))
+        let config = toml::from_str(&text).map_err(|error| bad(error.to_string()))?;
+        Ok(Self { hook_dir: path.with_extension("hooks"), ..config })
     }
 
     pub(super) fn store(&self) -> Result<Store, Error> {

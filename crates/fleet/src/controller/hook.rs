@@ -1,97 +1,221 @@
-//! Runs the operator's patch-and-reboot step. A hook belongs to no term: killing it when one ends
-//! could leave its host half patched.
+//! Runs the operator's patch-and-reboot step. A hook belongs to no term and no controller process:
+//! killing it when one ends could leave its host half patched.
+//!
+//! Each run has a file, which is made before the store hears of the run. Its extension is its state:
+//!
+//! ```text
+//! ID.due -> ID.started -> ID.0, or another status
+//!    '----> ID.withdrawn
+//! ```
+//!
+//! The hook's shell and the controller both rename `ID.due`, and only one of them can. So a run is
+//! either started once, or known never to be. The file goes when the store has its end.
 
+use std::fs::{self, DirBuilder};
+use std::io;
 use std::net::IpAddr;
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
 use tokio::process::Command;
-use tokio::sync::watch;
 
-use crate::state::HookEnd;
+use crate::state::{HookEnd, HookRun};
 
-/// The hook's command, and the ends of its runs that no leader has saved yet.
+/// How often ends are looked for.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// timeout(1) kills the hook's process group at the limit, even if this controller has died. Left
+/// alive, the hook might reboot the host at any later time.
+const SCRIPT: &str = r#"run=$1; shift
+mv "$run.due" "$run.started" || exit
+timeout -s KILL "$@"
+mv "$run.started" "$run.$?""#;
+
+/// The status that a shell gives a command which it cannot run.
+const CANNOT_RUN: &str = "126";
+
+/// The hook's command, and the records of its runs.
 #[derive(Clone, Debug)]
 pub(super) struct Hook {
     command: Vec<String>,
-    ends: watch::Sender<Vec<HookEnd>>,
+    directory: PathBuf,
+    kernel_boot: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    run: HookRun,
+    kernel_boot: String,
 }
 
 impl Hook {
-    /// `None` if the command is empty.
-    pub fn new(command: Vec<String>) -> Option<Self> {
-        (!command.is_empty()).then(|| Self { command, ends: watch::Sender::default() })
+    pub fn new(command: Vec<String>, directory: PathBuf) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        let kernel_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let hook = Self { command, directory: std::path::absolute(directory)?, kernel_boot };
+        // Nothing is synced, so after a loss of power a run that has started may look due.
+        for (file, record) in hook.records() {
+            if record.is_none_or(|it| it.kernel_boot != hook.kernel_boot) {
+                fs::remove_file(file)?;
+            }
+        }
+        Ok(hook)
     }
 
-    /// Starts a run for a host, in the rollout that started at `rollout_ms`.
-    pub fn start(&self, host: String, ip: IpAddr, rollout_ms: u64, limit: Duration) {
-        // timeout(1) kills the hook's process group at the limit, even if this controller has died.
-        // Left alive, the hook might reboot the host at any later time. A limit of 0 would be none.
+    pub fn note_due(&self, run: &HookRun) -> io::Result<()> {
+        let record = Record { run: run.clone(), kernel_boot: self.kernel_boot.clone() };
+        fs::write(self.file(run.id, "due"), serde_json::to_vec(&record)?)
+    }
+
+    /// Starts a run that is due.
+    pub fn start(&self, id: u64, host: &str, ip: IpAddr, limit: Duration) {
+        // A limit of 0 would be none.
         let limit = format!("{:.3}", limit.as_secs_f64().max(0.001));
-        let mut command = Command::new("timeout");
-        command.args(["-s", "KILL", &limit]).args(&self.command);
-        command.stdin(Stdio::null()).process_group(0);
-        command.env("DECANT_HOST", &host).env("DECANT_HOST_IP", ip.to_string());
+        let mut command = Command::new("sh");
+        command.args(["-c", SCRIPT, "patch-hook"]).arg(self.file(id, "")).arg(limit);
+        command.args(&self.command).stdin(Stdio::null()).process_group(0);
+        command.env("DECANT_HOST", host).env("DECANT_HOST_IP", ip.to_string());
         let (child, this) = (command.spawn(), self.clone());
         tokio::spawn(async move {
-            let status = async { child?.wait().await }.await;
-            let signal = status.as_ref().ok().and_then(ExitStatusExt::signal);
-            let failure = match status {
-                Ok(status) if status.success() => None,
-                Ok(_) if signal == Some(Signal::KILL.as_raw()) => {
-                    Some("was killed, as it is when it takes too long".into())
-                }
-                Ok(status) => Some(format!("ended with {status}")),
-                Err(error) => Some(format!("could not be run by `timeout`: {error}")),
-            };
-            this.note_end(HookEnd { host, rollout_ms, failure, was_killed: signal.is_some() });
+            if let Err(error) = async { child?.wait().await }.await {
+                tracing::warn!(%error, "cannot run the patch hook under `sh`");
+            }
+            // Unless the shell has done its part.
+            _ = fs::rename(this.file(id, "due"), this.file(id, CANNOT_RUN));
+            _ = fs::rename(this.file(id, "started"), this.file(id, "killed"));
         });
     }
 
-    pub fn note_end(&self, end: HookEnd) {
-        if let Some(cause) = &end.failure {
-            tracing::warn!(host = end.host, cause, "the patch hook failed");
-        }
-        self.ends.send_modify(|ends| ends.push(end));
+    /// Keeps a run from ever starting, unless it has.
+    pub fn withdraw(&self, id: u64) {
+        _ = fs::rename(self.file(id, "due"), self.file(id, "withdrawn"));
     }
 
-    /// Waits for an end that is not saved. It is given again, until it is [forgotten](Self::forget).
-    pub async fn next_end(&self) -> HookEnd {
-        let mut ends = self.ends.subscribe();
-        ends.wait_for(|ends| !ends.is_empty()).await.expect("this holds the sender")[0].clone()
+    /// Call this between terms, when nothing is left to start the runs that are due.
+    pub fn withdraw_all(&self) {
+        self.records().filter_map(|(_, record)| record).for_each(|it| self.withdraw(it.run.id));
     }
 
-    pub fn forget(&self, saved: &HookEnd) {
-        self.ends.send_modify(|ends| ends.retain(|end| end != saved));
+    /// The runs that have ended. Each is given again until its file is removed.
+    pub fn ends(&self) -> Vec<(PathBuf, HookRun, HookEnd)> {
+        let ended = |(file, record): (PathBuf, Option<Record>)| {
+            let end = match file.extension()?.to_str()? {
+                "withdrawn" => HookEnd::Withdrawn,
+                "killed" => HookEnd::Killed,
+                status => match status.parse().ok()? {
+                    // How a shell tells of a signal.
+                    129..=192 => HookEnd::Killed,
+                    status => HookEnd::Exited(status),
+                },
+            };
+            Some((file, record?.run, end))
+        };
+        self.records().filter_map(ended).collect()
+    }
+
+    fn records(&self) -> impl Iterator<Item = (PathBuf, Option<Record>)> {
+        let files = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with("run-"));
+        files.filter_map(|file| {
+            let json = fs::read(file.path()).ok()?;
+            Some((file.path(), serde_json::from_slice(&json).ok()))
+        })
+    }
+
+    fn file(&self, id: u64, state: &str) -> PathBuf {
+        self.directory.join(format!("run-{id}")).with_extension(state)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
     use std::time::Instant;
 
     use super::*;
 
+    /// A controller's hook, which runs `script` in `directory`.
+    fn hook(directory: &Path, script: &str) -> Hook {
+        let script = format!("cd {directory:?}; {script}");
+        Hook::new(["sh", "-c", &script].map(String::from).into(), directory.into()).unwrap()
+    }
+
+    fn run(id: u64) -> HookRun {
+        HookRun { id, host: "a".into(), rollout_ms: 0 }
+    }
+
+    /// Starts a run, of which this process then takes no more notice.
+    fn start_and_die(hook: &Hook, id: u64, limit_s: u64) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime
+            .block_on(async { hook.start(id, "a", [0; 4].into(), Duration::from_secs(limit_s)) });
+    }
+
+    fn until(what: &str, is_so: impl Fn() -> bool) {
+        let started = Instant::now();
+        while !is_so() {
+            assert!(started.elapsed() < Duration::from_secs(60), "{what}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    fn ends(hook: &Hook) -> Vec<(u64, HookEnd)> {
+        hook.ends().into_iter().map(|(_, run, end)| (run.id, end)).collect()
+    }
+
     #[test]
     fn a_hook_is_killed_at_its_limit_though_its_controller_has_gone() {
         let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("pid");
-        let script = format!("echo $$ >{0}.new; mv {0}.new {0}; exec sleep 100", file.display());
-        let hook = Hook::new(["sh", "-c", &script].map(String::from).into()).unwrap();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime
-            .block_on(async { hook.start("a".into(), [0; 4].into(), 0, Duration::from_secs(5)) });
-        drop(runtime);
-
-        let started = Instant::now();
+        let hook = hook(directory.path(), "echo $$ >pid.new; mv pid.new pid; exec sleep 100");
+        hook.note_due(&run(1)).unwrap();
+        start_and_die(&hook, 1, 5);
         // A zombie has no descriptors.
         let lives =
             |pid: String| std::fs::exists(format!("/proc/{}/fd/0", pid.trim())).unwrap_or(false);
-        while std::fs::read_to_string(&file).map_or(true, lives) {
-            assert!(started.elapsed() < Duration::from_secs(60), "the hook lives on");
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        let pid = || fs::read_to_string(directory.path().join("pid"));
+        until("the hook lives on", || !pid().map_or(true, lives));
+        until("nobody hears of it", || ends(&hook) == [(1, HookEnd::Killed)]);
+    }
+
+    #[test]
+    fn the_next_controller_learns_how_a_hook_ended_and_cannot_withdraw_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let script = "touch began; until [ -e go ]; do sleep 0.05; done; exit 7";
+        let first = hook(directory.path(), script);
+        first.note_due(&run(1)).unwrap();
+        start_and_die(&first, 1, 100);
+        until("it does not begin", || directory.path().join("began").exists());
+        let next = hook(directory.path(), script);
+        next.withdraw_all();
+        assert_eq!(ends(&next), []);
+        fs::write(directory.path().join("go"), "").unwrap();
+        until("nobody hears of it", || ends(&next) == [(1, HookEnd::Exited(7))]);
+    }
+
+    #[test]
+    fn a_run_that_was_withdrawn_never_starts() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = hook(directory.path(), "touch began");
+        first.note_due(&run(1)).unwrap();
+        hook(directory.path(), "").withdraw_all();
+        // The shell that the first controller had already forked.
+        let mut late = std::process::Command::new("sh");
+        late.args(["-c", SCRIPT, "late"]).arg(first.file(1, "")).arg("9").args(&first.command);
+        assert!(!late.output().unwrap().status.success());
+        assert!(!directory.path().join("began").exists());
+        assert_eq!(ends(&first), [(1, HookEnd::Withdrawn)]);
+    }
+
+    #[test]
+    fn a_run_that_was_due_before_a_loss_of_power_is_not_vouched_for() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = Hook { kernel_boot: "earlier".into(), ..hook(directory.path(), "") };
+        first.note_due(&run(1)).unwrap();
+        let next = hook(directory.path(), "");
+        next.withdraw_all();
+        assert_eq!(ends(&next), []);
     }
 }

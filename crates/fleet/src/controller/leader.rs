@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
-use super::Setup;
 use super::agent_connection::AgentConnection;
 use super::cpu_limit::limit_cpu;
 use super::term::Term;
-use crate::state::{Change, EventRecorder, Fleet, Intent};
+use super::{Setup, hook};
+use crate::state::{Change, EventRecorder, Fleet, HookEnd, HookRun, Intent};
 use crate::store::{self, Leadership};
 
 /// The planner runs at least this often, so that timeouts and backoffs expire.
@@ -30,6 +30,8 @@ const MIN_SLEEP: Duration = Duration::from_millis(2);
 const REVISION_REPLICAS: usize = 3;
 /// How long a save waits for the first of those agents.
 const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often the store is asked for the ends of other controllers' hooks.
+const POST_INTERVAL: Duration = Duration::from_millis(500);
 /// A leader that reaches no agent for this long may be partitioned itself, so it steps down.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -73,6 +75,9 @@ impl Leader {
         }
         leader.spawn(leader.clone().keep_publishing());
         leader.spawn(leader.clone().keep_hearing_hooks());
+        if leader.term.leadership.is_contested() {
+            leader.spawn(leader.clone().keep_hearing_posts());
+        }
         leader
     }
 
@@ -90,13 +95,48 @@ impl Leader {
         end
     }
 
+    /// Takes in the ends of the hooks that were ordered on this machine.
     async fn keep_hearing_hooks(self: Arc<Self>) -> Option<()> {
         let hook = self.setup.hook.as_ref()?;
         loop {
-            let end = hook.next_end().await;
-            self.update(|fleet| fleet.handle_hook_end(end.clone()));
-            self.saved().await.ok()?;
-            hook.forget(&end);
+            for (file, run, end) in hook.ends() {
+                self.hear_hook(&run, end).await?;
+                _ = std::fs::remove_file(file);
+            }
+            tokio::time::sleep(hook::POLL_INTERVAL).await;
+        }
+    }
+
+    /// Takes in those that other controllers have posted.
+    async fn keep_hearing_posts(self: Arc<Self>) -> Option<()> {
+        let store = &self.term.leadership;
+        loop {
+            // After an error they are read again.
+            for (run, end) in store.posted_hook_ends().await.unwrap_or_default() {
+                self.hear_hook(&run, end).await?;
+                _ = store.remove_hook_end(&run).await;
+            }
+            tokio::time::sleep(POST_INTERVAL).await;
+        }
+    }
+
+    async fn hear_hook(&self, run: &HookRun, end: HookEnd) -> Option<()> {
+        match end {
+            HookEnd::Exited(0) => {}
+            HookEnd::Withdrawn => tracing::info!(host = run.host, "the patch hook was not started"),
+            _ => tracing::warn!(host = run.host, ?end, "the patch hook failed"),
+        }
+        self.update(|fleet| fleet.handle_hook_end(run, end));
+        self.saved().await.ok()
+    }
+
+    fn note_due(&self, run: &HookRun) {
+        if let Some(Err(error)) = self.setup.hook.as_ref().map(|hook| hook.note_due(run)) {
+            let reason = format!("the patch hook was not started, for want of a record: {error}");
+            self.update(|fleet| {
+                fleet.patch_failed(&run.host, reason);
+                fleet.handle_hook_end(run, HookEnd::Withdrawn);
+            });
         }
     }
 
@@ -140,7 +180,11 @@ impl Leader {
     async fn keep_saving(&self) -> store::Error {
         loop {
             self.term.wake_saver.notified().await;
-            let (changes, count) = self.term.fleet.lock().take_changes();
+            let ((changes, count), due) = {
+                let mut fleet = self.term.fleet.lock();
+                (fleet.take_changes(), fleet.take_due_hooks())
+            };
+            due.iter().for_each(|run| self.note_due(run));
             if !changes.is_empty() {
                 // Losing a move's records could not send a VM into a reboot, or have a dead one listed.
                 let irreplaceable =

@@ -13,6 +13,7 @@ mod term;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use decant_trust::Identity;
@@ -37,6 +38,13 @@ pub enum Error {
     /// The API's address is taken, or not this machine's.
     #[error("cannot listen on {0}: {1}; set `listen` to a free port of this machine")]
     Listen(SocketAddr, std::io::Error),
+    /// The patch hook's runs cannot be recorded.
+    #[error(
+        "cannot keep the patch hook's records in {dir}: {1}; give `--hook-dir` a directory that this \
+         user may write to",
+        dir = .0.display()
+    )]
+    HookDir(PathBuf, std::io::Error),
     /// The store failed.
     #[error(transparent)]
     Store(#[from] store::Error),
@@ -68,7 +76,10 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        let setup = Setup { identity, hook: Hook::new(config.patch_hook), events: Events::new() };
+        let Config { patch_hook, hook_dir, .. } = config;
+        let hook = (!patch_hook.is_empty()).then(|| Hook::new(patch_hook, hook_dir.clone()));
+        let hook = hook.transpose().map_err(|cause| Error::HookDir(hook_dir, cause))?;
+        let setup = Setup { identity, hook, events: Events::new() };
         Ok(Self { listener, setup, store })
     }
 
@@ -96,9 +107,11 @@ async fn lead(
     current_leader: &CurrentLeader,
 ) -> Result<Infallible, Error> {
     loop {
+        setup.hook.iter().for_each(Hook::withdraw_all);
         let lead = tokio::select! {
             lead = store.lead() => lead,
             never = revocations::keep_fetching(store, setup.identity.as_ref()) => never,
+            never = keep_posting_hook_ends(store, setup.hook.as_ref()) => never,
         };
         let end = match lead {
             Ok((leadership, intent)) => {
@@ -127,5 +140,17 @@ async fn lead(
             }
             End::Store(error) => return Err(error.into()),
         }
+    }
+}
+
+/// Passes the ends of this machine's hooks to whichever controller leads.
+async fn keep_posting_hook_ends(store: &Store, hook: Option<&Hook>) -> ! {
+    loop {
+        for (file, run, end) in hook.map(Hook::ends).unwrap_or_default() {
+            if let Ok(true) = store.post_hook_end(&run, end).await {
+                _ = std::fs::remove_file(file);
+            }
+        }
+        tokio::time::sleep(hook::POLL_INTERVAL).await;
     }
 }

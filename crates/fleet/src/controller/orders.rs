@@ -9,7 +9,7 @@ use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::state::{self, Boot, Fleet, HookEnd, Order, Repair, make_printable};
+use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
 use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
@@ -39,16 +39,15 @@ impl Leader {
     fn patch(&self, host: String) {
         tracing::info!(host, "handed over to be patched");
         let Some(hook) = &self.setup.hook else { return };
-        let Some((address, rollout_ms, policy)) = self.read(|fleet| {
-            Some((fleet.host(&host).ok()?.address, fleet.rollout_started_ms()?, fleet.policy()))
+        let Some((address, id, policy)) = self.read(|fleet| {
+            Some((fleet.host(&host).ok()?.address, fleet.hook_run(&host)?, fleet.policy()))
         }) else {
             return;
         };
         if self.term.leadership.certain_for().is_zero() {
-            let failure = Some("was not started, since its controller lost the lead".into());
-            return hook.note_end(HookEnd { host, rollout_ms, failure, was_killed: false });
+            return hook.withdraw(id);
         }
-        hook.start(host, address.ip(), rollout_ms, Duration::from_millis(policy.patch_timeout_ms));
+        hook.start(id, &host, address.ip(), Duration::from_millis(policy.patch_timeout_ms));
     }
 
     pub async fn start_move(&self, outgoing: Outgoing) -> Result<(), Error> {

@@ -174,6 +174,9 @@ pub struct HostIntent {
     /// the host, may still reboot it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfinished_hook: Option<String>,
+    /// The [`HookRun::id`](super::HookRun::id) of that hook.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hook_run: Option<u64>,
     /// Only a failed patch has cordoned the host, so one that works opens it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned_by_failure: bool,
@@ -193,6 +196,7 @@ impl HostIntent {
             outdated: false,
             has_outdated_vms: false,
             unfinished_hook: None,
+            hook_run: None,
             cordoned_by_failure: false,
         }
     }

@@ -63,7 +63,7 @@ pub use orders::{Boot, Order};
 pub use repairs::Repair;
 pub use requests::Error;
 use rivals::Rivals;
-pub use rollout::HookEnd;
+pub use rollout::{HookEnd, HookRun};
 pub(crate) use validation::make_printable;
 
 /// All that one controller knows.
@@ -85,6 +85,8 @@ pub struct Fleet {
     has_heeded_repeated_claim: bool,
     /// Whether a hook patches the hosts that are handed over.
     has_hook: bool,
+    /// See [`Self::take_due_hooks`].
+    due_hooks: Vec<HookRun>,
     moves: MoveRecords,
     backoff: Backoff,
     rates: PathRates,
@@ -118,6 +120,7 @@ impl Fleet {
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             has_hook: false,
+            due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             backoff: Backoff::default(),
             rates: PathRates::default(),

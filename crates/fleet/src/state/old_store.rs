@@ -29,7 +29,11 @@ impl Fleet {
         );
         for name in self.hosts_where(|_| true) {
             let is_unheard = self.hosts[&name].report.is_none();
-            self.amend(&name, |it| (it.outdated, it.has_outdated_vms) = (true, is_unheard));
+            self.amend(&name, |it| {
+                (it.outdated, it.has_outdated_vms) = (true, is_unheard);
+                // A run that was withdrawn may have been replaced since.
+                it.hook_run = None;
+            });
             self.close_if_it_may_reboot(&name);
         }
     }

@@ -12,6 +12,8 @@ use std::collections::HashMap;
 
 use decant_api::Migration;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use super::host::Setback;
 use super::intent::{RolloutIntent, RolloutStep};
@@ -28,17 +30,27 @@ const SETBACK_MS: u64 = 60_000;
 const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
 
-/// How a run of the patch hook ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HookEnd {
-    /// The host that it was run for.
+/// One order to run the patch hook. Its end may come late, and must not count for another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HookRun {
+    /// Drawn at random.
+    pub id: u64,
+    /// The host to patch.
     pub host: String,
-    /// When its rollout started. A result may come late, and must not count for another.
+    /// When its rollout started.
     pub rollout_ms: u64,
-    /// Why it failed.
-    pub failure: Option<String>,
-    /// It was killed, which need not end what it began on the host.
-    pub was_killed: bool,
+}
+
+/// How a run of the patch hook ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HookEnd {
+    /// Its controller died or lost the lead first. It never began, and now never will.
+    Withdrawn,
+    /// With this status.
+    Exited(u8),
+    /// By a signal, which need not end what it began on the host.
+    Killed,
 }
 
 impl Fleet {
@@ -103,22 +115,53 @@ impl Fleet {
         if !(host.is_patching() || is_patched || host.intent.unfinished_hook.is_some()) {
             return Err(Error::NotPatching(name.into()));
         }
-        self.amend(name, |intent| intent.unfinished_hook = None);
+        // The operator may have run the hook by hand, so it must not be ordered again.
+        self.amend(name, |intent| (intent.unfinished_hook, intent.hook_run) = (None, None));
         self.await_return(name);
         Ok(())
     }
 
-    /// Takes in the end of a hook, whichever term started it.
-    pub fn handle_hook_end(&mut self, HookEnd { host, rollout_ms, failure, was_killed }: HookEnd) {
-        if self.rollout_started_ms() != Some(rollout_ms) || !self.hosts.contains_key(&host) {
+    /// Hands over the runs that the unsaved changes order. Record each before those are saved, so
+    /// that it can be [withdrawn](HookEnd::Withdrawn) if this controller dies.
+    pub fn take_due_hooks(&mut self) -> Vec<HookRun> {
+        std::mem::take(&mut self.due_hooks)
+    }
+
+    /// The run that a host's hook was last ordered in.
+    pub fn hook_run(&self, host: &str) -> Option<u64> {
+        self.hosts.get(host)?.intent.hook_run
+    }
+
+    /// Takes in the end of a hook, whichever controller ordered it. It may be told more than once.
+    pub fn handle_hook_end(&mut self, HookRun { id, host, rollout_ms }: &HookRun, end: HookEnd) {
+        if self.rollout_started_ms() != Some(*rollout_ms) || !self.hosts.contains_key(host) {
             return;
         }
-        if !was_killed {
-            self.amend(&host, |intent| intent.unfinished_hook = None);
-        }
-        match failure {
-            Some(cause) => self.patch_failed(&host, format!("the patch hook {cause}")),
-            None => self.await_return(&host),
+        match end {
+            HookEnd::Withdrawn if self.hook_run(host) != Some(*id) => {}
+            HookEnd::Withdrawn => {
+                let is_patching = self.hosts[host].is_patching();
+                self.amend(host, |it| {
+                    (it.unfinished_hook, it.hook_run) = (None, None);
+                    if is_patching {
+                        it.rollout_step = Some(RolloutStep::Draining);
+                    }
+                });
+            }
+            HookEnd::Killed => {
+                let reason = "the patch hook was killed, as it is when it takes too long";
+                self.patch_failed(host, reason.into());
+            }
+            HookEnd::Exited(status) => {
+                self.amend(host, |intent| intent.unfinished_hook = None);
+                match status {
+                    0 => self.await_return(host),
+                    _ => self.patch_failed(
+                        host,
+                        format!("the patch hook ended with exit status: {status}"),
+                    ),
+                }
+            }
         }
     }
 
@@ -158,7 +201,7 @@ impl Fleet {
     /// Notes that there is a hook, and stops waiting for the runs that an earlier term started: the
     /// reboot will tell that they worked.
     ///
-    /// A hook is never run again: its first run might still be going, and reboot the host when VMs
+    /// Unless it is withdrawn, a hook is never ordered again: its first run might still be going, and reboot the host when VMs
     /// are back on it.
     pub fn adopt_hooks(&mut self) {
         self.has_hook = true;
@@ -220,9 +263,18 @@ impl Fleet {
                 {
                     let rollout_step = RolloutStep::Patching { boot: boot_now.into(), done: false };
                     let hook = self.has_hook.then(|| boot_now.to_owned());
+                    // Below 2^52, so that any reader of JSON keeps it exact.
+                    let run = self.has_hook.then(|| self.random.random::<u64>() >> 12);
                     self.amend(&name, |it| {
-                        (it.rollout_step, it.unfinished_hook) = (Some(rollout_step), hook)
+                        (it.rollout_step, it.unfinished_hook) = (Some(rollout_step), hook);
+                        it.hook_run = run;
                     });
+                    let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
+                    self.due_hooks.extend(run.map(|id| HookRun {
+                        id,
+                        host: name.clone(),
+                        rollout_ms,
+                    }));
                     let host = self.host_mut(&name);
                     (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
                 }

@@ -33,9 +33,8 @@ fn patching() -> Script {
     script
 }
 
-fn hook_ends(script: &mut Script, rollout_ms: u64, failure: Option<&str>, was_killed: bool) {
-    let (host, failure) = ("b".into(), failure.map(String::from));
-    script.fleet.handle_hook_end(HookEnd { host, rollout_ms, failure, was_killed });
+fn hook_ends(script: &mut Script, rollout_ms: u64, end: HookEnd) {
+    script.fleet.handle_hook_end(&HookRun { id: 0, host: "b".into(), rollout_ms }, end);
     script.step();
 }
 
@@ -54,7 +53,7 @@ fn boot(script: &mut Script) -> Result<Boot, Error> {
 #[test]
 fn a_host_that_once_failed_in_a_rollout_is_not_taken_for_empty() {
     let mut script = patching();
-    hook_ends(&mut script, 0, Some("failed"), false);
+    hook_ends(&mut script, 0, HookEnd::Exited(1));
     script.fleet.uncordon("b").unwrap();
     script.says("b", Some((Running, 2)), None);
     script.says("a", None, None);
@@ -80,7 +79,7 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
         script.says("b", None, None);
         script.step();
         if is_killed {
-            hook_ends(&mut script, 0, Some("was killed"), true);
+            hook_ends(&mut script, 0, HookEnd::Killed);
         }
         script.now_ms += Policy::default().patch_timeout_ms;
         script.step();
@@ -98,7 +97,7 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
 #[test]
 fn the_end_of_an_earlier_rollouts_hook_does_not_count() {
     let mut script = patching();
-    hook_ends(&mut script, 7, None, false);
+    hook_ends(&mut script, 7, HookEnd::Exited(0));
     assert_eq!(stage(&script), Stage::Patching);
 }
 
@@ -121,14 +120,14 @@ fn a_host_that_is_being_patched_is_not_removed_and_one_that_is_added_again_is_no
 fn a_patch_that_works_lifts_the_cordon_of_one_that_failed_but_not_the_operators() {
     for by_operator in [false, true] {
         let mut script = patching();
-        hook_ends(&mut script, 0, Some("failed"), false);
+        hook_ends(&mut script, 0, HookEnd::Exited(1));
         if by_operator {
             script.fleet.cordon("b").unwrap();
         }
         start(&mut script, "b").unwrap();
         assert_eq!(handovers(&mut script), ["b"]);
         script.reboots("b");
-        hook_ends(&mut script, 0, None, false);
+        hook_ends(&mut script, 0, HookEnd::Exited(0));
         assert_eq!((stage(&script), is_cordoned(&script, "b")), (Stage::Patched, by_operator));
     }
 }
@@ -269,39 +268,71 @@ fn an_operator_cannot_take_the_room_that_a_rollout_has_reserved() {
     assert!(matches!(boot, Err(Error::NoRoom { .. })));
 }
 
-#[test]
-#[should_panic(expected = "its hook is never run")]
-fn known_issue_k29_a_hook_that_its_controller_died_before_starting_is_run_by_the_next() {
+/// The store gets `patching`, and the controller dies before the step that would order the hook.
+fn dies_before_its_hook() -> (Script, HookRun) {
     let mut script = Script::new();
     script.fleet.adopt_hooks();
     start(&mut script, "b").unwrap();
-    // The store gets `patching`, and the controller dies before the step that would order the hook.
     while script.fleet.hosts_where(HostRecord::is_patching).is_empty() {
         script.fleet.handle_saved(script.fleet.changes_made());
         assert_eq!(script.step(), []);
     }
+    let [run] = script.fleet.take_due_hooks().try_into().unwrap();
+    (take_over(script), run)
+}
+
+fn take_over(script: Script) -> Script {
     let mut script = script.with_a_new_controller();
     script.fleet.adopt_hooks();
     script.says("a", Some((Running, 1)), None);
     script.says("b", None, None);
+    script
+}
+
+#[test]
+fn a_hook_that_its_controller_died_before_starting_is_run_by_the_next_and_only_once() {
+    let (mut script, run) = dies_before_its_hook();
+    assert!(handovers(&mut script).is_empty());
+    script.fleet.handle_hook_end(&run, HookEnd::Withdrawn);
+    assert_eq!(handovers(&mut script), ["b"], "its hook is never run");
+    script.fleet.handle_hook_end(&run, HookEnd::Withdrawn);
+    assert!(handovers(&mut script).is_empty());
+    assert_eq!(stage(&script), Stage::Patching);
+}
+
+#[test]
+fn a_withdrawn_hook_is_not_run_if_the_operator_or_a_lost_save_may_have_had_it_run() {
+    let meanwhile: [fn(&mut Fleet); 2] = [
+        |fleet| fleet.patch_done("b").unwrap(),
+        |fleet| {
+            fleet.handle_old_store("a", 5);
+            fleet.resume_rollout().unwrap();
+        },
+    ];
+    for happens in meanwhile {
+        let (mut script, run) = dies_before_its_hook();
+        happens(&mut script.fleet);
+        script.fleet.handle_hook_end(&run, HookEnd::Withdrawn);
+        assert!(handovers(&mut script).is_empty());
+    }
+}
+
+/// Nothing is left to say whether the hook began.
+#[test]
+#[should_panic(expected = "its hook is never run")]
+fn known_issue_k29_a_hook_is_run_though_its_controllers_machine_is_lost_just_before() {
+    let (mut script, _) = dies_before_its_hook();
     assert_eq!(handovers(&mut script), ["b"], "its hook is never run");
 }
 
 #[test]
-#[should_panic(expected = "nobody tells it of the hook's end")]
-fn known_issue_m2_with_no_reboot_the_next_controller_learns_how_a_hook_ended() {
+fn with_no_reboot_the_next_controller_learns_how_a_hook_ended() {
     let mut script = Script::new();
     script.fleet.adopt_hooks();
     let policy = Policy { reboot: false, ..Policy::default() };
     script.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
     assert_eq!(handovers(&mut script), ["b"]);
-    // The hook ends well, but its parent has died.
-    let mut script = script.with_a_new_controller();
-    script.fleet.adopt_hooks();
-    script.says("a", Some((Running, 1)), None);
-    script.says("b", None, None);
-    script.step();
-    script.now_ms += policy.patch_timeout_ms;
-    script.step();
-    assert_eq!(stage(&script), Stage::Patched, "nobody tells it of the hook's end");
+    let mut script = take_over(script);
+    hook_ends(&mut script, 0, HookEnd::Exited(0));
+    assert_eq!(stage(&script), Stage::Patched);
 }

@@ -29,7 +29,7 @@ const DRIFT_MARGIN: Duration = Duration::from_millis(100);
 /// The etcd lease that makes this controller the leader.
 #[derive(Debug)]
 pub(super) struct Lease {
-    gateway: Arc<Gateway>,
+    pub gateway: Arc<Gateway>,
     id: i64,
     writes: Mutex<u64>,
     /// The lease cannot expire before this. Closed once it is given up.

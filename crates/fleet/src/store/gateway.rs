@@ -117,6 +117,14 @@ impl Gateway {
         Ok(answer["succeeded"] == true || *found == encode(value))
     }
 
+    pub async fn put(&self, key: &str, value: &[u8]) -> Result<(), Error> {
+        self.call("kv/put", json!({ "key": encode(key), "value": encode(value) })).await.map(drop)
+    }
+
+    pub async fn delete(&self, key: &str) -> Result<(), Error> {
+        self.call("kv/deleterange", json!({ "key": encode(key) })).await.map(drop)
+    }
+
     pub async fn grant(&self, life: Duration) -> Result<i64, Error> {
         let answer = self.call("lease/grant", json!({ "TTL": life.as_secs() })).await?;
         answer["ID"].as_str().and_then(|id| id.parse().ok()).ok_or_else(|| failure(answer))

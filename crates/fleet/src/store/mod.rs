@@ -18,7 +18,7 @@ use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::state::{Change, HostIntent, Intent};
+use crate::state::{Change, HookEnd, HookRun, HostIntent, Intent};
 use embedded::Embedded;
 use etcd::Lease;
 pub use gateway::EtcdConfig;
@@ -34,6 +34,8 @@ const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
 const ORDERS: &str = "orders/";
 const OUTCOMES: &str = "outcomes/";
+/// In etcd, and not among the records, which only the leader writes.
+const HOOK_ENDS: &str = "decant/hook-ends/";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
 /// is sent.
@@ -114,6 +116,12 @@ impl Store {
         Ok((leadership, intent))
     }
 
+    /// Leaves the end of a hook for the leader. `false` if no other controller can lead.
+    pub async fn post_hook_end(&self, run: &HookRun, end: HookEnd) -> Result<bool, Error> {
+        let Backend::Etcd(gateway) = &self.0 else { return Ok(false) };
+        gateway.put(&format!("{HOOK_ENDS}{}", run.id), &encode(&(run, end))).await.map(|()| true)
+    }
+
     /// Some of the hosts, for a controller that does not lead. A lone controller has no such time.
     pub async fn some_hosts(&self) -> Result<BTreeMap<String, HostIntent>, Error> {
         match &self.0 {
@@ -185,6 +193,19 @@ impl Leadership {
         self.write(records.chain([number(STORE_REVISION, store_revision)]).collect()).await?;
         self.store_revision.store(store_revision, Relaxed);
         Ok(())
+    }
+
+    /// Some of the ends that were [posted](Store::post_hook_end), and not removed since.
+    pub async fn posted_hook_ends(&self) -> Result<Vec<(HookRun, HookEnd)>, Error> {
+        let Backend::Etcd(lease) = &self.backend else { return Ok(Vec::new()) };
+        let posts = lease.gateway.range(HOOK_ENDS, None).await?;
+        Ok(posts.iter().filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect())
+    }
+
+    /// Removes a posted end, once its effect is saved.
+    pub async fn remove_hook_end(&self, run: &HookRun) -> Result<(), Error> {
+        let Backend::Etcd(lease) = &self.backend else { return Ok(()) };
+        lease.gateway.delete(&format!("{HOOK_ENDS}{}", run.id)).await
     }
 
     async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
