@@ -18,7 +18,7 @@ that we think of, or that chance gives. They rarely kill an agent between record
 The wire keeps no order. A frame may land at any time, even after its stream, its session or the agent it was meant for has gone. An agent may die
 between recording, acting and telling. The faults are: a stream or session written off, with its frames lost or late; a frame or any earlier step
 replayed; a cancellation or a timeout on either side; an agent or guest killed; a host rebooted with any earlier record, or none; and a
-destination's record rolled back under a live guest.
+destination's record rolled back under a live guest. The source's agent may also stand still, so that [its guard](bug-c5-paused-while-the-agent-is-down.md) steps in.
 
 Every state is checked for the seven promises and four more: "stayed" is never false; with postcopy forbidden nothing is missing at the commit; a run
 that has not ended can go on without a fault or a timeout (but for a destination whose source has finished); and lost streams, replays, and cuts or

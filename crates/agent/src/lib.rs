@@ -29,6 +29,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use decant_engine::guard::run as run_guard;
 use decant_engine::{Engine, Settings};
 use decant_threads::BACKGROUND;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -110,7 +111,13 @@ pub enum Error {
 
 /// Runs the agent that the file `config` describes. Returns if it cannot start, or after `SIGTERM`
 /// once no guest needs it. The process should then exit, since the agent's threads go on.
-pub async fn run(config: &Path, term_file: Option<PathBuf>) -> Result<(), Error> {
+///
+/// With `guard_arguments`, this program must call [`run_guard`].
+pub async fn run(
+    config: &Path,
+    term_file: Option<PathBuf>,
+    guard_arguments: &[&str],
+) -> Result<(), Error> {
     let mut config = Config::load(config)?;
     config.term_file = term_file.unwrap_or(config.term_file);
     decant_memory::check_host(&config.memory_dir)?;
@@ -150,6 +157,7 @@ pub async fn run(config: &Path, term_file: Option<PathBuf>) -> Result<(), Error>
         records: files.engine_records(),
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
+    engine.guard_with(guard_arguments);
     let fallbacks = config.vmm.libvirt.clone().map(|libvirt| {
         let records = files.fallback_records();
         Fallbacks::recover(libvirt, &records, changes.clone()).map_err(files::unusable(&records))

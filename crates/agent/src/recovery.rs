@@ -49,6 +49,7 @@ pub fn recover(
     }
     let mut entries = Vec::new();
     for (vm_dir, entry) in load_entries(vm_dirs)? {
+        decant_engine::guard::dismiss(&vm_dir.ram).map_err(unusable(&vm_dir.ram))?;
         match entry {
             Some(entry) if entry.kind == Kind::Libvirt && libvirt.is_none() => {
                 if !matches!(entry.state, CopyState::Running | CopyState::Failed(_)) {

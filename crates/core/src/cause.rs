@@ -46,6 +46,9 @@ pub enum Cause {
     /// The agent died during the attempt.
     #[error("the agent was restarted during the migration")]
     Restarted,
+    /// The agent stood still, and the attempt's guard has taken the guest back.
+    #[error("the source's agent stood still in the pause, so the guest was resumed without it")]
+    AgentStalled,
     /// A drain of the guest's disks has not ended.
     #[error("the guest's disk I/O did not finish in {0:.0?}; check the storage of its disks")]
     DiskHung(Duration),

@@ -93,6 +93,32 @@ pub fn without_record(marked: Option<Step>) -> LocalState {
     }
 }
 
+/// How a source's agent has failed, as the guard of its attempt sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Absence {
+    /// It may yet go on from where it was.
+    Silent,
+    /// Its process has ended.
+    Dead,
+}
+
+/// Whether a guard that finds this marker may change it to `Stayed`, and resume the guest.
+///
+/// The guard's change and the commit are each a compare-and-swap on the marker, so only one of them
+/// can follow `Pausing`. A silent agent in precopy would write `Pausing` over the guard's change.
+pub fn guard_may_resume(marked: Step, absence: Absence) -> bool {
+    match marked {
+        Step::Source(Source::Pausing | Source::Stayed) => true,
+        Step::Source(Source::Precopy) => absence == Absence::Dead,
+        _ => false,
+    }
+}
+
+/// Whether a source that finds this marker may change it to `Committed`.
+pub fn may_commit(marked: Step) -> bool {
+    marked == Step::Source(Source::Pausing)
+}
+
 /// The step that a committed source starts from if its guest is gone, and the destination has `ended`
 /// so. With no process to vouch for it the record may be an old one, so only these two words count.
 pub fn without_guest(ended: Option<Destination>) -> Source {

@@ -97,6 +97,9 @@ enum Command {
     /// Write the man pages to a directory
     #[command(hide = true)]
     Man { dir: PathBuf },
+    /// Resume a guest whose agent fails in the pause. The agent runs it for each move
+    #[command(hide = true)]
+    Guard,
 }
 
 /// The control plane waits far more than it works, and threads are better spent on pages.
@@ -138,10 +141,14 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Certs(args) => args.run(&session).await,
         Command::Agent { config, term_file } => {
             let log = logs::start()?;
-            decant_agent::run(&config, term_file).await?;
+            decant_agent::run(&config, term_file, &["guard"]).await?;
             drop(log);
             // Ending the runtime would wait for any command that hangs.
             std::process::exit(0)
+        }
+        Command::Guard => {
+            let _log = logs::start()?;
+            decant_agent::run_guard().map_err(|error| Error::Failed(error.to_string()))
         }
         Command::Proxy { config } => {
             let _log = logs::start()?;

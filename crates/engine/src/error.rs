@@ -25,6 +25,9 @@ pub enum Error {
     /// The host has no thread to give.
     #[error(transparent)]
     NoThread(#[from] decant_threads::NoThread),
+    /// The process that resumes the guest if the agent fails could not start.
+    #[error("cannot start the process that guards the guest's pause: {0}")]
+    Guard(io::Error),
     /// Too few streams were asked for, or too many.
     #[error("a migration has 1 to {max} streams, not {0}", max = Parameters::MAX_STREAMS)]
     Streams(u8),

@@ -1,10 +1,11 @@
 //! What all of a host's migrations share.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Parameters};
@@ -47,6 +48,8 @@ pub struct Host {
     pub is_open: Arc<AtomicBool>,
     pub link: Link,
     pub cpus: Cpus,
+    /// See [`Engine::guard_with`](crate::Engine::guard_with).
+    pub guard_arguments: OnceLock<Vec<OsString>>,
     pub moves: Mutex<BTreeMap<MigrationId, Move>>,
 }
 
@@ -64,6 +67,7 @@ impl Host {
             settings,
             listener,
             is_open: Arc::default(),
+            guard_arguments: OnceLock::new(),
             moves: Mutex::default(),
         })
     }

@@ -1,18 +1,69 @@
 //! The handover's step, kept in an extended attribute of the guest's RAM file. See
 //! [`decant_core::recovery`] for why the record is not enough.
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
-use decant_core::recovery::{Marker, Ram, Step};
+use decant_core::recovery::{self, Absence, Marker, Ram, Step};
+use decant_protocol::handover::source::Step as Source;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::io::Errno;
 
 const ATTRIBUTE: &str = "trusted.decant.step";
+/// The identity of the latest attempt's [guard](crate::guard).
+const GUARD: &str = "trusted.decant.guard";
 
 /// Sets the xattr, which takes no room on the tmpfs. If that fails, the record still stands.
-pub fn write(ram: &Path, Marker { epoch, step }: Marker) {
-    let value = [&epoch.to_le_bytes()[..], &[step.byte()]].concat();
-    if let Err(error) = setxattr(ram, ATTRIBUTE, &value, XattrFlags::empty()) {
+pub fn write(ram: &Path, marker: Marker) {
+    if let Err(error) = set(ram, marker) {
         tracing::warn!(%error, "cannot note the handover's step on the RAM file");
+    }
+}
+
+fn set(ram: &Path, Marker { epoch, step }: Marker) -> io::Result<()> {
+    let value = [&epoch.to_le_bytes()[..], &[step.byte()]].concat();
+    Ok(setxattr(ram, ATTRIBUTE, &value, XattrFlags::empty())?)
+}
+
+/// The commit. Says whether it has happened: it cannot once the guard has taken the guest back.
+pub fn commit(ram: &Path, epoch: u64) -> io::Result<bool> {
+    swap(ram, epoch, recovery::may_commit, Source::Committed)
+}
+
+/// The guard's counterpart of the commit. Says whether it may resume the guest.
+pub fn take_back(ram: &Path, epoch: u64, absence: Absence) -> io::Result<bool> {
+    let may_resume = |marked| recovery::guard_may_resume(marked, absence);
+    // Without the lock first, which would fail a commit that came just then.
+    let is_due = read(ram).is_some_and(|it| it.epoch == epoch && may_resume(it.step));
+    Ok(is_due && swap(ram, epoch, may_resume, Source::Stayed)?)
+}
+
+/// A compare-and-swap, under `flock`. It never waits, since whoever has the lock may be frozen.
+fn swap(ram: &Path, epoch: u64, allows: impl Fn(Step) -> bool, to: Source) -> io::Result<bool> {
+    let file = File::open(ram)?;
+    file.try_lock()?;
+    let swapped = match read(ram) {
+        Some(found) if found.epoch == epoch && allows(found.step) => {
+            set(ram, Marker { epoch, step: Step::Source(to) }).map(|()| true)
+        }
+        _ => Ok(false),
+    };
+    // Closing would not do while a child that another thread is starting has a copy.
+    _ = file.unlock();
+    swapped
+}
+
+pub fn note_guard(ram: &Path, identity: &str) -> io::Result<()> {
+    Ok(setxattr(ram, GUARD, identity.as_bytes(), XattrFlags::empty())?)
+}
+
+pub fn guard(ram: &Path) -> io::Result<Option<String>> {
+    let mut value = [0; 256];
+    match getxattr(ram, GUARD, &mut value) {
+        Ok(len) => Ok(Some(String::from_utf8_lossy(&value[..len]).into())),
+        Err(Errno::NODATA | Errno::NOENT | Errno::NOTSUP) => Ok(None),
+        Err(errno) => Err(errno.into()),
     }
 }
 
@@ -59,6 +110,25 @@ impl Note {
         match self {
             Self::Footprint => "trusted.decant.footprint",
             Self::Files => "trusted.decant.files",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_of_the_commit_and_the_guard_succeeds_and_only_in_its_own_attempt() {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        let (ram, pausing) =
+            (file.path(), Marker { epoch: 7, step: Step::Source(Source::Pausing) });
+        for absence in [Absence::Silent, Absence::Dead] {
+            write(ram, pausing);
+            assert!(!commit(ram, 6).unwrap() && !take_back(ram, 6, absence).unwrap());
+            assert!(commit(ram, 7).unwrap() && !take_back(ram, 7, absence).unwrap());
+            write(ram, pausing);
+            assert!(take_back(ram, 7, absence).unwrap() && !commit(ram, 7).unwrap());
         }
     }
 }

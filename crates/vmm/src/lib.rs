@@ -17,6 +17,7 @@ mod socket;
 mod storage;
 mod threads;
 mod throttle;
+mod whereabouts;
 
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
@@ -27,6 +28,7 @@ pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu, with_backing};
 pub use throttle::Throttle;
+pub use whereabouts::Whereabouts;
 
 /// Why a VMM did not do as asked.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -97,6 +99,11 @@ pub trait Vmm: Send + Sync {
 
     /// Lets the guest run, after `pause`, `save` or `load`. Does nothing if it runs.
     fn resume(&self) -> Result<(), Error>;
+
+    /// How another process can resume the guest, if one can.
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        None
+    }
 
     /// Whether the guest has ever run in this process.
     fn has_run(&self) -> Result<bool, Error>;

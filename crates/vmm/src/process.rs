@@ -90,7 +90,7 @@ impl Process {
     }
 
     /// The process with that [identity](Self::identity), if it still exists.
-    pub(crate) fn with_identity(recorded: &str) -> io::Result<Option<Self>> {
+    pub fn with_identity(recorded: &str) -> io::Result<Option<Self>> {
         let pid = recorded.split(' ').next().and_then(|pid| pid.parse().ok());
         // Open first and compare after: a match then proves whom the pidfd holds.
         let Some(process) = pid.map(Self::adopt).transpose()?.flatten() else { return Ok(None) };
@@ -99,13 +99,13 @@ impl Process {
     }
 
     /// Whichever process has that pid now. It has no directory, and so no last words.
-    pub(crate) fn adopt(pid: u32) -> io::Result<Option<Self>> {
+    pub fn adopt(pid: u32) -> io::Result<Option<Self>> {
         let Some(pid) = pid.try_into().ok().and_then(Pid::from_raw) else { return Ok(None) };
         unless_gone(Self::open(pid, Path::new("")))
     }
 
     /// Names the process for good, unlike its pid.
-    pub(crate) fn identity(&self) -> io::Result<String> {
+    pub fn identity(&self) -> io::Result<String> {
         identity(self.pid)
     }
 

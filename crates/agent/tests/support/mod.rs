@@ -40,22 +40,43 @@ async fn agent() {
         refusal::refuse_threads();
         tracing::info!("{NO_THREADS}");
     });
-    decant_agent::run(&config, None).await.unwrap();
+    decant_agent::run(&config, None, &["--ignored", "support::guard"]).await.unwrap();
+}
+
+#[test]
+#[ignore = "the guard that their agents start"]
+fn guard() {
+    decant_agent::run_guard().unwrap();
 }
 
 #[test]
 #[ignore = "the VMM that their agents launch"]
 fn vmm() {
-    struct Idle;
+    /// Its directory's file `call` names the latest call, which waits while `hold-CALL` is there.
+    struct Idle(PathBuf);
+    impl Idle {
+        fn enter(&self, call: &str) {
+            _ = fs::write(self.0.with_file_name("call"), call);
+            while self.0.with_file_name(format!("hold-{call}")).exists() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
     impl Machine for Idle {
-        fn pause(&mut self) {}
+        fn pause(&mut self) {
+            self.enter("pause");
+        }
         fn save(&mut self) -> Result<Vec<u8>, String> {
+            self.enter("save");
             Ok(DEVICE_STATE.into())
         }
         fn load(&mut self, _: &[u8]) -> Result<(), String> {
+            self.enter("load");
             Ok(())
         }
-        fn resume(&mut self) {}
+        fn resume(&mut self) {
+            self.enter("resume");
+        }
     }
     let launch = Launch::from_env().unwrap();
     let ram = Mapping::new(&File::options().read(true).write(true).open(&launch.ram).unwrap());
@@ -63,7 +84,8 @@ fn vmm() {
     if launch.settings == "touch all RAM" {
         ram.zero(0..ram.size());
     }
-    let Err(error) = serve(&launch, ram.address(), userfaultfd.as_fd(), Idle);
+    let Err(error) =
+        serve(&launch, ram.address(), userfaultfd.as_fd(), Idle(launch.socket.clone()));
     panic!("{error}");
 }
 

@@ -10,7 +10,8 @@ use decant_protocol::{PageSet, StreamId};
 /// in the background, and their results come back as events.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    /// Write the step to the marker and to the record.
+    /// Write the step to the marker and to the record. If the marker [may not](crate::recovery::may_commit)
+    /// become `Committed`, write nothing, and give `Input::CommitRefused` before any other action.
     Record(Step),
     /// Put a milestone on the timeline.
     Mark(Milestone),

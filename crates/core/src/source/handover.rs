@@ -29,6 +29,8 @@ pub enum Input {
     /// The held copy is about to be resumed, or cannot be read.
     Released,
 
+    /// The commit could not be recorded, and nothing that was to follow it has been done.
+    CommitRefused(Cause),
     /// The result of [`Action::PauseGuest`], which is the device state.
     Paused(Result<Vec<u8>, Cause>),
     /// The result of [`Action::ResumeGuest`]. It fails only if the VMM exits.
@@ -167,6 +169,7 @@ impl Handover {
             Input::Failed(cause) => self.fail(cause),
             Input::PagesLost(cause) => self.on_pages_lost(cause),
             Input::Released => self.end_hold(),
+            Input::CommitRefused(cause) => self.on_commit_refused(cause),
             Input::Paused(state) => self.on_paused(state),
             Input::Resumed(result) => {
                 self.vmm = Vmm::Running;
@@ -230,6 +233,13 @@ impl Handover {
             }
             Ok(_) => {}
         }
+    }
+
+    /// Nobody has heard of the commit, so it is forgotten, with whatever has been decided since.
+    fn on_commit_refused(&mut self, cause: Cause) {
+        let (step, vmm, is_connected) = (Step::Pausing, Vmm::Paused, self.is_connected);
+        *self = Self { step, vmm, is_connected, ..Self::new(self.allows_postcopy) };
+        self.fail(cause);
     }
 
     fn on_pages_lost(&mut self, cause: Cause) {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use decant_core::recovery::{Ram, Step};
+use decant_core::recovery::{Absence, Ram, Step};
 use decant_core::{destination as there, source as here};
 use decant_protocol::StreamId;
 use decant_protocol::handover::{destination, source};
 
+use crate::guard::Guard;
 use crate::host::{Agent, Host, Process};
 use crate::promises::{Excuse, Rare};
 use crate::scenario::{Bug, Scenario};
@@ -35,6 +36,8 @@ pub enum Fault {
     MissBlocks(Frame),
     /// An idle timeout, or a failure on the host.
     SourceSuffers(here::Input),
+    /// The source's agent stands still for so long that its guard steps in. Then it goes on.
+    SourceStalls,
     DestinationFails,
     CancelAtSource,
     CancelAtDestination,
@@ -83,7 +86,7 @@ impl World {
         faults
     }
 
-    pub fn host_faults(&self) -> Vec<Fault> {
+    pub fn host_faults(&self, scenario: &Scenario) -> Vec<Fault> {
         let (this, that) = (&self.source, &self.destination);
         let unmarked = rollbacks(&that.host).map(Blow::RollBackUnmarked);
         let mut faults = Vec::from_iter(blows(&this.host).map(Fault::Source));
@@ -92,6 +95,8 @@ impl World {
             let inputs = [here::Input::Failed(SOME_CAUSE), here::Input::IdleTimeout(SOME_CAUSE)];
             faults.extend(inputs.map(Fault::SourceSuffers));
             faults.push(Fault::CancelAtSource);
+            let is_noticed = self.guard_may_resume(scenario, Absence::Silent);
+            faults.extend(is_noticed.then_some(Fault::SourceStalls));
         }
         faults.extend(that.can_time_out().then_some(Fault::DestinationFails));
         faults.extend(that.handover().map(|_| Fault::CancelAtDestination));
@@ -140,6 +145,7 @@ impl World {
                 self.source.handle(here::Input::Heard(destination::Step::Renounced, None))
             }
             Fault::SourceSuffers(input) => self.source.handle(input),
+            Fault::SourceStalls => self.guard_steps_in(),
             Fault::DestinationFails => {
                 self.destination.handle(there::Input::Failed(crate::destination::SOME_CAUSE))
             }
@@ -154,6 +160,9 @@ impl World {
                 self.called_off |= self.destination.runner().handover.cancel().is_ok();
             }
             Fault::Source(blow) => {
+                if let Blow::Reboot(_) = blow {
+                    self.source.guard = Guard::Gone;
+                }
                 if strike(&mut self.source.host, blow) {
                     self.source.agent = Agent::Dead;
                     self.wire.hang_up();

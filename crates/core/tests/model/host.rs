@@ -77,19 +77,24 @@ impl Host {
     /// Writes the marker and the record. A crash between the two leaves what a
     /// [rollback](crate::faults::Blow::RollBack) of one step does.
     pub fn write(&mut self, step: Step) {
-        if self.file != Ram::Gone {
-            self.file = Ram::Marked(Marker { epoch: EPOCH, step });
-        }
+        self.mark(step);
         if self.record() != Some(step) {
             self.records.push(step);
         }
     }
 
-    /// No fault is to come, so nothing will replay or restore an old record. An agent that is alive will
-    /// not read the marker either. States that differed only in those are then one.
+    pub fn mark(&mut self, step: Step) {
+        if self.file != Ram::Gone {
+            self.file = Ram::Marked(Marker { epoch: EPOCH, step });
+        }
+    }
+
+    /// No fault is to come, so nothing will replay or restore an old record. States that differed only
+    /// in those are then one, unless an agent has yet to start from them.
     pub fn forget_history<Runner>(&mut self, agent: &Agent<Runner>) {
         if let Some(step) = self.latest_step().filter(|_| !agent.is_dead()) {
-            (self.records, self.file) = (vec![step], Ram::Unmarked);
+            (self.records, self.file) = (Vec::new(), Ram::Unmarked);
+            self.write(step);
         }
     }
 

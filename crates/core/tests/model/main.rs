@@ -12,6 +12,7 @@ mod destination;
 mod dirty_log;
 mod exhaustive;
 mod faults;
+mod guard;
 mod host;
 mod outbox;
 mod promises;

@@ -4,6 +4,7 @@ use decant_core::recovery::Step::{Destination, Source};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::ZeroPages;
 
+use crate::guard::Guard;
 use crate::host::Process;
 use crate::scenario::Scenario;
 use crate::wire::Packet;
@@ -12,6 +13,9 @@ use crate::world::World;
 pub const EVERY_PAGE_RIGHT: &str = "1: a completed move has every page right";
 pub const NO_STALE_PAGE: &str = "2: the guest can see no stale page";
 pub const SOURCE_RUNS_ON: &str = "3: without a commit the guest runs on at the source";
+pub const NEEDS_NO_AGENT: &str =
+    "3: without a commit the guest runs again though its agent stays down";
+pub const NO_LATE_RESUME: &str = "no guard is left to resume the guest in a later attempt";
 pub const FAILURE_STOPS: &str = "4: a failed postcopy stops the guest, and is reported";
 pub const MISMATCH_REFUSED: &str = "5: no page moves between mismatched hosts";
 pub const ONE_COPY: &str = "6: the source never runs once the destination has";
@@ -35,7 +39,7 @@ pub enum Excuse {
 
 type Check = fn(&Scenario, &World) -> bool;
 
-pub const PROMISES: [(&str, Check); 13] = [
+pub const PROMISES: [(&str, Check); 15] = [
     (EVERY_PAGE_RIGHT, |_, world| {
         !world.destination.host.says(Destination(destination::Step::Completed))
             || world.destination.host.ram == world.truth
@@ -57,6 +61,15 @@ pub const PROMISES: [(&str, Check); 13] = [
             || !here.agent.is_idle()
             || (matches!(here.host.guest, Process::Running | Process::Struck)
                 && here.host.ram == world.truth)
+    }),
+    (NEEDS_NO_AGENT, |_, world| {
+        let here = &world.source;
+        let is_left_paused = here.agent.is_dead() && here.host.guest == Process::Paused;
+        // A later agent resumes the guest as it starts, and has no guard of its own.
+        world.committed || world.restarted_early || !is_left_paused || world.guard_has_work()
+    }),
+    (NO_LATE_RESUME, |_, world| {
+        !(world.source.agent.is_idle() && world.source.guard == Guard::Resuming)
     }),
     (FAILURE_STOPS, |_, world| {
         let there = &world.destination;
@@ -132,6 +145,8 @@ rare![
     SourceSalvaged,
     DestinationSalvaged,
     PausedAfterTheEnd,
+    ResumedWithoutAgent,
+    CommitRefused,
     CancelLostToCommit,
     RenouncedAfterCommit,
     ResumedOnRenunciation,

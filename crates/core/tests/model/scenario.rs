@@ -52,6 +52,10 @@ pub enum Bug {
     ProofForged,
     HoldEndsAtLoaded,
     CancelAnsweredLate,
+    NoGuard,
+    GuardIgnoresMarker,
+    CommitIgnoresMarker,
+    GuardOutlivesAttempt,
 }
 
 impl Scenario {

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use decant_core::recovery::Absence;
 use decant_core::{destination as there, source as here};
 use decant_protocol::handover::{destination as there_table, source as here_table};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::faults::Fault;
+use crate::guard::Guard;
 use crate::promises::{PROMISES, RARE};
 use crate::scenario::Scenario;
 use crate::wire::Packet;
@@ -64,7 +66,7 @@ fn can_wait(world: &World, action: &Action) -> bool {
 }
 
 /// Whether a host is about to record a step, and `action` is neither that, nor a crash, a cancellation
-/// or the work of the VMM there.
+/// or the work of the VMM or the guard there.
 ///
 /// Nothing else reads the record, so any other action could as well follow it. If the agent dies
 /// instead, the peer's action could as well follow the crash, and the agent's own could have come before
@@ -77,7 +79,8 @@ fn is_beside_a_record(world: &World, action: &Action) -> bool {
         (Some(here::Output::Act(here::Action::Record(_))), _) => !matches!(
             action,
             Action::Source(source::Work::CarryOut(_) | source::Work::Vmm(_))
-                | Action::Fault(Fault::Source(_) | Fault::CancelAtSource)
+                | Action::Guard
+                | Action::Fault(Fault::Source(_) | Fault::CancelAtSource | Fault::SourceStalls)
         ),
         (_, Some(there::Output::Act(there::Action::Record(_)))) => !matches!(
             action,
@@ -120,6 +123,11 @@ fn is_prompt(scenario: &Scenario, world: &World, action: &Action) -> bool {
     use {destination::Work as There, source::Work as Here};
     let no_more_crashes = world.faults_left == 0 || !scenario.hosts_fail;
     match action {
+        // A guard that finds the guest not its own only exits.
+        Action::Guard => {
+            world.source.guard == Guard::Watching
+                && !world.guard_may_resume(scenario, Absence::Dead)
+        }
         // Sending at once gives the oldest copy, which the wire can then hold for any time.
         Action::Outbox(outbox::Work::NextRound | outbox::Work::Send) => true,
         // Unless the agent dies first, recording late is a late input, and telling late a slow wire.

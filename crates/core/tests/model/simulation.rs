@@ -112,7 +112,7 @@ impl Run {
             world.source.step() == Some(Step::Committed) && !world.destination.has_run;
         let weight = |action: &Action| match action {
             Action::Source(Work::Give(Input::Switchover)) => source / 200.0,
-            Action::Source(_) | Action::Outbox(_) | Action::Release => source,
+            Action::Source(_) | Action::Outbox(_) | Action::Guard | Action::Release => source,
             Action::Destination(_) => destination,
             Action::Deliver(_) => network / 10.0,
             Action::Guest(_) => guest / hot.len() as f64,
@@ -120,9 +120,9 @@ impl Run {
             Action::Fault(Fault::Source(Blow::KillAgent) | Fault::Destination(Blow::KillAgent))
             | Action::Fault(Fault::Cut { .. }) => faults / 50.0,
             // These race with the commit, which is over in a few actions.
-            Action::Fault(Fault::CancelAtSource | Fault::DestinationFails) if is_committing => {
-                faults / 50.0
-            }
+            Action::Fault(
+                Fault::CancelAtSource | Fault::DestinationFails | Fault::SourceStalls,
+            ) if is_committing => faults / 50.0,
             Action::Fault(_) => faults / 500.0,
         };
         let actions = world.actions(&self.scenario);

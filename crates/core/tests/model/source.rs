@@ -10,6 +10,7 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{PageSet, Round};
 
 use crate::dirty_log::DirtyLog;
+use crate::guard::Guard;
 use crate::host::{Agent, Host, Process};
 use crate::outbox::{Outbox, holes};
 use crate::promises::{Excuse, Rare};
@@ -27,6 +28,7 @@ pub struct Source {
     pub host: Host,
     pub dirty_log: DirtyLog,
     pub agent: Agent<Runner>,
+    pub guard: Guard,
     /// Whether the agent's inventory says that a held copy has been resumed.
     is_released: bool,
 }
@@ -68,6 +70,7 @@ impl Source {
             host,
             dirty_log: DirtyLog::new(holes(&scenario.ram)),
             agent: Agent::Busy(Runner::new(handover, Some(Outbox::new(scenario)))),
+            guard: if scenario.has(Bug::NoGuard) { Guard::Gone } else { Guard::Watching },
             is_released: false,
         }
     }
@@ -167,6 +170,13 @@ impl World {
 
     pub fn source_does(&mut self, scenario: &Scenario, work: Work) {
         let source = &mut self.source;
+        let restarts = matches!(work, Work::Restart | Work::RestartHeld);
+        self.restarted_early |= restarts && !self.committed;
+        let dismisses_guard =
+            restarts || matches!(work, Work::Vmm(Action::RestoreGuest | Action::KillGuest));
+        if dismisses_guard && !scenario.has(Bug::GuardOutlivesAttempt) {
+            source.guard = Guard::Gone;
+        }
         match work {
             Work::Restart | Work::RestartHeld if source.is_released => source.agent = Agent::Idle,
             Work::Restart => self.restart_source(scenario),
@@ -227,7 +237,7 @@ impl World {
         self.rare = Some(Rare::HeldCopyReleased);
     }
 
-    fn resume_source(&mut self) {
+    pub fn resume_source(&mut self) {
         self.resumed |= self.source.host.is_alive();
         self.source.host.set(Process::Running);
     }
@@ -245,6 +255,15 @@ impl World {
     fn source_carries_out(&mut self, scenario: &Scenario, output: Output) {
         let source = &mut self.source;
         match output {
+            Output::Act(Action::Record(Step::Committed))
+                // A later agent only records again the commit that it has found.
+                if !self.committed
+                    && !source.host.marker().is_some_and(recovery::may_commit)
+                    && !scenario.has(Bug::CommitIgnoresMarker) =>
+            {
+                source.handle(Input::CommitRefused(SOME_CAUSE));
+                self.rare = Some(Rare::CommitRefused);
+            }
             Output::Act(Action::Record(step)) => {
                 if !(step == Step::Committed && scenario.has(Bug::CommitNotRecorded)) {
                     source.host.write(Recorded::Source(step));

@@ -29,6 +29,8 @@ pub struct World {
     pub resumed: bool,
     /// Whether either host has accepted a cancellation, or ever recorded that the guest stays.
     pub called_off: bool,
+    /// Whether the source's agent was restarted before any commit.
+    pub restarted_early: bool,
     /// The worst outcome that the faults so far may lead to.
     pub excuse: Excuse,
     /// The rare branch that the last action took.
@@ -39,6 +41,7 @@ pub struct World {
 pub enum Action {
     Source(source::Work),
     Outbox(outbox::Work),
+    Guard,
     Destination(destination::Work),
     Deliver(Packet),
     Guest(Access),
@@ -65,6 +68,7 @@ impl World {
             committed: false,
             resumed: false,
             called_off: false,
+            restarted_early: false,
             excuse: Excuse::None,
             rare: None,
         }
@@ -79,6 +83,7 @@ impl World {
         let deliverable = self.wire.packets().filter(|packet| self.can_deliver(packet));
         (self.source_work().into_iter().map(Action::Source))
             .chain(self.outbox_work(scenario).map(Action::Outbox))
+            .chain(self.guard_has_work().then_some(Action::Guard))
             .chain(self.destination_work().into_iter().map(Action::Destination))
             .chain(deliverable.cloned().map(Action::Deliver))
             .collect()
@@ -100,7 +105,7 @@ impl World {
             actions.extend(self.network_faults().into_iter().map(Action::Fault));
         }
         if self.faults_left > 0 && scenario.hosts_fail {
-            actions.extend(self.host_faults().into_iter().map(Action::Fault));
+            actions.extend(self.host_faults(scenario).into_iter().map(Action::Fault));
         }
         actions
     }
@@ -110,6 +115,7 @@ impl World {
         match action {
             Action::Source(work) => self.source_does(scenario, work),
             Action::Outbox(work) => self.outbox_does(scenario, work),
+            Action::Guard => self.guard_works(scenario),
             Action::Destination(work) => self.destination_does(scenario, work),
             Action::Deliver(packet) => {
                 self.wire.remove(&packet);

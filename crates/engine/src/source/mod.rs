@@ -51,6 +51,7 @@ use self::disk_barrier::DiskBarrier;
 use self::outbox::Outbox;
 use self::reader::Reader;
 use self::runner::{Runner, Threads};
+use crate::guard::Guard;
 use crate::host::Host;
 use crate::record::Record;
 use crate::{Error, Guest, Move, marker};
@@ -66,7 +67,11 @@ pub fn start(
         return Err(decant_memory::Error::TooManyRegions.into());
     }
     let threads = Threads::reserve()?;
-    // First, so that a successor undoes the tracking even if there is no record yet.
+    let guard = host.guard_arguments.get().zip(guest.vmm.whereabouts()).map(|(arguments, it)| {
+        Guard::spawn(arguments, (&attempt.vm.name, attempt.epoch), &guest.ram, it)
+    });
+    let guard = guard.transpose().map_err(Error::Guard)?;
+    // Before tracking starts, so that a successor undoes it even if there is no record yet.
     let step = recovery::Step::Source(Step::Precopy);
     marker::write(&guest.ram, Marker { epoch: attempt.epoch, step });
     let reader = Reader::new(&guest, host.settings.zero_pages)?;
@@ -78,7 +83,7 @@ pub fn start(
     this.set_supervised(is_supervised);
     this.mark(Milestone::Started);
     let dialer = Dialer::new(host.clone(), this.clone());
-    Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox));
+    Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox), guard);
     Ok(this)
 }
 
@@ -154,6 +159,6 @@ fn run(
     };
     let (threads, machine) = (Threads::reserve()?, Machine::new(source)?);
     this.attach(Arc::<Machine>::downgrade(&machine));
-    Runner::spawn(threads, machine, Dialer::new(host.clone(), this.clone()), guest, outbox);
+    Runner::spawn(threads, machine, Dialer::new(host.clone(), this.clone()), guest, outbox, None);
     Ok(())
 }

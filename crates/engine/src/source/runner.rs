@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use decant_api::Milestone;
 use decant_core::Cause;
-use decant_core::recovery::Step;
+use decant_core::recovery::{Marker, Step};
 use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
+use decant_protocol::handover::source::Step as Source;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::FAILOVER;
 use decant_protocol::{StreamId, delta};
@@ -24,9 +25,10 @@ use super::precopy::Suspension;
 use super::session::Session;
 use super::stats::Publisher;
 use super::throttle::Throttle;
+use crate::guard::{Guard, HEARTBEAT_INTERVAL};
 use crate::moves::Cancel;
 use crate::net::Connection;
-use crate::{Error, Guest, priority};
+use crate::{Error, Guest, marker, priority};
 
 /// How often a queued move asks whether its turn has come.
 const QUEUE_POLL: Duration = Duration::from_millis(5);
@@ -60,6 +62,9 @@ pub struct Runner {
     guest: Option<Guest>,
     /// `None` if a recovered attempt has no pages to serve.
     outbox: Option<Arc<Outbox>>,
+    /// `None` in a later agent, whose guest is committed or is resumed at once.
+    guard: Option<Guard>,
+    last_heartbeat: Instant,
     throttle: Arc<Throttle>,
     publisher: Publisher,
     session: Option<Session>,
@@ -76,6 +81,7 @@ impl Runner {
         dialer: Dialer,
         guest: Option<Guest>,
         outbox: Option<Outbox>,
+        guard: Option<Guard>,
     ) {
         let _span = dialer.this.span().entered();
         let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
@@ -87,6 +93,8 @@ impl Runner {
             dialer,
             guest,
             outbox: outbox.map(Arc::new),
+            guard,
+            last_heartbeat: Instant::now(),
             session: None,
             stopping: Vec::new(),
             precopy: None,
@@ -100,6 +108,7 @@ impl Runner {
         priority::raise();
         let mut next_readings = Instant::now();
         loop {
+            self.mind_guard();
             while let Ok(event) = self.events.1.try_recv() {
                 self.on_event(event);
             }
@@ -117,6 +126,38 @@ impl Runner {
             match &mut self.session {
                 Some(session) => session.poll(timeout),
                 None => _ = self.machine.poller.wait(timeout),
+            }
+        }
+    }
+
+    /// Sends the guard a heartbeat when one is due, and finds out if it has stepped in or gone.
+    fn mind_guard(&mut self) {
+        let is_due = self.last_heartbeat.elapsed() >= HEARTBEAT_INTERVAL;
+        let Some((guard, guest)) = self.guard.as_ref().zip(self.guest.as_ref()).filter(|_| is_due)
+        else {
+            return;
+        };
+        self.last_heartbeat = Instant::now();
+        let (epoch, step) = (self.dialer.this.attempt().epoch, Step::Source(Source::Stayed));
+        let cause = if !guard.heartbeat() {
+            Cause::Host("the process that guards the guest's pause has exited".into())
+        } else if marker::read(&guest.ram) == Some(Marker { epoch, step }) {
+            Cause::AgentStalled
+        } else {
+            return;
+        };
+        self.machine.lock().source.handle(Input::Failed(cause), Instant::now());
+    }
+
+    /// Only the marker can say whether the guard has resumed the guest, at whatever moment this thread
+    /// stood still.
+    fn commit(&self) -> Result<(), Cause> {
+        let (Some(_), Some(guest)) = (&self.guard, &self.guest) else { return Ok(()) };
+        match marker::commit(&guest.ram, self.dialer.this.attempt().epoch) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Cause::AgentStalled),
+            Err(error) => {
+                Err(Cause::Host(format!("cannot mark the commit on its RAM file: {error}")))
             }
         }
     }
@@ -139,7 +180,12 @@ impl Runner {
     fn carry_out(&mut self, action: Action) {
         let (this, flow) = (&self.dialer.this, &self.dialer.flow);
         match action {
-            Action::Record(step) => this.record(Step::Source(step), self.guest.as_ref()),
+            Action::Record(step) => match (step == Source::Committed).then(|| self.commit()) {
+                Some(Err(cause)) => {
+                    self.machine.lock().source.handle(Input::CommitRefused(cause), Instant::now())
+                }
+                _ => this.record(Step::Source(step), self.guest.as_ref()),
+            },
             Action::Mark(milestone) => {
                 if milestone == Milestone::Committed {
                     flow.end_handover();
@@ -161,8 +207,11 @@ impl Runner {
             }
             Action::RestoreGuest => self.restore_guest(),
             Action::KillGuest => {
-                let guest = self.guest();
-                self.background("kill", move |_| guest.vmm.kill());
+                let (guest, guard) = (self.guest(), self.guard.take());
+                self.background("kill", move |_| {
+                    guest.vmm.kill();
+                    drop(guard);
+                });
             }
             Action::LiftThrottle(is_lifted) => self.throttle.set_lifted(is_lifted),
             Action::EndThrottle => self.throttle.end(),
@@ -325,9 +374,10 @@ impl Runner {
     }
 
     fn restore_guest(&mut self) {
-        let (guest, precopy) = (self.guest(), self.precopy.take());
+        let (guest, precopy, guard) = (self.guest(), self.precopy.take(), self.guard.take());
         self.outbox.iter().for_each(|outbox| outbox.distrust_dirty_log());
         self.background("restore", move |report| {
+            drop(guard);
             // Once precopy has stopped, no scan can hide a write from the next attempt.
             precopy.map(JoinHandle::join).transpose().expect("precopy panicked");
             guest.restore();

@@ -12,7 +12,8 @@ use super::message::{Message, VERSION};
 use super::{Launch, VARIABLE, VCPU_THREAD};
 use crate::process::Memory;
 use crate::socket::Socket;
-use crate::{Attachment, Error, Plan, Process, RamLayout, Region, Throttle, Vmm, threads};
+use crate::{Attachment, Error, Kind, Plan, Process, RamLayout, Region, Throttle, Vmm};
+use crate::{Whereabouts, threads};
 
 const SOCKET: &str = "socket";
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -101,6 +102,10 @@ impl Vmm for Client {
 
     fn resume(&self) -> Result<(), Error> {
         self.command("resume", Message::Resume)
+    }
+
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        Some(Whereabouts::Launched(Kind::Process, self.line.path.parent()?.into()))
     }
 
     fn has_run(&self) -> Result<bool, Error> {

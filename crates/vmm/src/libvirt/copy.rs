@@ -81,6 +81,14 @@ impl DomainCopy {
         self.record.lock().clone()
     }
 
+    /// Takes in what another process has recorded.
+    pub fn reload(&self) -> Result<(), Error> {
+        let mut record = self.record.lock();
+        let loaded = Record::load(&self.file).map_err(|error| Error::failed("be found", error))?;
+        *record = loaded.unwrap_or_else(|| record.clone());
+        Ok(())
+    }
+
     /// Nothing changes unless the record could be saved.
     pub fn change(&self, change: impl FnOnce(Record) -> Record) -> Result<(), Error> {
         let mut record = self.record.lock();

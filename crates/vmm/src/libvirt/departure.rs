@@ -24,7 +24,7 @@ use super::saver::Saver;
 use super::steps::{RUN_AGAIN, STOP, Step};
 use super::{End, Libvirt, Mover, bar, find_qemu, read_status};
 use crate::qemu::{Disks, await_completions, await_reads, vcpu_threads};
-use crate::{Attachment, Error, Throttle, Vmm};
+use crate::{Attachment, Error, Throttle, Vmm, Whereabouts};
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -167,7 +167,7 @@ impl Departure {
             if let Some(mut job) = this.job.try_lock()
                 && this.may_run_elsewhere()
                 && job.as_ref().is_none_or(|job| job.is_closed())
-                && this.stop_again(&mut job).is_err()
+                && (this.stop_again(&mut job).is_err() || !this.may_run_elsewhere())
             {
                 *job = None;
             }
@@ -181,10 +181,10 @@ impl Departure {
     fn stop_again(&self, job: &mut Option<Job>) -> Result<(), Error> {
         let failed = |error| Error::failed("stay paused", error);
         let job = self.ensure_job(job)?;
-        if !matches!(
-            job.state(&self.copy.domain).map_err(failed)?,
-            State::Paused(Migration | ApiError)
-        ) {
+        let state = job.state(&self.copy.domain).map_err(failed)?;
+        // The move's guard resumes the guest if this agent stands still, and records that first.
+        self.copy.reload()?;
+        if self.may_run_elsewhere() && !matches!(state, State::Paused(Migration | ApiError)) {
             tracing::error!(
                 vm = self.copy.domain.name,
                 "someone resumed a guest that was handed over"
@@ -359,6 +359,11 @@ impl Vmm for Departure {
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);
         Ok(())
+    }
+
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        let (socket, uuid) = (self.copy.libvirt.socket.clone(), self.copy.domain.uuid.to_string());
+        Some(Whereabouts::Domain { socket, uuid })
     }
 
     fn has_run(&self) -> Result<bool, Error> {

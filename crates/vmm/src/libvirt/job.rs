@@ -4,6 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use decant_libvirt::{Begun, Connection, Domain, Error, flags};
+use rustix::net::{SocketAddrUnix, bind};
 
 use super::Libvirt;
 use crate::Process;
@@ -33,14 +34,14 @@ impl Job {
         domain: &Domain,
         qemu: Arc<Process>,
     ) -> Result<(Self, Begun), Error> {
-        let mut connection = libvirt.connect()?;
+        let mut connection = connect(libvirt, domain)?;
         let begun = connection.begin(domain, JOB)?;
         Ok((Self { connection, cancels: Some((domain.clone(), qemu)) }, begun))
     }
 
     /// Opens a job in place of one that was lost. Dropping it never resumes the guest.
     pub fn begin_again(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
-        let mut connection = libvirt.connect()?;
+        let mut connection = connect(libvirt, domain)?;
         connection.begin(domain, JOB_AGAIN)?;
         Ok(Self { connection, cancels: None })
     }
@@ -55,6 +56,20 @@ impl Job {
         self.cancels = None;
         self.connection.confirm(domain, flags, cancelled)
     }
+}
+
+/// How the local address of a job's connection begins, by which another process can find and end it.
+pub fn job_label(uuid: &str) -> String {
+    format!("decant-job/{uuid}/")
+}
+
+fn connect(libvirt: &Libvirt, domain: &Domain) -> Result<Connection, Error> {
+    let connection = libvirt.connect()?;
+    let name = format!("{}{:x}", job_label(&domain.uuid.to_string()), rand::random::<u64>());
+    SocketAddrUnix::new_abstract_name(name.as_bytes())
+        .and_then(|address| bind(&connection, &address))
+        .map_err(|errno| Error::Disconnected(errno.into()))?;
+    Ok(connection)
 }
 
 impl Drop for Job {

@@ -53,6 +53,7 @@ pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
 pub use self::disks::DiskPlan;
 pub use self::job::JOB_AGAIN;
+pub(crate) use self::job::job_label;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
 use crate::storage::Storage;

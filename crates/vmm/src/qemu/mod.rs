@@ -44,7 +44,7 @@ use crate::console::{self, Output};
 use crate::disks::handover;
 use crate::process::Memory;
 use crate::storage::Storage;
-use crate::{Attachment, Error, Plan, Process, Throttle, Vmm, output, sandbox};
+use crate::{Attachment, Error, Kind, Plan, Process, Throttle, Vmm, Whereabouts, output, sandbox};
 
 // Files in the VMM's directory.
 const MONITOR: &str = "qmp";
@@ -322,6 +322,10 @@ impl Vmm for Qemu {
             let schedule = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });
             monitor.call("announce-self", schedule).map(drop)
         })
+    }
+
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        Some(Whereabouts::Launched(Kind::Qemu, self.directory.clone()))
     }
 
     /// QEMU cannot say, so this errs towards yes: it is true from just before the first `cont`.

@@ -1,0 +1,122 @@
+//! A source's agent that dies or stands still in the handover, and stays so.
+
+use std::fs;
+use std::time::Duration;
+
+use decant_api::agent::Outgoing;
+use decant_api::{Failure, VmOutcome, VmState};
+use rustix::process::{Signal, kill_process};
+
+use crate::support::{Host, until};
+use crate::{hosts, plan, ram, spec, states};
+
+fn last_call(host: &Host) -> String {
+    fs::read_to_string(host.home("vm").join("call")).unwrap_or_default()
+}
+
+async fn until_call(host: &Host, call: &str) {
+    until(async || (last_call(host) == call).then_some(())).await
+}
+
+/// Starts a move, and returns when one of its VMMs is in `call`, with what lets that go on.
+async fn move_until(a: &Host, b: &Host, call: &str, id: u64) -> impl FnOnce() + use<> {
+    let vm = a.report_when(|it| states(it) == [VmState::Running]).await.vms.remove(0);
+    let mut outgoing: Outgoing = plan(id, &vm, a, b);
+    outgoing.attempt.parameters.max_downtime_ms = 60_000;
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    let host = if matches!(call, "pause" | "save") { a } else { b };
+    let hold = host.home("vm").join(format!("hold-{call}"));
+    fs::write(&hold, "").unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    until_call(host, call).await;
+    move || _ = fs::remove_file(hold)
+}
+
+async fn failure(host: &Host, id: u64) -> Failure {
+    let find = async || {
+        let mut migrations = host.api.report().await.ok()?.migrations.into_iter();
+        migrations.find(|it| it.id.0 == id)?.failure
+    };
+    until(find).await
+}
+
+fn guards(host: &Host) -> usize {
+    let is_its_guard = |environment: &String| {
+        environment.contains("DECANT_GUARD=")
+            && environment.contains(host.path("memory").to_str().unwrap())
+    };
+    let processes = fs::read_dir("/proc").unwrap().flatten();
+    processes
+        .filter_map(|it| fs::read_to_string(it.path().join("environ")).ok())
+        .filter(is_its_guard)
+        .count()
+}
+
+#[tokio::test]
+async fn c5_the_guest_runs_again_though_its_agent_stays_dead() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    for (id, call) in (1..).zip(["pause", "save", "load"]) {
+        let go_on = move_until(&a, &b, call, id).await;
+        a.kill_agent();
+        go_on();
+        until_call(&a, "resume").await;
+        until(async || (guards(&a) == 0).then_some(())).await;
+        a.restart().await;
+        assert_eq!(failure(&a, id).await.vm_outcome, VmOutcome::Stayed);
+        assert_eq!(failure(&b, id).await.vm_outcome, VmOutcome::Stayed);
+        b.until_bare().await;
+    }
+}
+
+/// At `load`, the agent wakes to the destination's word that it may commit.
+#[tokio::test]
+async fn c5_the_guest_runs_again_while_its_agent_is_frozen_and_is_not_handed_over_afterwards() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    for (id, call) in (1..).zip(["pause", "save", "load"]) {
+        let go_on = move_until(&a, &b, call, id).await;
+        kill_process(a.agent_pid(), Signal::STOP).unwrap();
+        let stat = || fs::read_to_string(format!("/proc/{}/stat", a.agent_pid())).unwrap();
+        until(async || stat().contains(") T ").then_some(())).await;
+        go_on();
+        until_call(&a, "resume").await;
+        kill_process(a.agent_pid(), Signal::CONT).unwrap();
+        assert_eq!(failure(&a, id).await.vm_outcome, VmOutcome::Stayed);
+        assert_eq!(failure(&b, id).await.vm_outcome, VmOutcome::Stayed);
+        b.until_bare().await;
+        a.report_when(|report| states(report) == [VmState::Running]).await;
+        assert_eq!((last_call(&a).as_str(), guards(&a)), ("resume", 0));
+    }
+}
+
+#[tokio::test]
+async fn c5_a_committed_guest_is_left_paused() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "resume", 1).await;
+    assert_eq!(guards(&a), 1);
+    kill_process(a.agent_pid(), Signal::STOP).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    a.kill_agent();
+    until(async || (guards(&a) == 0).then_some(())).await;
+    assert_eq!(last_call(&a), "save");
+    go_on();
+    a.restart().await;
+    b.report_when(|report| states(report) == [VmState::Running]).await;
+    a.until_bare().await;
+}
+
+/// The lock stands for a guard that is in the middle of taking the guest back.
+#[tokio::test]
+async fn c5_a_commit_that_the_marker_refuses_is_not_told() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let (go_on, file) = (move_until(&a, &b, "load", 1).await, ram(&a));
+    file.lock().unwrap();
+    go_on();
+    let failure = failure(&a, 1).await;
+    assert!(failure.message.contains("cannot mark the commit"), "{failure:?}");
+    until_call(&a, "resume").await;
+    b.until_bare().await;
+}

@@ -1,0 +1,154 @@
+//! The guard: a process for each outgoing attempt, which resumes the guest if the agent dies or
+//! stands still before the commit.
+//!
+//! Two rules keep it from running a second copy:
+//!
+//! 1. It resumes the guest only after changing the marker to `Stayed`. That and the
+//!    commit are each a compare-and-swap, so at most one of them happens.
+//! 2. It is killed before its attempt gives the guest back, or by the next agent. So it cannot act
+//!    late, in another attempt.
+
+use std::ffi::OsString;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use decant_core::recovery::Absence;
+use decant_vmm::{Process, Whereabouts};
+use serde::{Deserialize, Serialize};
+
+use crate::marker;
+
+/// The environment variable that has a guard's [`Orders`].
+const ORDERS: &str = "DECANT_GUARD";
+
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An agent stands still once it has missed this many heartbeats. They are counted and not timed, so a
+/// freeze of the whole host is one.
+const MISSED_HEARTBEATS: u32 = 20;
+
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    /// See [`Process::identity`].
+    agent: String,
+    vm: String,
+    ram: PathBuf,
+    epoch: u64,
+    whereabouts: Whereabouts,
+}
+
+/// The agent's end. Dropping it ends the guard.
+pub(crate) struct Guard {
+    process: Process,
+    /// The guard's standard input, which ends with the agent.
+    socket: UnixStream,
+}
+
+impl Guard {
+    /// Starts this program again, with `arguments` that make it call [`run`].
+    pub fn spawn(
+        arguments: &[OsString],
+        (vm, epoch): (&str, u64),
+        ram: &Path,
+        whereabouts: Whereabouts,
+    ) -> io::Result<Self> {
+        let adopt = |pid| Process::adopt(pid)?.ok_or(io::Error::from(ErrorKind::NotFound));
+        let agent = adopt(std::process::id())?.identity()?;
+        let orders = Orders { agent, vm: vm.into(), ram: ram.into(), epoch, whereabouts };
+        let (socket, theirs) = UnixStream::pair()?;
+        socket.set_nonblocking(true)?;
+        // This path works after an upgrade has replaced the file. In a process group of its own, the
+        // guard is spared a terminal's signals to the agent.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("decant").args(arguments).process_group(0);
+        command.env(ORDERS, serde_json::to_string(&orders)?);
+        let mut child = command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn()?;
+        let process =
+            adopt(child.id()).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
+        let this = Self { process, socket };
+        marker::note_guard(ram, &this.process.identity()?)?;
+        Ok(this)
+    }
+
+    /// Tells the guard that the agent goes on. Says whether the guard is still there.
+    pub fn heartbeat(&self) -> bool {
+        !(&self.socket).write(&[0]).is_err_and(|error| error.kind() == ErrorKind::BrokenPipe)
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.process.kill();
+        self.process.reap();
+    }
+}
+
+/// Ends the guard that an earlier agent may have left with the copy whose RAM file is `ram`. Call it
+/// before anything else is done with that copy.
+pub fn dismiss(ram: &Path) -> io::Result<()> {
+    let Some(identity) = marker::guard(ram)? else { return Ok(()) };
+    Process::with_identity(&identity)?.inspect(Process::kill);
+    Ok(())
+}
+
+/// The guard's whole life. It returns when the agent has died, and the guest needs nothing more.
+pub fn run() -> io::Result<()> {
+    let orders = std::env::var(ORDERS).map_err(|_| io::Error::other("only an agent starts it"))?;
+    let orders: Orders = serde_json::from_str(&orders)?;
+    _ = std::fs::write("/proc/self/comm", "decant-guard");
+    let _span = tracing::error_span!("guard", vm = orders.vm).entered();
+    let mut heartbeats = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    heartbeats.set_read_timeout(Some(HEARTBEAT_INTERVAL))?;
+    let (mut missed, mut is_done, mut logged) = (0_u32, false, None);
+    loop {
+        let absence = match heartbeats.read(&mut [0; 256]) {
+            Ok(0) => Absence::Dead,
+            Ok(_) => {
+                (missed, is_done) = (0, false);
+                continue;
+            }
+            Err(_) if is_done || missed < MISSED_HEARTBEATS => {
+                missed = missed.saturating_add(1);
+                continue;
+            }
+            Err(_) => Absence::Silent,
+        };
+        match orders.step_in(absence) {
+            Ok(_) if absence == Absence::Dead => return Ok(()),
+            Ok(has_resumed) => is_done = has_resumed,
+            Err(error) => {
+                if logged.replace(error.to_string()) != logged {
+                    tracing::warn!(%error, "cannot resume the guest; trying again");
+                }
+                std::thread::sleep(HEARTBEAT_INTERVAL);
+            }
+        }
+    }
+}
+
+impl Orders {
+    /// Says whether the guest was the guard's to resume.
+    fn step_in(&self, absence: Absence) -> io::Result<bool> {
+        if !marker::take_back(&self.ram, self.epoch, absence)? {
+            return Ok(false);
+        }
+        if absence == Absence::Silent
+            && let Some(agent) = Process::with_identity(&self.agent)?
+        {
+            self.whereabouts.disconnect(&agent)?;
+        }
+        match self.whereabouts.resume(&self.ram) {
+            Ok(()) => {
+                tracing::warn!(agent = ?absence, "the guest stays, and runs without its agent")
+            }
+            Err(decant_vmm::Error::Exited) => {}
+            Err(error) => return Err(io::Error::other(error)),
+        }
+        Ok(true)
+    }
+}

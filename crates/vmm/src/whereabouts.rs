@@ -1,0 +1,71 @@
+//! How another process resumes a guest whose agent is dead, or stands still.
+
+use std::fs;
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
+use serde::{Deserialize, Serialize};
+
+use crate::libvirt::{Libvirt, job_label};
+use crate::{Error, Kind, Process};
+
+/// Where a VMM takes its orders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// It has a socket in the directory that it was launched in.
+    Launched(Kind, PathBuf),
+    /// It is a domain that is leaving.
+    Domain {
+        /// libvirtd's socket.
+        socket: PathBuf,
+        /// The domain's UUID.
+        uuid: String,
+    },
+}
+
+impl Whereabouts {
+    /// Resumes the guest whose RAM file is `ram`, as a new agent would.
+    pub fn resume(&self, ram: &Path) -> Result<(), Error> {
+        match self {
+            Self::Launched(kind, directory) => kind.reattach(directory, ram)?.resume(),
+            Self::Domain { socket, .. } => {
+                let libvirt = Libvirt { socket: socket.clone(), ..Libvirt::default() };
+                libvirt.recover(ram)?.ok_or(Error::Exited)?.resume()
+            }
+        }
+    }
+
+    /// Ends the connections by which `agent` keeps all others from the VMM: a VMM serves one at a time,
+    /// and libvirt's job lasts as long as its own. If the agent goes on, it connects again.
+    pub fn disconnect(&self, agent: &Process) -> io::Result<()> {
+        for entry in fs::read_dir(format!("/proc/{}/fd", agent.pid()))?.flatten() {
+            let target = fs::read_link(entry.path()).unwrap_or_default();
+            // Closing a copy of any other file could wait for its storage.
+            if target.to_string_lossy().starts_with("socket:")
+                && let Some(number) = entry.file_name().to_str().and_then(|it| it.parse().ok())
+                && let Ok(socket) = pidfd_getfd(agent.as_fd(), number, PidfdGetfdFlags::empty())
+                && let socket = UnixStream::from(socket)
+                && self.is_reached_by(&socket)
+            {
+                socket.shutdown(Shutdown::Both)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_reached_by(&self, socket: &UnixStream) -> bool {
+        match self {
+            Self::Launched(_, directory) => socket
+                .peer_addr()
+                .is_ok_and(|peer| peer.as_pathname().and_then(Path::parent) == Some(directory)),
+            Self::Domain { uuid, .. } => socket.local_addr().is_ok_and(|own| {
+                own.as_abstract_name().is_some_and(|it| it.starts_with(job_label(uuid).as_bytes()))
+            }),
+        }
+    }
+}
