@@ -84,7 +84,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover can time out. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover cannot reconnect. *Open.*
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
-- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit kills a guest that writes to NFS. *Open.*
+- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.
 - [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*
 - [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image. *Open.*
 - [H4](bug-h4-tmpfs-unmounted-under-guests.md). The RAM's tmpfs could be unmounted under running guests.

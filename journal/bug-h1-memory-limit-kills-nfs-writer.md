@@ -1,10 +1,14 @@
-# H1. The memory limit kills a guest that writes to NFS
+# H1. The memory limit killed a guest that wrote to NFS
 
 **Showed.** On Debian's kernel, a guest that wrote more than `overhead_mib` to a `writeback` disk on NFS was killed by the kernel. No move and no fault was needed.
 
 **Cause.** Dirty page cache counts towards the VMM's `memory.max`. NFS has no cgroup writeback, so nothing flushes those pages or slows the writer before the limit is reached.
 
-**Fix.** None. One was tried and undone: `memory.high` at the limit, and `memory.max` a sixteenth above it. On Linux 6.12.95, with dirty pages expiring after 600 s, `dd` wrote 400 MiB to NFS in a cgroup:
+**Fix.** The agent bounds the dirty pages of every NFS, FUSE, CIFS, Ceph and 9p mount to a quarter of `overhead_mib`, by its backing device's `max_ratio_fine` and `strict_limit`, as it starts and at each launch.
+The kernel then slows the writer, however slow the server is, and with no agent. A flushing helper could not: it only turns dirty pages into pages under writeback, which count as much.
+`max_bytes` is not used, since it is turned into a share of whatever memory is free just then.
+
+Another fix was tried first, and undone: `memory.high` at the limit, and `memory.max` a sixteenth above it. On Linux 6.12.95, with dirty pages expiring after 600 s, `dd` wrote 400 MiB to NFS in a cgroup:
 
 | `memory.high` | `memory.max` | two runs |
 | --- | --- | --- |
@@ -13,8 +17,7 @@
 
 So `memory.high` slows the writer, and starts no writeback. It can only win time for the pages to expire, and the slowing goes by the square of the relative excess, so a big VM would need gigabytes of margin. A VMM that leaks would then stall and never end.
 
-**Cost.** None.
+**Cost.** The bound is on the whole mount, for every process, until it is unmounted: at most 512 MiB by default, and less on a host with little free memory. A burst beyond that goes at the storage's speed.
+It is set only with a `[cgroup]` table under cgroup v2, and a lower one is kept.
 
-**Test.** `checks/findings/host/h1-nfs-oom.sh` shows it with a real guest, and `known_issue_h1_…` in `make test` with `dd` in a VMM's cgroup.
-
-**Still open.** All of it. Left to try: flush a VMM's disks from a child process when its cgroup's `file_dirty` nears the limit, or bound the mount's dirty pages by its `max_bytes` and `strict_limit`. `cache = "none"` avoids it.
+**Test.** `checks/findings/host/h1-nfs-oom.sh` with a real guest, and `h1_a_vmm_is_not_killed_…` in `make test` with `dd` in a VMM's cgroup. Only NFS was run.

@@ -114,6 +114,26 @@ impl Cgroups {
                 tracing::warn!(vm, controller, %error, "a VMM runs without one of its limits");
             }
         }
+        // Storage may have been mounted since the last time.
+        self.limit_dirty_pages();
+    }
+
+    /// Has the kernel slow whoever writes to a network file system, well before the dirty pages could
+    /// fill a VMM's limit. Those file systems have no cgroup writeback, so reaching the limit would
+    /// start no flush, and the VMM would be killed. This holds for each mount as a whole, until it is
+    /// unmounted. A refusal only goes to the log.
+    pub fn limit_dirty_pages(&self) {
+        if !Parent::find(&self.parent, Controller::Memory).is_ok_and(|parent| parent.is_v2) {
+            return;
+        }
+        let bytes = (u64::from(self.overhead_mib) << 20) / 4;
+        let devices = fs::read_dir("/sys/class/bdi").into_iter().flatten().flatten();
+        for device in devices.filter(|it| lacks_cgroup_writeback(&it.file_name().to_string_lossy()))
+        {
+            if let Err(error) = limit_dirty_bytes(&device.path(), bytes) {
+                tracing::warn!(%error, "a VMM that writes fast to a network file system may be killed");
+            }
+        }
     }
 
     /// A page of the tmpfs is charged to whoever touches it first. That is the agent for pages that
@@ -146,6 +166,37 @@ fn limit_cpu(cgroup: &Path, is_v2: bool, vcpus: Option<u16>) -> io::Result<()> {
         set(cgroup, "cpu.cfs_period_us", CPU_PERIOD_US)?;
         set(cgroup, "cpu.cfs_quota_us", quota_us)
     }
+}
+
+/// By the name of a backing device. NFS and FUSE name theirs by an anonymous device's number.
+fn lacks_cgroup_writeback(name: &str) -> bool {
+    ["0:", "cifs-", "ceph-", "9p-"].iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// A device's limit is in millionths of the host's, which grows as memory is freed. So `max_bytes`, which
+/// is converted when it is written, would not hold. A lower limit is left as it is.
+fn limit_dirty_bytes(device: &Path, bytes: u64) -> io::Result<()> {
+    const MILLION: u64 = 1_000_000;
+    let number = |path: &Path, label: &str| {
+        let text = fs::read_to_string(path).map_err(|error| at(path, error))?;
+        let word = text.split_once(label).and_then(|(_, rest)| rest.split_whitespace().next());
+        word.and_then(|it| it.parse::<u64>().ok())
+            .ok_or(at(path, io::ErrorKind::InvalidData.into()))
+    };
+    let total = number("/proc/meminfo".as_ref(), "MemTotal:")? << 10;
+    let most_of_host = match number("/proc/sys/vm/dirty_bytes".as_ref(), "")? {
+        0 => total / 100 * number("/proc/sys/vm/dirty_ratio".as_ref(), "")?,
+        fixed => fixed,
+    };
+    let share = (bytes.saturating_mul(MILLION) / most_of_host.max(1)).max(1);
+    if share >= MILLION {
+        return Ok(());
+    }
+    if share < number(&device.join("max_ratio_fine"), "")? {
+        set(device, "max_ratio_fine", share)?;
+    }
+    // Or the limit would count only once the whole host had many dirty pages.
+    set(device, "strict_limit", 1)
 }
 
 impl Controller {

@@ -1,7 +1,6 @@
 //! Each VMM's cgroup. The tests run in a nested machine, whose cgroups are theirs to change.
 
 use std::fs;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -117,19 +116,19 @@ const MOUNT_NFS: &str = r#"
     touch /run/nfs/disk
     echo 0 >/proc/sys/vm/dirty_writeback_centisecs; swapoff -a"#;
 
-/// Expected to fail. `dd` stands for the VMM, in its cgroup. `should_panic` cannot reach into the
-/// nested machine, so this asserts the failure: once H1 is fixed, `dd` must succeed instead.
+/// `dd` stands for the VMM, in its cgroup.
 #[test]
-fn known_issue_h1_a_vmm_is_killed_for_writing_to_nfs() {
+fn h1_a_vmm_is_not_killed_for_writing_to_nfs() {
     nested(async {
         sh(MOUNT_NFS);
         let ([mut host], _certs) = crate::hosts(["a"]).await;
         host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
         host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
         let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
+        host.kill_agent();
         let write = "echo $$ >cgroup.procs; exec dd if=/dev/zero of=/run/nfs/disk bs=1M count=128";
         let ended = Command::new("sh").args(["-ec", write]).current_dir(cgroup).status().unwrap();
         let events = fs::read_to_string(cgroup.join("memory.events")).unwrap_or_default();
-        assert!(ended.signal() == Some(9) && !events.contains("oom_kill 0"), "{ended}: {events}");
+        assert!(ended.success() && events.contains("oom_kill 0"), "{ended}: {events}");
     });
 }
