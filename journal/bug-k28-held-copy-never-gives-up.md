@@ -1,9 +1,12 @@
-# K28. A held copy whose RAM cannot be opened never gives up
+# K28. A held copy whose RAM could not be opened never gave up
 
-**Showed.** From the code. It tries for a session every 100 ms until it is resolved. Any held copy also keeps its place on the link, and its deltas' hashes.
+**Showed.** From the code. It tried for a session every 100 ms until it was resolved.
 
-**Cause.** A source with no pages to serve fails each session as if its dial had failed, and a held copy has no timeout.
+**Cause.** A source with no pages to serve failed each session as if its dial had failed, and a held copy has no timeout.
 
-**Test.** `known_issue_k28_…` in `engine/src/source/tests.rs` shows that it is still trying after two seconds. The place on the link is known only from the code, and has no test.
+**Fix.** It logs why, tells the destination once that no page will come, and stops. The copy stays `held`, and can be resolved as before.
+A held copy that can serve keeps its flow on the link and its hashes, to serve with. An idle flow is neither queued nor busy, so it holds up no other.
 
-**Still open.** No fix was tried. It should give up, and say so.
+**Cost.** None.
+
+**Test.** `k28_…` in `engine/src/source/tests.rs`.

@@ -405,7 +405,8 @@ impl Runner {
             failure.map(|error| Input::Failed(error.into())),
             pages_lost.map(|error| Input::PagesLost(error.into())),
             this.is_postcopy_requested().then_some(Input::AllowPostcopy),
-            this.is_released().then_some(Input::Released),
+            // A held copy has no timeout, and only a new agent tries again to open its RAM.
+            (this.is_released() || self.outbox.is_none()).then_some(Input::Released),
         ];
         let (mut locked, now) = (self.machine.lock(), Instant::now());
         inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));

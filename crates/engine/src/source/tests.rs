@@ -153,8 +153,7 @@ fn w7_the_search_for_a_balloons_holes_ends_at_its_deadline() {
 
 /// The runner has the guest for as long as it tries to open a session, which it never can.
 #[test]
-#[should_panic(expected = "it still tries to serve pages that it cannot read")]
-fn known_issue_k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
+fn k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
     use super::{Host, Marker, Move, Record, Step, marker, recovery};
 
     let home = tempfile::tempdir_in("/dev/shm").unwrap();
@@ -190,8 +189,12 @@ fn known_issue_k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
     assert!(puppet.guest().open_ram().is_err());
 
     _ = super::serve_held(&host, &this, puppet.guest());
-    std::thread::sleep(Duration::from_secs(2));
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    while Arc::strong_count(&puppet) > 1 && std::time::Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+    }
     let has_given_up = Arc::strong_count(&puppet) == 1;
     this.release();
     assert!(has_given_up, "it still tries to serve pages that it cannot read");
+    assert_eq!(this.local_state(), crate::LocalState::Held);
 }
