@@ -93,7 +93,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H7](bug-h7-upgrade-strands-overlays.md). After the upgrade, a VM with a backing file could never move.
 - [H8](bug-h8-new-parameter-to-old-host.md). A VM with a new parameter could not move to an old host.
 - [H9](bug-h9-recovery-kills-running-vms.md). Recovery killed running VMs.
-- [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move. *Open.*
+- [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move.
 - [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained. *Open.*
 - [H13](bug-h13-small-things-in-recovery.md). Small things in recovery. *Open.*
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.

@@ -6,10 +6,13 @@
 
 **Fix.** Before the pause, each file on which QEMU holds a write lock is tested, through QEMU's own open file, for another's lock that forbids it. The move then fails with the guest running. The reader's boot logs a warning.
 
-**Cost.** A child process before the pause.
+That left a reader that starts after the test. So the source first *claims* each such file, by an exclusive lock on a byte that QEMU ignores, through the same open file. A reader that boots takes its locks and then looks for a claim,
+so at least one of the two finds the other. Only a file that is open for writing can take that lock, so no reader can forge it.
 
-**Test.** `a_reader_that_forbids_writes_is_found_before_the_pause`, and `host/h11-reader-freezes-writer.sh` in `checks/findings`.
+**Cost.** A child process before the pause. A claim lasts as long as its QEMU, so a `held` copy must be resolved before another VM boots on its disk. Such a boot is refused after 2 s.
 
-**Still open.** A reader that starts between that test and the destination's resume still keeps the writer paused until it ends (`known_issue_h11_…`). The fallback is tested only as it starts.
+**Test.** `a_reader_that_forbids_writes_is_found_before_the_pause`, `h11_a_reader_that_starts_in_the_pause_…`, and `host/h11-reader-freezes-writer.sh` in `checks/findings`.
 
-**Second reader.** The tests were read and rerun under load, and pass. No new attack was run.
+A reader that no agent of this release boots knows nothing of claims: that is [K26](bug-k26-disk-locked-in-the-handover.md).
+
+**Second reader.** Before the claim was added, the tests were read and rerun under load, and pass. No new attack was run.

@@ -64,7 +64,7 @@ impl Command {
         }
         command.arguments.extend(vm.cmdline.iter().map(|text| format!("-append {text}")));
         for (index, (disk, chain)) in vm.disks.iter().zip(&files.disks).enumerate() {
-            command.add_disk(index, disk, chain)?;
+            command.add_disk(index, disk, chain, plan.migration.is_none())?;
         }
         vm.nics.iter().try_for_each(|nic| command.add_nic(nic))?;
         command.arguments.extend(vm.args.iter().chain(&host.args).cloned());
@@ -150,6 +150,7 @@ impl Command {
         index: usize,
         disk: &Disk,
         chain: &[(Checked<'_>, Format)],
+        boots: bool,
     ) -> io::Result<()> {
         let (name, direct) = (format!("disk{index}"), disk.cache == Cache::None);
         // From the base image up. A `backing` of null keeps QEMU from following the image's header.
@@ -158,7 +159,7 @@ impl Command {
             let read_only = disk.read_only || depth > 0;
             // The preloaded library puts the image in this placeholder's stead.
             let number = self.sandbox.pass(File::open("/dev/null")?);
-            image.send(number, !read_only, direct)?;
+            image.send(number, !read_only, direct, boots)?;
             let filename = self.add_fd(number);
             self.images.push((filename.clone(), image.path.display().to_string()));
             let mut layer = json!({

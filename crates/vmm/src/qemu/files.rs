@@ -5,12 +5,16 @@ use std::fs::File;
 use std::io;
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FileType, OFlags};
 
 use super::description::{Description, Disk, Format, Installation};
-use crate::disks::handover::{FORBIDS, READS, RESIZES, WRITES};
+use crate::disks::handover::{CLAIMS, FORBIDS, READS, RESIZES, WRITES};
 use crate::storage::{Handle, Locked, Storage};
+
+/// How long a boot waits for an image's writer to go. One that was just ended may still have it open.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A VM's files, checked.
 pub struct Files<'a> {
@@ -86,15 +90,31 @@ impl<'a> Checked<'a> {
     }
 
     /// Opens the file for QEMU, as its descriptor `number`. `direct` is for `O_DIRECT`.
-    pub fn send(&self, number: RawFd, writable: bool, direct: bool) -> io::Result<()> {
+    pub fn send(&self, number: RawFd, writable: bool, direct: bool, boots: bool) -> io::Result<()> {
         let mut flags = if writable { OFlags::RDWR } else { OFlags::RDONLY };
         flags.set(OFlags::DIRECT, direct);
         self.with_open(flags, |file| {
+            let deadline = Instant::now() + WRITER_TIMEOUT;
+            while boots && self.is_taken(file, writable)? && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
             if !writable {
                 self.lock_out_writers(file)?;
             }
+            if boots && self.is_taken(file, writable)? {
+                return Err(io::Error::other("another VM writes to it, and has its lock"));
+            }
             self.storage.send(file, number)
         })
+    }
+
+    /// Whether a VM that booted on this image could take it from its writer, in that one's handover.
+    ///
+    /// A writer's QEMU would find another's lock by itself, but by then that may have been given up.
+    /// The claim comes before that, so it is looked for afterwards.
+    fn is_taken(&self, file: Handle, writable: bool) -> io::Result<bool> {
+        Ok(writable && self.storage.test_lock(file, WRITES)? != Locked::No
+            || self.storage.has_write_lock(file, CLAIMS)?)
     }
 
     fn with_open<T>(

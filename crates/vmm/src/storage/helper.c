@@ -20,7 +20,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -147,6 +147,18 @@ static long test_lock(int fd, int64_t byte)
     return lock.l_type == F_UNLCK ? 0 : lock.l_start == byte && lock.l_len == 1 ? 2 : 1;
 }
 
+static long lock_to_write(int fd, int64_t byte)
+{
+    struct flock lock = { .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1 };
+    return fcntl(fd, F_OFD_SETLK, &lock);
+}
+
+static long test_write_locks(int fd, int64_t first)
+{
+    struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = first };
+    return fcntl(fd, F_OFD_GETLK, &lock) < 0 ? -1 : lock.l_type != F_UNLCK;
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
@@ -160,6 +172,8 @@ static long serve(int fd, int64_t number, char *path)
     case SIZE: return lseek(fd, 0, SEEK_END);
     case LOCK: return fcntl(fd, F_OFD_SETLK, &lock);
     case TEST_LOCK: return test_lock(fd, number);
+    case LOCK_TO_WRITE: return lock_to_write(fd, number);
+    case TEST_WRITE_LOCKS: return test_write_locks(fd, number);
     case MARK: return mark(fd, path);
     case TAKE: return (fd = syscall(SYS_pidfd_open, fd, 0)) < 0 ? -1 : syscall(SYS_pidfd_getfd, fd, number, 0);
     case SEND: return send_descriptor(fd, number);

@@ -43,6 +43,8 @@ enum Operation {
     Size,
     Lock,
     TestLock,
+    LockToWrite,
+    TestWriteLocks,
     Mark,
     Take,
     Send,
@@ -196,6 +198,16 @@ impl Storage {
     pub fn test_lock(&self, file: Handle, byte: i64) -> io::Result<Locked> {
         let answers = [Locked::No, Locked::AsPartOfRange, Locked::Alone];
         self.on(Operation::TestLock, file, byte).map(|index| answers[index as usize])
+    }
+
+    /// Takes an exclusive lock on a byte, which only a file that is open for writing can.
+    pub fn lock_to_write(&self, file: Handle, byte: i64) -> io::Result<()> {
+        self.on(Operation::LockToWrite, file, byte).map(drop)
+    }
+
+    /// Whether another open file has an exclusive lock on any byte from `first` on.
+    pub fn has_write_lock(&self, file: Handle, first: i64) -> io::Result<bool> {
+        self.on(Operation::TestWriteLocks, file, first).map(|found| found != 0)
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.

@@ -1,7 +1,9 @@
 //! Which file is a guest's disk, on hosts that each have a view of their own.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
 use decant_api::disks::{Expected, Image};
 use decant_vmm::disks::Marks;
@@ -98,8 +100,7 @@ fn verify_between([first, second]: [&Storage; 2]) -> Result<(), String> {
 }
 
 #[test]
-#[should_panic(expected = "the writer stays paused")]
-fn known_issue_h11_a_reader_that_starts_in_the_pause_keeps_the_writer_paused() {
+fn h11_a_reader_that_starts_in_the_pause_does_not_keep_the_writer_paused() {
     let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
     let writer = guest.launch(&home, false, &[]).unwrap();
     writer.resume().unwrap();
@@ -111,17 +112,44 @@ fn known_issue_h11_a_reader_that_starts_in_the_pause_keeps_the_writer_paused() {
 }
 
 #[test]
+fn k26_no_vm_is_booted_on_a_disk_that_is_being_handed_over() {
+    let other = Home::new();
+    hand_over_despite(|guest| guest.launch(&other, false, &[]));
+}
+
+#[test]
 #[should_panic(expected = "neither copy can run")]
-fn known_issue_k26_another_writer_that_starts_in_the_handover_keeps_the_guest_paused() {
-    let (guest, [old, new, other]) = (with_disk(), [(); 3].map(|()| Home::new()));
+fn known_issue_k26_a_program_that_locks_the_disk_in_the_handover_keeps_the_guest_paused() {
+    struct Killed(Child);
+    impl Drop for Killed {
+        fn drop(&mut self) {
+            _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    hand_over_despite(|guest| {
+        let drive = format!("file={},format=raw", guest.disk().display());
+        let mut qemu = Command::new("qemu-system-x86_64");
+        qemu.args(["-S", "-nodefaults", "-display", "none", "-qmp", "stdio", "-drive", &drive]);
+        let mut qemu = Killed(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        // It answers once it has opened its disks.
+        writeln!(qemu.0.stdin.as_mut().unwrap(), r#"{{"execute":"qmp_capabilities"}}"#).unwrap();
+        let mut lines = BufReader::new(qemu.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("return")));
+        qemu
+    });
+}
+
+fn hand_over_despite<T>(third_party: impl FnOnce(&Guest) -> T) {
+    let (guest, [old, new]) = (with_disk(), [(); 2].map(|()| Home::new()));
     let source = guest.launch(&old, false, &[]).unwrap();
     let destination = guest.launch(&new, true, &[]).unwrap();
     source.resume().unwrap();
+    source.check_before_pause().unwrap();
     source.pause().unwrap();
     let state = source.save().unwrap();
     new.copy_ram_from(&old);
     destination.load(&state).unwrap();
-    let _third_party = guest.launch(&other, false, &[]);
+    let _third_party = third_party(&guest);
     let outcome = destination.resume().or_else(|_| source.resume());
     let is_locked_out = outcome.is_err_and(|error| error.to_string().contains("lock"));
     assert!(!is_locked_out, "neither copy can run");
@@ -131,12 +159,16 @@ fn known_issue_k26_another_writer_that_starts_in_the_handover_keeps_the_guest_pa
 fn a_reader_that_forbids_writes_is_found_before_the_pause() {
     let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
     let writer = guest.launch(&home, false, &[]).unwrap();
-    writer.check_before_pause().unwrap();
     guest.settings["disks"][0]["read_only"] = true.into();
     let reader = guest.launch(&of_reader, false, &[]).unwrap();
     let refusal = writer.check_before_pause().unwrap_err().to_string();
     assert!(refusal.contains("forbids writes"), "{refusal}");
     reader.check_before_pause().unwrap();
+    reader.kill();
+    drop((reader, of_reader));
+    crate::support::wait_until("the reader's locks have gone", || {
+        writer.check_before_pause().is_ok()
+    });
 }
 
 #[test]
