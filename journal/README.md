@@ -124,13 +124,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
 - [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
-- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
+- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection.
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.
 - [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*
 - [L5](bug-l5-failed-flush-ignored.md). The engine ignored a flush that failed in the pause.
 - [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path. *Open.*
-- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain. *Open.*
+- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain.
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.
@@ -175,7 +175,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
-- [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes. *Open.*
+- [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.

@@ -6,12 +6,18 @@
 
 **Fix.** While the devices load, which is after the source's flush and before the commit, the storage helper calls `statx(AT_STATX_FORCE_SYNC)` on each file that QEMU has open. A failure fails the move. Domains get the same, and under the fallback just before the destination resumes them. A block device's size is compared before the move.
 
-**Cost.** A child process and a round trip to the storage for each image, beside the load, in the downtime.
+FUSE with `writeback_cache` ignores its server's sizes, and only a write shows that mode. So a qcow2 image that the VM writes to is refused there, and also where the destination can make no scratch file to find out. Any other file on FUSE must have the source's size.
+libvirt no longer resumes a guest in the fallback, since [earlier releases get no domains](bug-l6-guest-moved-onto-another-disk.md). An old destination asks for no sizes, so a new controller sends it no VM whose image can grow on FUSE.
 
-**Test.** `the_destination_sees_an_image_that_has_grown_since_its_launch`.
+**Cost.** A child process and a round trip to the storage for each image, beside the load, in the downtime. A writable qcow2 image on FUSE does not move to a host that may make no file beside it.
 
-**Still open.** FUSE with `writeback_cache` ignores its server's sizes, and is not found where the destination can make no file (`libvirt/growing-image.sh engine writeback_cache fixed`); a raw image that was resized is not refused there either. Nobody asks where libvirt resumes the guest: with an old source, or when the proxy leaves a move to it.
+**Test.** `the_destination_sees_an_image_that_has_grown_since_its_launch`, `a_raw_image_must_have_its_sources_size_on_fuse`, `libvirt/growing-image.sh` and `host/h3-old-destination.sh`.
+
+**Still open.** Nobody asks when the proxy leaves a move to libvirt, or in the moves between old releases that L6 leaves open.
 
 **Second reader.** `libvirt/growing-image.sh` makes the size stale for a domain, and the fallback's guest still read zeros: its QEMU had taken the old size by the time of the refresh. If QEMU's size is behind, its disks are now made inactive, so that it looks again as it resumes; that costs a monitor command in the downtime. With a checkpoint, Finish itself read beyond the old size and the guest lost its disk, so the fallback now refuses checkpoints on FUSE. A destination also finds `writeback_cache` with a scratch file, and refuses qcow2 there.
 
 **Third reader.** Bitmaps outlive their checkpoints, and then passed the refusal, so it now asks QEMU (`growing-image.sh fallback bitmaps`); the other cases of that script are as strict as before.
+
+**Second reader, of the refusal by bitmaps.** It asked whether the *source* has the image on FUSE, though the stale size is the destination's. From a host that has the files itself, the guest ended up running nowhere (`growing-image.sh fallback bitmaps server`). From the code, it also refused bitmaps on one disk for another disk's mount.
+The source now names the images that have bitmaps, and the destination refuses. The same commit moved `fallback-qcow2-on-lun.sh file` from FUSE to overlay mounts. That changed none of its assertions, and it still showed the corruption on 64dcabd.

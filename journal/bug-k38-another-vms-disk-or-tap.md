@@ -11,6 +11,6 @@ The docs now say whom a host trusts.
 
 **Test.** `an_arriving_domain_takes_no_tap_and_no_written_file_of_another` in `vmm/src/libvirt/offer.rs`; the cases of `interfaces` in `crates/libvirt/tests/xml.rs`.
 
-**Still open.** No destination can keep a host from a disk on storage that the host itself has mounted, or limit a host that may use its libvirtd. `interfaces` allows all until it is set. What a host can tell the controller is not changed here.
+**Still open.** No destination can keep a host from a disk on storage that the host itself has mounted, or limit a host that may use its libvirtd. `interfaces` allows all until it is set (`known_issue_k38_…`). No narrower default tells a guests' bridge from another: a host that has just been drained has no domain to learn from, and the usual `br0` is none of libvirt's networks and carries the host's own address. Such a default would refuse the ordinary drain onto an empty host. What a host can tell the controller is not changed here.
 
 **Second reader.** Domains with a common bridge, backing file and CD are not refused, and moved past each other. Nothing new was found.

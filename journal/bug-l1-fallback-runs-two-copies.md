@@ -8,16 +8,18 @@
 The source raises [the bar](bug-l9-source-runs-after-commit.md) before Perform. A QEMU before 10.0 cannot take the bar, so there the destination holds its copy until the controller has heard that the source's QEMU has ended.
 The decisions are two tables without I/O, in `agent/src/domains/fallback/handover`.
 
+A qcow2 file on storage whose locks stay on each host was taken for locked, and so was corrupted as a LUN is (see below). The source now locks a random byte of each such image, and the destination says which locks it does not see. Those files are treated as LUNs.
+Looking for the other QEMU's lock when a copy ends was tried first, and failed: an inactive QEMU holds none.
+
 Making the agent the migration's client, as the engine is, would have given one mechanism for every QEMU. But a destination would then pass XML that it cannot vet to its libvirtd, on the word of a host's certificate.
 
 **Cost.** The pause grows by a few calls to the destination's libvirtd, and lasts for as long as the destination's agent is down. A failure after the last page keeps the guest paused until the controller has the destination's word.
 Under an old QEMU every pause includes that QEMU's exit and a round trip to the controller, and a lost source needs `vm resolve`. The API has four new routes, and `is_elsewhere` in a resolve.
-With a destination or a controller that lacks them, libvirt still resumes the guest, behind the bar, and a domain under an old QEMU is refused.
+A source of an earlier release would still run two copies, so the controller and both agents refuse a move unless all three have them.
+One more route asks the destination which files' locks reach it, and lazy refcounts are refused on the others.
 
 **Test.** `handover::tests` explores every order of steps and faults, and finds the second copy if the bar is left out. `checks/findings/libvirt/fallback-faults.sh` runs the faults on real hosts.
-
-**Still open.** A source of an earlier release behaves as it did: `DECANT=` such a binary `fallback-faults.sh lost-reply` shows it, but `make test` builds no release that old with the fallback.
-A qcow2 file on storage whose locks do not reach the other host is taken for locked, so what follows still happens to it: `fallback-qcow2-on-lun.sh file`. Killing every copy that loses would cost the checkpoints where locks work, and leave those locks taken.
+`fallback-qcow2-on-lun.sh file` and `lazy file`, `fallback-locked-file.sh` and `unproven.sh fallback` are for files and for old peers.
 
 **Second reader.** After a broken connection libvirt opens a qcow2 image on a LUN for writing in both QEMUs, and the one that lost stored its bitmaps as it ended, which left an image that could not be opened, with the bar or without.
 That copy is now killed, at the cost of its checkpoints' bitmaps and of an undefine outside the job, and such an image with lazy refcounts, which a refused resume wrote at once, is refused (`fallback-qcow2-on-lun.sh`, whose three cases failed before).

@@ -19,7 +19,12 @@ A caller of the proxy that makes the next definition from the running XML, as No
 
 **Still open.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
 Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. A `nosymfollow` mount for the time of Prepare would not do either: libvirt opens a log again when it rotates it, and changes owners at every start and stop of any domain. Only a lasting mount closes it, and that is the operator's: one that the agent made would break every domain that uses a link.
-Nor is a definition's chain pinned, so a header that is changed later is followed at the domain's next start, on any mount.
+Nor is a definition's chain pinned, so a header that is changed later is followed at the domain's next start, on any mount (`header-at-next-start.sh`).
+
+Tried on libvirt with no agent running, where a swapped link and a changed header each gave a guest `/etc/shadow`:
+- With the chain pinned in the definition, the header had no say. But after an honest offline snapshot, with a new overlay under the disk's name, the guest silently read its base image's old data. That is worse.
+- A disk that was passed by `virDomainFDAssociate` started once. The association ends with its connection, and the next start failed.
+- Refusing moves to such a mount would close nothing, since any start of any domain there does the same.
 
 **Second reader.** Tried both ways out. With `nosymfollow` only during the move, a link that was swapped in afterwards had libvirt change the owner of `/etc/shadow` when the domain stopped. `relabel='no'` kept that from a disk, but libvirt still wrote the guest's console into `/etc/shadow` through a swapped log. A domain that never moved does the same harm, so no check of decant's can close this.
 q35 and i440FX domains in the manner of `virt-install`, with relative backing files, a live snapshot and shared CDs, pass vetting and move to and fro. The tests in `resolved.rs` fail when it is broken on purpose.

@@ -6,11 +6,17 @@
 
 **Fix.** A move has a new first step: the source marks every image that its QEMU has open, and the destination must find the marks ([docs/disks.md](../docs/disks.md)). A marker beside the file is the proof, since `st_dev` differs between NFS clients, a copy can have its original's inode number, and many mounts share no locks. A domain with an image outside the shared storage is unmovable by either engine, in the dry run and the doctor too. The proxy fails such a call, and does not leave it to libvirt.
 
-**Cost.** Three more calls and a few milliseconds before a move of a VM with disks. Three new routes, and `verifies_disks` in the report; with an old agent or controller there is no proof. Domains with files in no listed directory, or on a device with no world-wide name, no longer move. A local base image or ISO is read whole on both hosts at each attempt, for up to 90 s on each.
+Where the source can make no marker and its lock does not show, the inode's number and birth time used to decide, and a replica of the server passed. Nothing tells the two apart there, so that is refused unless the operator lists the directory in `vouched_directories`.
 
-**Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `vmm/tests/qemu/disks.rs`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
+With an earlier release there was no proof at all. Now a domain does not move then: the planner, the controller and each new agent refuse it. decant's own QEMUs must still move between releases, so a new destination looks for the locks of the source's QEMU, and a new controller has an old destination look for the marker, through that one's check of a VM's kernel.
 
-**Still open.** Where the source can make no marker and the mounts share no locks, the inode's number and birth time decide, and a replica of the server would pass (`known_issue_l6_…`). A migration that the proxy leaves to libvirt gets no proof (`proxy/other-disk.py libvirt`), nor does one with an old agent or controller (no test). Refusing the first case would also refuse every true share that takes no marker and no lock.
+**Cost.** Three more calls and a few milliseconds before a move of a VM with disks. Three new routes, and `verifies_disks` in the report. Domains move only once both hosts and the controllers are upgraded. So do decant's own QEMUs on a LUN or without shared locks, unless a new destination vouches for the storage. Domains with files in no listed directory, or on a device with no world-wide name, no longer move. A local base image or ISO is read whole on both hosts at each attempt, for up to 90 s on each.
+
+**Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `libvirt/unproven.sh engine` and `host/l6-old-peer.sh`; `vmm/tests/qemu/disks.rs`; `no_domain_moves_to_or_from_an_earlier_release`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
+
+**Still open.** A migration that the proxy leaves to libvirt gets no proof (`proxy/other-disk.py libvirt`).
+Nor does one of decant's own QEMUs to an old destination, from an old source or by an old controller (`host/l6-old-peer.sh OLD a b`). An old source makes no marker and an old controller asks for none. An old destination looks at no lock, and its waiting QEMU takes none that the source could look for. Refusing all those moves would break the promise that VMs move between releases.
+A reader's lock is also weaker than a marker: from an old source, a backing file passes if it is another file on the network that some other VM reads.
 
 **Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.
 

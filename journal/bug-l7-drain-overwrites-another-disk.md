@@ -6,12 +6,14 @@
 
 **Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back. A claim lapses if the file, or a device's first MiB, changes after the domain has gone ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).
 
-**Cost.** A place with no claim is read to its end, for up to 90 s. A copy that an earlier release or `virsh` left must be removed, or vouched for by a definition. A new file, `/var/lib/libvirt/decant/claims.json`.
+A claim used to be sealed with whatever the place held when the agent next looked, which could be 300 s later, or after the agent's absence. Now a file that has changed since it was claimed must be no newer than the end of the domain's QEMU in libvirt's log. A device has no such time, so the agent must have looked within 15 s, which it now does even while other domains move.
 
-**Test.** `libvirt/fallback-overwrites-disk.sh` and `libvirt/local-disk-places.sh` in `checks/findings`.
+**Cost.** A domain cannot come back to a device that it left while the agent was down, unless a definition vouches for it. A place with no claim is read to its end, for up to 90 s. A copy that an earlier release or `virsh` left must be removed, or vouched for by a definition. A new file, `/var/lib/libvirt/decant/claims.json`.
+
+**Test.** `libvirt/fallback-overwrites-disk.sh`, `libvirt/local-disk-written-unseen.sh` and `libvirt/local-disk-places.sh` in `checks/findings`.
 
 **Second reader.** Three more files were overwritten, and now are not (`libvirt/local-disk-left-behind.sh`): a left copy that had become the backing file of a domain that is shut off, a disk that the domain had given up before it left, and a blank image with a data file. From the code, a write by someone else in the up to 300 s before a claim is sealed goes unnoticed.
 
-**Still open.** The 300 s before a claim is sealed. No test shows it.
+**Limits.** A write is still taken for the domain's if it comes within 5 s of a QEMU's end by anything but a migration, before the agent has looked, or between a power cut and the agent's start. Nothing on the host says who made it.
 
 **Third reader.** `migrate` in `hosts.sh` repeats only a move that a host was too busy to take, and the scripts that use it assert no less than before.

@@ -6,12 +6,10 @@
 
 **Fix.** The source notes each disk's images and size when it marks them (L6), and compares both once its job is open. A difference fails the move. The proxy and the fallback have their job before the destination prepares.
 
-**Cost.** Two calls to libvirt for each disk. It needs an upgraded controller.
+**Cost.** Two calls to libvirt for each disk. A source that has no such notes, since it has restarted or its controller is old, refuses the move.
 
-**Test.** `libvirt/resized-while-preparing.sh` in `checks/findings`.
+**Test.** `libvirt/resized-while-preparing.sh` and `libvirt/unproven.sh restart` in `checks/findings`.
 
 **Autostart** that was set in the same window was lost, and its link stayed on the source. The source now compares autostart and checkpoints too once its job is open, and a difference fails the move. `domains/autostart-in-setup.sh` shows it.
 
-**Second reader.** The resize was read, not attacked. A source agent that restarts between the proof and its offer forgets the sizes, and so would miss a resize in that same set-up; a restart before the proof fails the move, since the marks go.
-
-**Still open.** The restart between the proof and the offer. No test shows it.
+**Second reader.** The resize was read, not attacked. A source agent that restarts between the proof and its offer forgets the sizes, and so would miss a resize in that same set-up; a restart before the proof fails the move, since the marks go. Both now fail it.

@@ -1,10 +1,10 @@
 #!/bin/bash
-# fallback-qcow2-on-lun.sh [qemu9|lazy|file]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
+# fallback-qcow2-on-lun.sh [qemu9|lazy] [file]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
 # reaches the other host. The connection breaks at Finish, and both QEMUs open the image. The one that loses must not write it as it ends.
 # b gets Finish only after a's libvirt has tried to resume the guest. With qemu9, which has no bar, only the reply is lost.
 # With `lazy` the image has lazy refcounts, and a's libvirt tries only when the guest has written on b.
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
-CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
+CASE=$1 KIND=${2:-$1} FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
 host a; TABLE=; host b
@@ -15,10 +15,10 @@ lazy) fault=hold winner=b loser=a options='-o lazy_refcounts=on' ;;
 esac
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 $fault 306 "$W/struck" & relay=$!
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
-on a qemu-img create -q -f qcow2 $options "$image" 16M; [ "$CASE" != file ] || on a qemu-img bitmap --add "$image" one
+on a qemu-img create -q -f qcow2 $options "$image" 16M; [ "$KIND" != file ] || on a qemu-img bitmap --add "$image" one
 truncate -s 32M "$image"
 for h in a b; do
-    if [ "$CASE" = file ]; then
+    if [ "$KIND" = file ]; then
         mkdir "$W/work-$h"; chown 64055:64055 "$image"
         on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount
         source="type='file'><source file='/srv/vms/unlocked/disk'/>"
@@ -28,7 +28,7 @@ for h in a b; do
 done
 FILL=40 boot a web "<disk $source<driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>" "<iothreads>1</iothreads>"
 guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
-[ "$CASE" = file ] || v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
+[ "$KIND" = file ] || v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
 guest a 'write 8M 64k'
 fleet a b; await 60 listed web || fail "web is not listed"
 [ "$CASE" != lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {

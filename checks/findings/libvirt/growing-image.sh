@@ -1,13 +1,15 @@
 #!/bin/bash
-# growing-image.sh engine|fallback [checkpoints|bitmaps|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
+# growing-image.sh engine|fallback [checkpoints|bitmaps [server]|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
 # With `checkpoints` the domain has one, whose bitmap is appended in the pause. With `bitmaps` libvirt has forgotten it,
-# as after any migration of its own. lib/client.py explains the other options.
+# as after any migration of its own. With `server` a has the files themselves. lib/client.py explains the other options.
 . "$(dirname "$0")/lib/hosts.sh"
+[ "$3" != fixed ] || TABLE='vouched_directories = ["/srv/vms/fuse"]'
 host a; host b
 mkdir "$W/server" "$W/shared/fuse"
 devices=$(disk "$W/server/disk" | sed "s,$W/server,/srv/vms/fuse,")
 [ "$1" = engine ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdb)
 for h in a b; do
+    [ "$h$3" != aserver ] || { on a mount -n --bind "$W/server" /srv/vms/fuse || fail mount; continue; }
     exec {fd}<>/dev/fuse; on $h mount -ni -t fuse -o fd=$fd,rootmode=40000,user_id=0,group_id=0,allow_other server /srv/vms/fuse || fail mount
     python3 "$LIB/client.py" $fd "$W/server" "${@:2}" & exec {fd}>&-
 done

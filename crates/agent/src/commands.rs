@@ -295,7 +295,7 @@ impl Agent {
         if attempt.vm.vmm == LIBVIRT {
             return self.incoming_fallback(attempt, None);
         }
-        let attempt = &self.with_verified_backing(attempt);
+        let attempt = &self.with_verified_disks(attempt)?;
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
             inventory.admit_incoming(attempt, launcher.kind(), space_mib)

@@ -44,6 +44,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
+        .on(route::UNLOCKED_FILES, unlocked_files)
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
@@ -202,6 +203,13 @@ async fn verify_disks(
     Json(it): Json<IncomingDisks>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.verify_disks(&it)).await.map(drop)
+}
+
+async fn unlocked_files(
+    access: CommandAccess,
+    Json(it): Json<IncomingDisks>,
+) -> Reply<Vec<String>> {
+    access.run(move |agent| agent.unlocked_files(&it)).await
 }
 
 async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {

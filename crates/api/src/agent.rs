@@ -287,6 +287,15 @@ pub struct FallbackOffer {
     pub autostart: bool,
     /// The XML of its checkpoints, parents first.
     pub checkpoints: Vec<String>,
+    /// The shared images that have persistent bitmaps, as checkpoints leave them.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub images_with_bitmaps: Vec<std::path::PathBuf>,
+    /// The qcow2 files whose locks do not reach from one host to the other. The destination tells
+    /// the controller, which adds them to the source's offer.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub unlocked_files: Vec<std::path::PathBuf>,
 }
 
 /// Tells either host of libvirt's own migration to begin.

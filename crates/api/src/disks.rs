@@ -1,6 +1,6 @@
 //! How a destination proves, before anything is started there, that it has the source's disks.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +22,19 @@ pub struct Image {
     pub unlisted: Option<Unlisted>,
     /// What the destination must find there.
     pub expected: Expected,
+}
+
+impl Image {
+    /// Where its marker is, if it has one and its path ends in no link.
+    pub fn marker_path(&self) -> Option<PathBuf> {
+        let Expected::Marked { name, marker, .. } = &self.expected else { return None };
+        (self.path.file_name()? == name.as_str()).then(|| marker_path(&self.path, *marker))
+    }
+}
+
+/// The path of a marker beside an image.
+pub fn marker_path(image: &Path, marker: u32) -> PathBuf {
+    image.with_file_name(format!(".decant-{marker:08x}"))
 }
 
 /// A backing file's place in the settings of a VM that the first release launched.
@@ -52,13 +65,23 @@ pub enum Expected {
         name: String,
         /// The number in the empty file's name.
         marker: u32,
+        /// A byte that the source has just locked, in a qcow2 image that the VM writes to.
+        lock: Option<u64>,
+        /// The file's size, unless the VM can make it grow.
+        bytes: Option<u64>,
+        /// Whether the VM can make it grow, and the source has it on FUSE.
+        #[serde(default)]
+        grows_on_fuse: bool,
     },
-    /// A file in a directory that the source cannot write to. Either of these proves it.
+    /// A file in a directory that the source cannot write to.
     Unmarked {
-        /// A byte that the source has just locked, far beyond the file's end.
+        /// A byte that the source has just locked, far beyond the file's end. It is the proof.
         lock: Option<u64>,
         /// The file system's type, the inode's number and its birth time, on a network file system.
+        /// A replica has the same, so this will do only where the operator vouches for the storage.
         inode: Option<String>,
+        /// The file's size, unless the VM can make it grow.
+        bytes: Option<u64>,
     },
     /// A block device.
     Device {

@@ -330,11 +330,12 @@ async fn a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them() {
         DomainSettings { uuid: "1".into(), engine: Some(MigrationEngine::Decant), why: None };
     let (spec, state) = (settings.into_spec("web", 1), VmState::Running);
     agents.iter().for_each(|agent| agent.report.lock().vmms.push("libvirt".into()));
+    agents[0].report.lock().verifies_disks = true;
     agents[0].report.lock().vms.push(Vm { spec, host: "a".into(), epoch: 1, state, reason: None });
     let request = MigrateVm { destination: Some("b".into()), parameters: None };
     eventually(async || {
         let refusal = api.migrate_vm("web", &request).await.expect_err("it was sent");
-        refusal.to_string().contains("checkpoints would be lost").then_some(())
+        refusal.to_string().contains("`b` has an earlier release").then_some(())
     })
     .await;
 }

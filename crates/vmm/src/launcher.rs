@@ -92,8 +92,23 @@ impl Launcher {
         self.kind().images(settings)?.iter().try_for_each(|path| {
             let image = images.iter().find(|it| it.path == *path);
             let image = image.ok_or_else(|| format!("`{}` was not marked", path.display()))?;
-            crate::disks::verify(&storage, path, &image.expected)
+            crate::disks::verify(&storage, path, &image.expected, self.vouched_directories())
         })
+    }
+
+    /// As [`Self::verify_disks`], if the source or the controller is too old to have them marked.
+    pub fn verify_unmarked_disks(&self, settings: &serde_json::Value) -> Result<(), String> {
+        let Self::Qemu(_) = self else { return Ok(()) };
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let images = crate::qemu::images(settings)?;
+        crate::disks::verify_unmarked(&storage, images, self.vouched_directories())
+    }
+
+    fn vouched_directories(&self) -> &[PathBuf] {
+        match self {
+            Self::Process { .. } => &[],
+            Self::Qemu(installation) => &installation.vouched_directories,
+        }
     }
 
     /// Starts a VMM, paused. After a failure, [`Process::find`] finds whatever is left of it.
@@ -109,7 +124,7 @@ impl Kind {
     /// The disks and backing files that a VM's settings name.
     pub fn images(self, settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
         match self {
-            Self::Qemu => crate::qemu::images(settings),
+            Self::Qemu => Ok(crate::qemu::images(settings)?.into_iter().map(|it| it.0).collect()),
             Self::Process | Self::Libvirt => Ok(Vec::new()),
         }
     }

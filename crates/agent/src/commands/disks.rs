@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, IncomingDisks};
+use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain};
 use decant_api::disks::{Image, REFUSAL};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_libvirt::disks::Disk;
 use decant_vmm::disks::Marks;
 use decant_vmm::libvirt::{DiskPlan, Libvirt};
 use parking_lot::Mutex;
@@ -20,14 +21,18 @@ use crate::moving::internal;
 /// How long after its disks were verified a domain may still be announced.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 
+/// Why a domain is refused if this step was left out.
+const UNPROVEN: &str = "nothing has proven that both hosts have the same ones; try again if an agent \
+                        has just restarted, or upgrade decant on both hosts and the controllers";
+
 /// What is kept between this step and the rest of a move. Take no other lock under these.
 #[derive(Default)]
 pub struct Pending {
     /// By the VM's name.
     marked: Mutex<BTreeMap<String, Marked>>,
-    /// The VMs whose settings have gained backing files, and for which attempt, by name.
+    /// For which attempt each VM's disks were verified, by name. Its settings may have gained backing files.
     completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
-    /// When each domain's disks were verified, by its UUID.
+    /// When the disks of each domain that is not announced yet were verified, by its UUID.
     verified: Mutex<BTreeMap<String, Instant>>,
 }
 
@@ -83,18 +88,40 @@ impl Agent {
         let settings = decant_vmm::with_backing(&attempt.vm.settings, images);
         let vm = VmSpec { settings, ..attempt.vm.clone() };
         self.verify_images(&vm, images)?;
-        if vm != attempt.vm {
-            self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
-        }
+        self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
         Ok(())
     }
 
-    /// The attempt, with the backing files that were verified for it.
-    pub(super) fn with_verified_backing(&self, attempt: &Attempt) -> Attempt {
+    pub fn unlocked_files(&self, incoming: &IncomingDisks) -> Result<Vec<String>, Problem> {
+        self.check_incoming(&incoming.attempt)?;
+        let paths = self.libvirt()?.find_unlocked_files(&incoming.images).map_err(refusal)?;
+        Ok(paths.iter().map(|it| it.to_string_lossy().into()).collect())
+    }
+
+    /// The attempt, with the backing files that were verified for it. If none were, as with a source or
+    /// a controller of an earlier release, this host has to make sure of the disks by itself.
+    pub(super) fn with_verified_disks(&self, attempt: &Attempt) -> Result<Attempt, Problem> {
         let completed = self.disks.completed.lock().remove(&attempt.vm.name);
-        let vm =
-            completed.filter(|(id, _)| *id == attempt.id).map_or(attempt.vm.clone(), |it| it.1);
-        Attempt { vm, ..attempt.clone() }
+        if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id) {
+            return Ok(Attempt { vm, ..attempt.clone() });
+        }
+        if attempt.vm.may_have_disks() {
+            let launcher = self.launcher(&attempt.vm)?;
+            launcher.verify_unmarked_disks(&attempt.vm.settings).map_err(refusal)?;
+        }
+        Ok(attempt.clone())
+    }
+
+    /// Fails if a domain has a file or a device for a disk, and nobody has had it verified.
+    pub(super) fn check_verified(&self, incoming: &IncomingDomain) -> Result<(), Problem> {
+        let IncomingDomain { attempt, offer, images } = incoming;
+        let completed = self.disks.completed.lock().get(&attempt.vm.name).map(|it| it.0);
+        let disks = Disk::all_in(&offer.xml).map_err(internal)?;
+        let has_images = disks.iter().any(|it| it.sources().next().is_some());
+        match has_images && images.is_empty() && completed != Some(attempt.id) {
+            true => Err(refusal(UNPROVEN.into())),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn verify_images(&self, vm: &VmSpec, images: &[Image]) -> Result<(), Problem> {
@@ -107,7 +134,12 @@ impl Agent {
         .map_err(refusal)
     }
 
-    /// Call it when every domain that has a QEMU is listed.
+    /// Call it once an arriving domain has its entry.
+    pub(super) fn note_announced(&self, vm: &VmSpec) {
+        self.disks.completed.lock().remove(&vm.name);
+        vm.domain().and_then(|it| self.disks.verified.lock().remove(&it.uuid));
+    }
+
     pub(super) fn seal_places(&self, libvirt: &Libvirt) {
         let is_here = |uuid: &str| {
             let mut verified = self.disks.verified.lock();
@@ -115,7 +147,8 @@ impl Agent {
             let is_expected = verified.contains_key(uuid);
             drop(verified);
             let host = self.host.lock();
-            let mut domains = host.inventory.entries.values().filter_map(|it| it.spec.domain());
+            let entries = host.inventory.entries.values().filter(|it| !it.has_failed());
+            let mut domains = entries.filter_map(|it| it.spec.domain());
             is_expected || domains.any(|it| it.uuid == uuid)
         };
         if let Err(error) = libvirt.seal_places(is_here) {
@@ -127,13 +160,14 @@ impl Agent {
     pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<(), Problem> {
         let marked = self.disks.marked.lock().remove(&attempt.vm.name);
         let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
+        let marked = marked.ok_or_else(|| refusal(UNPROVEN.into()))?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let now = libvirt.connect().and_then(|mut connection| {
             libvirt.plan_disks(&mut connection, &domain)?.measured(&mut connection, &domain)
         });
         match now.map_err(internal)? {
             DiskPlan { refusal: Some(reason), .. } => Err(refusal(reason)),
-            now if marked.is_some_and(|marked| marked != now) => {
+            now if now != marked => {
                 Err(refusal("they were changed while the destination was being prepared".into()))
             }
             _ => Ok(()),

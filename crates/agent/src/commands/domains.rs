@@ -44,7 +44,7 @@ impl Agent {
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
             Engines::refresh(&agent.engines, libvirt);
-            if outcome == Ok(true) {
+            if outcome.is_ok() {
                 agent.seal_places(libvirt);
             }
             drop(agent);
@@ -106,6 +106,7 @@ impl Agent {
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+        self.check_verified(incoming)?;
         self.verify_images(&attempt.vm, images)?;
         let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
         self.receive_domain(attempt, size_mib, |file| {
@@ -153,7 +154,7 @@ impl Agent {
         if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
             return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
         }
-        let fallbacks = self.fallbacks()?;
+        let (fallbacks, offer) = (self.fallbacks()?, offer.ok_or_else(unoffered)?);
         self.receive_domain(attempt, u64::MAX, |_| {
             Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer)?))
         })
@@ -177,6 +178,7 @@ impl Agent {
         host.reserve(entry.clone(), vm_dir.clone());
         let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
         drop(host);
+        self.note_announced(&attempt.vm);
         let started = saved.and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
@@ -207,8 +209,10 @@ impl Agent {
                 (self.engine.send(outgoing.clone(), guest).map_err(from_engine))
                     .map(|moving| self.follow_domain(name, moving, mover, true))
             }
-            None => (self.fallbacks().and_then(|fallbacks| fallbacks.send(outgoing, offer)))
-                .map(|moving| self.follow(name, moving)),
+            None => {
+                (self.fallbacks().and_then(|it| it.send(outgoing, offer.ok_or_else(unoffered)?)))
+                    .map(|moving| self.follow(name, moving))
+            }
         };
         started.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))
     }
@@ -301,6 +305,13 @@ pub(super) fn unlock_definitions(config: &Config, inventory: &Inventory) {
 /// Whether a move or a held copy has yet to see to the domain's definition.
 fn is_in_hand(inventory: &Inventory, name: &str) -> bool {
     inventory.entries.get(name).is_some_and(|it| it.state != CopyState::Running && !it.has_failed())
+}
+
+/// Without the source's offer, libvirt itself would resume the guest.
+fn unoffered() -> Problem {
+    let why = "with an earlier release, libvirt's own migration could run it twice or on other disks; \
+               upgrade decant on both hosts and the controllers";
+    Problem::new(ProblemKind::Invalid, why)
 }
 
 fn no_libvirt() -> Problem {

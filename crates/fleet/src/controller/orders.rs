@@ -1,14 +1,22 @@
 //! Carries out the fleet's orders.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, FallbackOrder, IncomingDisks, IncomingDomain, Outgoing};
-use decant_api::{Failure, FailureKind, MigrationEngine, Problem, ProblemKind, Vm, VmOutcome};
+use decant_api::agent::{
+    Attempt, FallbackOffer, FallbackOrder, IncomingDisks, IncomingDomain, Outgoing,
+};
+use decant_api::disks::{Expected, REFUSAL};
+use decant_api::{
+    Failure, FailureKind, MigrationEngine, Problem, ProblemKind, Vm, VmOutcome, VmSpec,
+};
 use decant_http::{AgentClient, Error};
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::leader::Leader;
+use crate::planner::TOO_OLD;
 use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
 use crate::store::LEASE;
 
@@ -81,8 +89,8 @@ impl Leader {
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
         let prepare = async {
-            self.verify_disks(attempt).await?;
-            match self.prepare_fallback(outgoing).await? {
+            let unlocked_files = self.verify_disks(attempt).await?;
+            match self.prepare_fallback(outgoing, unlocked_files).await? {
                 None => self.prepare_destination(attempt).await.map(|()| None),
                 order => Ok(order),
             }
@@ -106,23 +114,23 @@ impl Leader {
     }
 
     /// Gives the destination of libvirt's own migration its source's offer. `None` for any other
-    /// migration, and if either agent is of a release that has no such route.
-    async fn prepare_fallback(&self, outgoing: &Outgoing) -> Result<Option<FallbackOrder>, Error> {
+    /// migration.
+    async fn prepare_fallback(
+        &self,
+        outgoing: &Outgoing,
+        unlocked_files: Vec<PathBuf>,
+    ) -> Result<Option<FallbackOrder>, Error> {
         let attempt @ Attempt { vm, source, destination, .. } = &outgoing.attempt;
         if vm.engine() != Some(MigrationEngine::Libvirt) {
             return Ok(None);
         }
-        let prepare = async {
-            let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await?;
-            let order = FallbackOrder { outgoing: outgoing.clone(), offer };
-            let told = self.ask(destination, async |agent| agent.incoming_fallback(&order).await);
-            told.await?;
-            Ok(order)
+        let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await?;
+        let order = FallbackOrder {
+            outgoing: outgoing.clone(),
+            offer: FallbackOffer { unlocked_files, ..offer },
         };
-        match prepare.await {
-            Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => Ok(None),
-            prepared => prepared.map(Some),
-        }
+        self.ask(destination, async |agent| agent.incoming_fallback(&order).await).await?;
+        Ok(Some(order))
     }
 
     /// For a domain, the destination needs the source's offer.
@@ -130,13 +138,6 @@ impl Leader {
         let Attempt { vm, source, destination, .. } = attempt;
         let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
             let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
-            // The release that verifies disks is the first that takes checkpoints.
-            if !offer.checkpoints.is_empty() && !self.read(|it| it.verifies_disks(destination)) {
-                let why = format!(
-                    "its checkpoints would be lost; upgrade `{destination}`, or delete them"
-                );
-                return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
-            }
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images: Vec::new() };
             let more = decant_api::prepare_timeout(vm.memory_mib);
             self.ask(destination, async |agent| {
@@ -149,22 +150,89 @@ impl Leader {
         prepared.map(drop)
     }
 
-    /// Has the destination prove that it has the VM's disks, unless either agent is too old for that.
-    async fn verify_disks(&self, attempt: &Attempt) -> Result<(), Error> {
+    /// Has the destination prove that it has the VM's disks. An old source marks none, and a new
+    /// destination then looks by itself. Gives [`FallbackOffer::unlocked_files`].
+    async fn verify_disks(&self, attempt: &Attempt) -> Result<Vec<PathBuf>, Error> {
         let Attempt { id, vm, source, destination, .. } = attempt;
         let is_able = |host: &str| self.read(|fleet| fleet.verifies_disks(host));
+        let old = [source, destination].into_iter().find(|it| !is_able(it));
+        if let Some(host) = old.filter(|_| vm.domain().is_some()) {
+            let why = format!("host `{host}` {TOO_OLD}");
+            return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
+        }
         if !vm.may_have_disks() || !is_able(source) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let images = self.ask(source, async |agent| agent.mark_disks(attempt).await).await?;
         let incoming = IncomingDisks { attempt: attempt.clone(), images };
-        let verified = match is_able(destination) && !incoming.images.is_empty() {
-            true => self.ask(destination, async |agent| agent.verify_disks(&incoming).await).await,
-            false => Ok(()),
+        let verified = match is_able(destination) {
+            _ if incoming.images.is_empty() => Ok(Vec::new()),
+            true => {
+                self.ask(destination, async |agent| {
+                    agent.verify_disks(&incoming).await?;
+                    match vm.engine() {
+                        Some(MigrationEngine::Libvirt) => {
+                            match agent.unlocked_files(&incoming).await {
+                                // An agent from before that route.
+                                Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => {
+                                    Ok(Vec::new())
+                                }
+                                files => files,
+                            }
+                        }
+                        _ => Ok(Vec::new()),
+                    }
+                })
+                .await
+            }
+            false => self.find_markers(&incoming).await.map(|()| Vec::new()),
         };
         // They also go by themselves, after a while.
         _ = self.ask(source, async |agent| agent.unmark_disks(*id).await).await;
-        verified
+        Ok(verified?.into_iter().map(PathBuf::from).collect())
+    }
+
+    /// Has a destination of an earlier release look for the source's markers.
+    ///
+    /// It has no route for that, but it checks a VM's kernel before its initrd. So it is told to expect
+    /// a VM with a marker for its kernel and an initrd that it must refuse, and its refusal tells which.
+    async fn find_markers(
+        &self,
+        IncomingDisks { attempt, images }: &IncomingDisks,
+    ) -> Result<(), Error> {
+        const INITRD: &str = "not-an-absolute-path";
+        for image in images {
+            let answer = match image.marker_path() {
+                None => "the source can make no marker beside it".into(),
+                _ if matches!(image.expected, Expected::Marked { grows_on_fuse: true, .. }) => {
+                    "it can grow, and on FUSE that host would keep an old size".into()
+                }
+                Some(marker) => {
+                    let settings = json!({ "accel": "tcg", "kernel": marker, "initrd": INITRD });
+                    let probe = Attempt {
+                        vm: VmSpec { settings, ..attempt.vm.clone() },
+                        ..attempt.clone()
+                    };
+                    match self.ask(&attempt.destination, async |it| it.incoming(&probe).await).await
+                    {
+                        Err(Error::Refused(it)) if it.message.contains(&format!("`{INITRD}`")) => {
+                            continue;
+                        }
+                        Err(Error::Refused(it)) => it.message,
+                        Err(unanswered) => return Err(unanswered),
+                        Ok(_) => "its agent does not check a VM's files".into(),
+                    }
+                }
+            };
+            let (host, path) = (&attempt.destination, image.path.display());
+            let mut why = format!(
+                "{REFUSAL}: host `{host}`, of an earlier release, may not see `{path}` as it is \
+                 ({answer}); mount the same storage there, or upgrade decant on it"
+            );
+            make_printable(&mut why);
+            return Err(Error::Refused(Problem::new(ProblemKind::Conflict, why)));
+        }
+        Ok(())
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

@@ -61,6 +61,8 @@ pub(super) enum Unsuitable<'a> {
     HasCopy,
     #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
     NoVmm(&'a str),
+    #[error("{}", super::TOO_OLD)]
+    TooOld,
     #[error("has `{0}`, which is in the same anti-affinity group")]
     SameGroup(&'a str),
     #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
@@ -238,6 +240,8 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::Cordoned);
         } else if !host.vmms.contains(&spec.vmm) {
             return Err(Unsuitable::NoVmm(&spec.vmm));
+        } else if spec.vmm == decant_api::LIBVIRT && !host.verifies_disks {
+            return Err(Unsuitable::TooOld);
         }
         let reserved_in = self.hosts[to].reserved_in.iter().copied();
         for other in host.vms.iter().map(|vm| vm.spec).chain(reserved_in) {

@@ -26,8 +26,8 @@ use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
-    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot,
-    Transfer, Vm,
+    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot, TOO_OLD,
+    Transfer, Vm, why_refused,
 };
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the

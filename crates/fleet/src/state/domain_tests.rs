@@ -100,6 +100,22 @@ fn a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine() {
 }
 
 #[test]
+fn no_domain_moves_to_or_from_an_earlier_release() {
+    for old in ["a", "b"] {
+        let engine = Some(MigrationEngine::Libvirt);
+        let mut script = with_a_domain(engine);
+        let vms = Vec::from_iter((old == "a").then(|| domain("a", "1", engine, VmState::Running)));
+        let (report, vmms) = (script.report(old, None, None), vec!["libvirt".into()]);
+        script.fleet.handle_report(Report { vms, vmms, verifies_disks: false, ..report });
+        let refusal = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap_err();
+        assert!(refusal.to_string().contains("upgrade decant"), "{refusal}");
+        assert!(script.fleet.drain_plan("a", 0).unwrap().moves.is_empty());
+        script.drain("a");
+        assert!(script.step().is_empty() && script.blocker().contains("upgrade decant"));
+    }
+}
+
+#[test]
 fn a_held_domain_is_not_discarded_for_another_of_the_same_name() {
     for (uuid, discards) in [("1", 1), ("2", 0)] {
         let (mut script, engine) = (Script::without_the_vm(), Some(MigrationEngine::Decant));

@@ -77,7 +77,7 @@ impl Fleet {
 
     /// See [`Report::verifies_disks`].
     pub fn verifies_disks(&self, host: &str) -> bool {
-        self.hosts.get(host).and_then(|it| it.report.as_ref()).is_some_and(|it| it.verifies_disks)
+        self.hosts.get(host).is_some_and(HostRecord::verifies_disks)
     }
 
     /// Marks a boot as done. The rules for answering an [`Order`] apply.

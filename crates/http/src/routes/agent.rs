@@ -76,6 +76,9 @@ routes! {
         fn incoming_granted(; takes IncomingDomain) gives Accepted;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
+    /// List the verified qcow2 files whose locks do not reach this host
+    UNLOCKED_FILES = POST "/v2/fallback/unlocked-files",
+        fn unlocked_files(; takes IncomingDisks) lists String;
     /// Describe a domain that libvirt itself will move
     OFFER_FALLBACK = POST "/v2/fallback/offer",
         fn offer_fallback(; takes Attempt) gives FallbackOffer;

@@ -5,4 +5,7 @@ pub(crate) mod handover;
 mod proof;
 
 pub use self::proof::Marks;
-pub(crate) use self::proof::{READ_TIMEOUT, can_grow_on_fuse, find_image, place_id, verify};
+pub(crate) use self::proof::{
+    READ_TIMEOUT, can_grow_on_fuse, find_image, is_unlocked, is_within, place_id, verify,
+    verify_unmarked,
+};

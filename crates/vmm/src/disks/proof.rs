@@ -2,21 +2,28 @@
 //!
 //! Device numbers differ between the clients of one server, a copy can have its original's inode
 //! number, and many mounts share no locks. So the source puts a marker beside the file, and the
-//! destination looks for it. Locks and inode numbers serve only where the source cannot write.
+//! destination looks for it. A lock serves where the source cannot write, and failing that, the
+//! operator's word.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::{fs, io};
 
-use decant_api::disks::Expected;
+use decant_api::disks::{Expected, marker_path};
 use rustix::fs::{FileType, OFlags};
 
 use super::device;
+use super::handover::{READS, WRITES};
 use crate::storage::{Handle, Locked, Stat, Storage, open_files};
 
 /// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
 const NETWORK: [&str; 11] =
     ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
+
+const QCOW2: &[u8] = b"QFI\xfb";
+
+const VOUCH: &str = "if both hosts do mount it from one server, list its directory in this host's \
+                     `vouched_directories`";
 
 /// Seconds for reading an image to its end. The controller waits for 120.
 pub(crate) const READ_TIMEOUT: &str = "90";
@@ -42,19 +49,31 @@ impl Marks {
         let storage = &self.storage;
         let (file, stat) = find_image(storage, path)?;
         let real = storage.real_path(file)?;
-        let expected = if stat.is_device() {
+        if stat.is_device() {
             let bytes = storage.size(storage.open(file, OFlags::RDONLY)?)?;
-            Expected::Device { id: device::id(stat.rdev)?, bytes }
-        } else if let Some(marker) = self.put_marker(file, &real, &stat) {
-            Expected::Marked { name: name_of(&real), marker }
-        } else {
+            self.check_open(&real, &stat)?;
+            return Ok(Expected::Device { id: device::id(stat.rdev)?, bytes });
+        }
+        let marker = self.put_marker(file, &real, &stat);
+        // Only now: making the marker has made an NFS client check the names that it has cached.
+        let is_written = self.check_open(&real, &find_image(storage, path)?.1)?;
+        let can_grow = is_written && head(storage, file)?.starts_with(QCOW2);
+        let bytes = (!can_grow).then_some(stat.bytes);
+        let lock = || {
             let byte = (1 << 52) + u64::from(rand::random::<u32>());
             let opened = storage.open(file, OFlags::RDONLY);
-            let lock = opened.and_then(|it| storage.lock(it, byte as i64)).ok().map(|()| byte);
-            Expected::Unmarked { lock, inode: network_inode(storage, &stat)? }
+            opened.and_then(|it| storage.lock(it, byte as i64)).ok().map(|()| byte)
         };
-        // Only now: making the marker has made an NFS client check the names that it has cached.
-        self.check_open(&real, &find_image(storage, path)?.1).map(|()| expected)
+        Ok(match marker {
+            Some(marker) => {
+                let lock = can_grow.then(lock).flatten();
+                let grows_on_fuse = can_grow && is_on_fuse(storage, &stat)?;
+                Expected::Marked { name: name_of(&real), marker, lock, bytes, grows_on_fuse }
+            }
+            None => {
+                Expected::Unmarked { lock: lock(), inode: network_inode(storage, &stat)?, bytes }
+            }
+        })
     }
 
     /// As [`Self::add`], for a file that the VM only reads, and of which each host has its own.
@@ -74,14 +93,26 @@ impl Marks {
         (self.storage.cached_stat(made).ok()?.mount == image.mount).then_some(marker)
     }
 
-    fn check_open(&self, real: &Path, image: &Stat) -> io::Result<()> {
-        let mut files = open_files(self.pid)?;
+    /// Also says whether the VM may write to it.
+    fn check_open(&self, real: &Path, image: &Stat) -> io::Result<bool> {
+        let (mut files, mut is_open) = (open_files(self.pid)?, false);
         files.sort_by_key(|(_, path)| path != real);
-        for (fd, _) in files {
+        for (fd, path) in files {
+            if is_open && path != real {
+                break;
+            }
             let Some(file) = self.storage.find_open(self.pid, fd)? else { continue };
             if self.storage.cached_stat(file)?.is_same(image) {
-                return Ok(());
+                // The link's mode is the descriptor's.
+                let link = fs::symlink_metadata(format!("/proc/{}/fd/{fd}", self.pid));
+                if !link.is_ok_and(|it| it.permissions().readonly()) {
+                    return Ok(true);
+                }
+                is_open = true;
             }
+        }
+        if is_open {
+            return Ok(false);
         }
         Err(io::Error::other(
             "it has been replaced, and the VM still has the old file open; \
@@ -91,9 +122,75 @@ impl Marks {
 }
 
 /// On the destination: fails unless the image at `path` is the source's.
-pub(crate) fn verify(storage: &Storage, path: &Path, expected: &Expected) -> Result<(), String> {
+pub(crate) fn verify(
+    storage: &Storage,
+    path: &Path,
+    expected: &Expected,
+    vouched: &[PathBuf],
+) -> Result<(), String> {
+    explain(path, compare(storage, path, expected, is_within(path, vouched)))
+}
+
+/// On the destination of libvirt's own migration, once [`verify`] has passed: whether the VM writes to
+/// a qcow2 file whose locks do not reach this host.
+///
+/// If the connection breaks at Finish, both QEMUs open such an image for writing. With lazy refcounts
+/// the second takes it for one that has crashed, and repairs it under the guest, so that is refused.
+pub(crate) fn is_unlocked(
+    storage: &Storage,
+    path: &Path,
+    expected: &Expected,
+) -> Result<bool, String> {
+    let (Expected::Marked { lock, bytes: None, .. } | Expected::Unmarked { lock, bytes: None, .. }) =
+        expected
+    else {
+        return Ok(false);
+    };
+    let lazy = "has lazy refcounts, and its locks do not reach this host, so one broken connection \
+                could corrupt it; mount it with locks, or turn them off with \
+                `qemu-img amend -o lazy_refcounts=off` while the domain is shut off";
+    let mut is_unlocked = false;
+    let check = |(file, _)| {
+        is_unlocked = !sees(storage, file, *lock);
+        Ok((is_unlocked && has_lazy_refcounts(&head(storage, file)?)).then(|| lazy.into()))
+    };
+    explain(path, find_image(storage, path).and_then(check)).map(|()| is_unlocked)
+}
+
+/// On the destination, if an earlier release has marked nothing: the locks of the source's QEMU are
+/// all there is to go by. Each image comes with whether the VM writes to it.
+pub(crate) fn verify_unmarked(
+    storage: &Storage,
+    mut images: Vec<(PathBuf, bool)>,
+    vouched: &[PathBuf],
+) -> Result<(), String> {
+    images.sort_by_key(|(_, is_written)| !is_written);
+    let mut shared_mounts = Vec::new();
+    images.iter().try_for_each(|(path, is_written)| {
+        let check = |(file, stat): (Handle, Stat)| {
+            let byte = if *is_written { WRITES } else { READS };
+            let lock = storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
+            // One of this host's VMs may be reading this host's own copy.
+            let may_be_shared = *is_written
+                || shared_mounts.contains(&stat.mount)
+                || network_inode(storage, &stat)?.is_some();
+            let is_locked = lock.is_ok_and(|it| it != Locked::No) && may_be_shared;
+            if !is_locked && !is_within(path, vouched) {
+                return Ok(Some(format!(
+                    "may not be the file that the VM has open, and an earlier release cannot prove \
+                     it; upgrade decant on the source and the controllers, or, {VOUCH}"
+                )));
+            }
+            shared_mounts.push(stat.mount);
+            if *is_written { why_miss_growth(storage, file, &stat) } else { Ok(None) }
+        };
+        explain(path, find_image(storage, path).and_then(check))
+    })
+}
+
+fn explain(path: &Path, difference: io::Result<Option<String>>) -> Result<(), String> {
     let shown = path.display();
-    match compare(storage, path, expected) {
+    match difference {
         Ok(None) => Ok(()),
         Ok(Some(difference)) => Err(format!("`{shown}` {difference}")),
         Err(error) => Err(format!("cannot use `{shown}`: {error}")),
@@ -101,7 +198,12 @@ pub(crate) fn verify(storage: &Storage, path: &Path, expected: &Expected) -> Res
 }
 
 /// Says what is wrong, if anything is.
-fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Option<String>> {
+fn compare(
+    storage: &Storage,
+    path: &Path,
+    expected: &Expected,
+    is_vouched: bool,
+) -> io::Result<Option<String>> {
     let (mut file, mut stat) = find_image(storage, path)?;
     let is_proven = match expected {
         Expected::Device { id, bytes } if stat.is_device() => {
@@ -124,7 +226,7 @@ fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Op
             let other = "has other contents here than on the source; give both the same file";
             return Ok((sha256(storage, file)? != *theirs).then(|| other.into()));
         }
-        Expected::Marked { name, marker } => {
+        Expected::Marked { name, marker, .. } => {
             let real = storage.real_path(file)?;
             let found = match storage.find(&marker_path(&real, *marker)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -136,40 +238,96 @@ fn compare(storage: &Storage, path: &Path, expected: &Expected) -> io::Result<Op
                 && storage.real_path(file)? == real
                 && name_of(&real) == *name
         }
-        Expected::Unmarked { lock, inode } => {
-            let test = |byte| storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
-            let byte = lock.and_then(|byte| byte.try_into().ok());
-            byte.is_some_and(|byte| test(byte).is_ok_and(|it| it == Locked::Alone))
-                || (inode.is_some() && network_inode(storage, &stat)? == *inode)
+        Expected::Unmarked { lock, .. } if sees(storage, file, *lock) => true,
+        Expected::Unmarked { inode, .. } => {
+            let is_alike = inode.is_some() && network_inode(storage, &stat)? == *inode;
+            if is_alike && !is_vouched {
+                return Ok(Some(format!(
+                    "may be a replica of the file that the VM has open: the source can make no \
+                     file beside it, and its locks do not reach this host; mend either, or, {VOUCH}"
+                )));
+            }
+            is_alike
         }
     };
     let other = "is not the file that the VM has open on its source; mount the same storage there";
     if !is_proven {
         return Ok(Some(other.into()));
     }
-    let stale = "can grow, but this host's FUSE mount has `writeback_cache`, and so would never \
-                 learn its new size; mount it without that";
-    Ok(would_miss_growth(storage, file, &stat)?.then(|| stale.into()))
+    match *expected {
+        Expected::Marked { bytes: Some(bytes), .. }
+        | Expected::Unmarked { bytes: Some(bytes), .. } => {
+            let is_stale = stat.bytes != bytes && is_on_fuse(storage, &stat)?;
+            Ok(is_stale.then(|| {
+                let own = stat.bytes;
+                format!(
+                    "has {own} bytes here, and {bytes} on the source; if this host's FUSE mount has \
+                     `writeback_cache`, mount it without that"
+                )
+            }))
+        }
+        _ => why_miss_growth(storage, file, &stat),
+    }
+}
+
+/// Whether this host sees the lock that the source has taken.
+fn sees(storage: &Storage, file: Handle, lock: Option<u64>) -> bool {
+    let test = |byte| storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
+    let byte = lock.and_then(|byte| byte.try_into().ok());
+    byte.is_some_and(|byte| test(byte).is_ok_and(|it| it == Locked::Alone))
 }
 
 /// With `writeback_cache`, the kernel never takes a file's size from a FUSE server. No mount option
 /// shows that mode, so a write to a scratch file has to.
-fn would_miss_growth(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
+fn why_miss_growth(storage: &Storage, file: Handle, image: &Stat) -> io::Result<Option<String>> {
     if !can_grow_on_fuse(storage, file, image)? {
-        return Ok(false);
+        return Ok(None);
     }
     let scratch = marker_path(&storage.real_path(file)?, rand::random());
     match storage.caches_writes(file, &scratch) {
+        Ok(false) => Ok(None),
+        Ok(true) => Ok(Some(
+            "can grow, but this host's FUSE mount has `writeback_cache`, and so would never learn \
+             its new size; mount it without that"
+                .into(),
+        )),
         Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
-        answer => Ok(answer.unwrap_or(false)),
+        Err(error) => Ok(Some(format!(
+            "can grow, and this host would never learn its new size if its FUSE mount has \
+             `writeback_cache`; to tell, it must be let make a file beside it ({error})"
+        ))),
     }
 }
 
 /// Whether an image is qcow2, on a mount where another host's kernel may keep an old size for it.
 pub(crate) fn can_grow_on_fuse(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
-    let kind = storage.file_system(image)?.unwrap_or_default();
-    Ok((kind.starts_with("fuse") || kind == "virtiofs")
-        && storage.head(storage.open(file, OFlags::RDONLY)?)?.starts_with(b"QFI\xfb"))
+    Ok(is_on_fuse(storage, image)? && head(storage, file)?.starts_with(QCOW2))
+}
+
+fn is_on_fuse(storage: &Storage, image: &Stat) -> io::Result<bool> {
+    Ok(storage.file_system(image)?.is_some_and(|it| it.starts_with("fuse") || it == "virtiofs"))
+}
+
+fn head(storage: &Storage, file: Handle) -> io::Result<Vec<u8>> {
+    storage.head(storage.open(file, OFlags::RDONLY)?)
+}
+
+/// Bit 0 of `compatible_features`, in QEMU's `docs/interop/qcow2.rst`.
+fn has_lazy_refcounts(header: &[u8]) -> bool {
+    header.starts_with(b"QFI\xfb\0\0\0\x03") && header.get(87).is_some_and(|it| it & 1 != 0)
+}
+
+/// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
+pub(crate) fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
+    let mut plain = PathBuf::new();
+    for part in path.components() {
+        // A relative backing file is shown as `/srv/vms/web/../base`.
+        match part {
+            Component::ParentDir => _ = plain.pop(),
+            _ => plain.push(part),
+        }
+    }
+    directories.iter().any(|directory| plain.starts_with(directory))
 }
 
 fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
@@ -204,10 +362,6 @@ fn network_inode(storage: &Storage, image: &Stat) -> io::Result<Option<String>> 
     let kind = storage.file_system(image)?;
     let is_network = |kind: &String| NETWORK.contains(&kind.split('.').next().unwrap_or_default());
     Ok(kind.filter(is_network).map(|kind| format!("{kind} {} {}", image.inode, image.born)))
-}
-
-fn marker_path(image: &Path, marker: u32) -> PathBuf {
-    image.with_file_name(format!(".decant-{marker:08x}"))
 }
 
 fn name_of(path: &Path) -> String {

@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, Error};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::places::Places;
 use super::{Libvirt, find_qemu};
 use crate::disks::handover::check_locks;
-use crate::disks::{Marks, can_grow_on_fuse, find_image, verify};
+use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, is_within, verify};
 use crate::qemu::await_sleeping_requests;
 use crate::storage::Storage;
 
@@ -56,32 +56,30 @@ impl DiskPlan {
         Ok(self)
     }
 
-    /// Fails if libvirt's own migration cannot hand over the bitmaps in these images. The source
-    /// appends them in the pause, and Finish reads them before anyone can refresh a size.
-    ///
-    /// It asks QEMU, since bitmaps outlive libvirt's record of their checkpoints.
-    pub fn check_for_bitmaps(&self, libvirt: &mut Connection, domain: &Domain) -> io::Result<()> {
-        let storage = Storage::spawn()?;
-        for image in self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared) {
-            let (file, stat) = find_image(&storage, &image.path)?;
-            if !can_grow_on_fuse(&storage, file, &stat)? {
-                continue;
-            }
-            let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }));
-            let nodes = nodes.map_err(io::Error::other)?;
-            let written = nodes.as_array().into_iter().flatten().filter(|it| it["ro"] == false);
-            let mut bitmaps = written.filter_map(|it| it["dirty-bitmaps"].as_array()).flatten();
-            return match bitmaps.any(|it| it["persistent"] == true) {
-                false => Ok(()),
-                true => Err(io::Error::other(format!(
-                    "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
-                     migration can then leave the guest without its disk; delete them with \
-                     `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
-                    image.path.display()
-                ))),
-            };
+    /// The shared images that have persistent bitmaps. It asks QEMU, since bitmaps outlive libvirt's
+    /// record of their checkpoints.
+    pub fn with_bitmaps(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Vec<PathBuf>, Error> {
+        let shared = self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
+        if shared.clone().next().is_none() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+        let has_bitmaps = |node: &&Value| {
+            let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
+            node["ro"] == false && bitmaps.any(|it| it["persistent"] == true)
+        };
+        let nodes = Vec::from_iter(nodes.as_array().into_iter().flatten().filter(has_bitmaps));
+        let is_of = |node: &Value, image: &Located| node["file"].as_str() == image.path.to_str();
+        // QEMU does not name every node by its path. Such a one could be of any image.
+        let may_be_of = |node: &Value, image: &Located| {
+            is_of(node, image) || !self.images.iter().any(|other| is_of(node, other))
+        };
+        let found = shared.filter(|image| nodes.iter().any(|node| may_be_of(node, image)));
+        Ok(found.map(|it| it.path.clone()).collect())
     }
 
     /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
@@ -201,13 +199,8 @@ impl Libvirt {
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let mut libvirt = self.connect().map_err(|error| error.to_string())?;
         let mut copies = Vec::new();
-        for Image { path, volume, expected, .. } in images {
-            let source = match volume.clone() {
-                Some(Volume { pool, name }) => Source::Volume(pool, name),
-                None => Source::File(path.clone()),
-            };
-            let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
-            let path = found.ok_or_else(|| format!("{} is on the network here", path.display()))?;
+        for image @ Image { expected, .. } in images {
+            let path = locate(&mut libvirt, image)?;
             if !matches!(expected, Expected::Vacant { .. } | Expected::Identical { .. }) {
                 self.check_shared(&path, matches!(expected, Expected::Device { .. }))?;
             } else if !is_within(&path, &self.local_directories) {
@@ -215,7 +208,7 @@ impl Libvirt {
             }
             match expected {
                 Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
-                _ => verify(&storage, &path, expected)?,
+                _ => verify(&storage, &path, expected, &self.vouched_directories)?,
             }
         }
         copies.into_iter().try_for_each(|(path, format, bytes)| {
@@ -224,23 +217,53 @@ impl Libvirt {
             reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
         })
     }
+
+    /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2
+    /// files that no lock guards between the two hosts, by both hosts' paths.
+    pub fn find_unlocked_files(&self, images: &[Image]) -> Result<BTreeSet<PathBuf>, String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
+        let mut unlocked = BTreeSet::new();
+        for image in images {
+            let path = locate(&mut libvirt, image)?;
+            if is_unlocked(&storage, &path, &image.expected)? {
+                unlocked.extend([path, image.path.clone()]);
+            }
+        }
+        Ok(unlocked)
+    }
+}
+
+/// On the destination: fails if libvirt's own migration cannot hand over the bitmaps in these images.
+/// The source appends them in the pause, and Finish reads them before anyone can refresh a size.
+pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
+    images.iter().try_for_each(|path| {
+        let storage = Storage::spawn()?;
+        let (file, stat) = find_image(&storage, path)?;
+        match can_grow_on_fuse(&storage, file, &stat)? {
+            false => Ok(()),
+            true => Err(io::Error::other(format!(
+                "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
+                 migration can then leave the guest without its disk; delete them with \
+                 `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
+                path.display()
+            ))),
+        }
+    })
+}
+
+/// An image's path on the destination.
+fn locate(libvirt: &mut Connection, Image { path, volume, .. }: &Image) -> Result<PathBuf, String> {
+    let source = match volume.clone() {
+        Some(Volume { pool, name }) => Source::Volume(pool, name),
+        None => Source::File(path.clone()),
+    };
+    let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
+    found.ok_or_else(|| format!("{} is on the network here", path.display()))
 }
 
 fn is_device(source: &Source, path: &Path) -> bool {
     matches!(source, Source::Device(_)) || path.starts_with("/dev")
-}
-
-/// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
-pub(super) fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
-    let mut plain = PathBuf::new();
-    for part in path.components() {
-        // A relative backing file is shown as `/srv/vms/web/../base`.
-        match part {
-            Component::ParentDir => _ = plain.pop(),
-            _ => plain.push(part),
-        }
-    }
-    directories.iter().any(|directory| plain.starts_with(directory))
 }
 
 #[cfg(test)]

@@ -51,7 +51,7 @@ pub use self::arrival::Arrival;
 pub use self::belongings::BELONGINGS_EXTENSION;
 pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
-pub use self::disks::DiskPlan;
+pub use self::disks::{DiskPlan, check_for_bitmaps};
 pub use self::job::JOB_AGAIN;
 pub(crate) use self::job::job_label;
 use self::record::{Record, Side};
@@ -74,6 +74,8 @@ pub struct Libvirt {
     pub inject: bool,
     /// Storage that every host sees at the same path.
     pub directories: Vec<PathBuf>,
+    /// Those of them that the operator knows to be shared, where nothing can prove it.
+    pub vouched_directories: Vec<PathBuf>,
     /// libvirtd's read-write socket.
     pub socket: PathBuf,
     /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
@@ -102,6 +104,7 @@ impl Default for Libvirt {
         Self {
             inject: false,
             directories: Vec::new(),
+            vouched_directories: Vec::new(),
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
             emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
@@ -138,7 +141,12 @@ pub enum End {
 impl Libvirt {
     /// Whether the table makes sense.
     pub fn validate(&self) -> Result<(), String> {
-        let lists = [&self.directories, &self.emulators, &self.local_directories];
+        let lists = [
+            &self.directories,
+            &self.vouched_directories,
+            &self.emulators,
+            &self.local_directories,
+        ];
         let singles = [&self.socket, &self.memory_backing_dir];
         let mut paths = lists.into_iter().flatten().chain(singles).chain(&self.proxy_socket);
         if let Some(path) = paths.find(|path| path.is_relative()) {

@@ -170,6 +170,19 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "any bridge is allowed")]
+    fn known_issue_k38_a_domain_may_join_any_bridge_until_interfaces_is_set() {
+        let joins = |libvirt: Libvirt| {
+            let xml = "<domain type='qemu'><name>web</name><devices><interface type='bridge'>\
+                       <source bridge='management'/><model type='virtio'/></interface></devices></domain>";
+            libvirt.policy().vet(&parse(xml).unwrap())
+        };
+        let listed = Libvirt { interfaces: vec!["br0".into()], ..Libvirt::default() };
+        assert!(joins(listed).unwrap_err().contains("management"));
+        assert!(joins(Libvirt::default()).is_err(), "any bridge is allowed");
+    }
+
+    #[test]
     fn an_arriving_domain_takes_no_tap_and_no_written_file_of_another() {
         let shared = tempfile::tempdir().unwrap();
         let directories = [shared.path().canonicalize().unwrap()];

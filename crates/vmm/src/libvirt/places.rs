@@ -6,12 +6,14 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -28,6 +30,12 @@ const CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
 /// libvirt follows no longer chain of backing files.
 const MAX_CHAIN: usize = 200;
 
+/// libvirt logs a QEMU's end before it signals it, and QEMU writes as it closes its images.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A device does not tell when it was written, so one that has changed must be sealed this soon.
+const DEVICE_SEAL_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// Held from reading the claims until they are saved.
 static LOCK: Mutex<()> = Mutex::new(());
 
@@ -39,6 +47,27 @@ struct Claim {
     uuid: String,
     /// Its [`fingerprint`] once the domain had gone. Any later write is someone else's.
     sealed: Option<u64>,
+    /// The domain's name, and the fingerprint as it was claimed. Older claims lack them.
+    origin: Option<(String, u64)>,
+}
+
+impl Claim {
+    /// Whether the place, whose fingerprint is `now`, holds only what the domain has left there.
+    ///
+    /// Nobody may have looked since the domain went, as while the agent was down. Then libvirt's log
+    /// tells until when a write can have been the domain's.
+    fn is_current(&self, place: &Stat, now: u64) -> bool {
+        let name = match (self.sealed, &self.origin) {
+            (Some(then), _) => return then == now,
+            (None, Some((name, then))) if *then != now => name,
+            (None, _) => return true,
+        };
+        let written = match place.is_device() {
+            true => SystemTime::now() - DEVICE_SEAL_TIMEOUT,
+            false => UNIX_EPOCH + Duration::from_nanos(now),
+        };
+        last_write_by(name).is_ok_and(|last| last.is_none_or(|last| written <= last))
+    }
 }
 
 pub struct Places<'a>(&'a Storage);
@@ -51,7 +80,7 @@ impl<'a> Places<'a> {
     /// Records that a place holds this domain's disk.
     pub fn claim(&self, path: &Path, domain: &Domain) -> io::Result<()> {
         let (_lock, stat) = (LOCK.lock(), find_image(self.0, path)?.1);
-        record(load()?, path, &stat, domain)
+        record(load()?, (path, &stat, fingerprint(self.0, path)?), domain)
     }
 
     /// Forgets the places that have held this domain's disks.
@@ -86,7 +115,10 @@ impl<'a> Places<'a> {
         let (place, uuid) = (place_id(&stat)?, domain.uuid.to_string());
         let now = fingerprint(self.0, path)?;
         let owner = |claims: &[Claim]| {
-            let is_current = |it: &&Claim| it.sealed.is_none_or(|then| then == now);
+            let is_current = |it: &&Claim| {
+                // Another domain's may be about to be written.
+                it.sealed.is_none() && it.uuid != uuid || it.is_current(&stat, now)
+            };
             claims.iter().filter(|it| it.place == place).find(is_current).map(|it| it.uuid.clone())
         };
         // A definition of this very domain that names the place is an operator's word for it.
@@ -99,7 +131,7 @@ impl<'a> Places<'a> {
             Some(other) if !is_own(&claims) => {
                 refuse(format!("it is kept for the domain {other}; if that is gone, remove it"))
             }
-            _ => record(claims, path, &stat, domain),
+            _ => record(claims, (path, &stat, now), domain),
         }
     }
 
@@ -184,10 +216,29 @@ impl Libvirt {
         }
         let storage = Storage::spawn()?;
         for claim in claims.iter_mut().filter(|it| is_due(it)) {
-            claim.sealed = Some(fingerprint(&storage, &claim.path).unwrap_or(0));
+            let found = find_image(&storage, &claim.path).ok();
+            let found = found.zip(fingerprint(&storage, &claim.path).ok());
+            let own = found.filter(|((_, place), now)| claim.is_current(place, *now));
+            claim.sealed = Some(own.map_or(0, |(_, now)| now));
         }
         save(&claims)
     }
+}
+
+/// The last moment at which a domain can have written to a disk here. `None` if its last QEMU's end is
+/// not in the log, as after a power cut.
+fn last_write_by(name: &str) -> io::Result<Option<SystemTime>> {
+    let mut log = File::open(Path::new(LOG_DIRECTORY).join(format!("{name}.log")))?;
+    let (file, mut tail) = (log.metadata()?, Vec::new());
+    log.seek(SeekFrom::Start(file.len().saturating_sub(64 << 10)))?;
+    log.take(64 << 10).read_to_end(&mut tail)?;
+    Ok(match String::from_utf8_lossy(&tail).rsplit_once(": shutting down, reason=") {
+        Some((_, rest)) if rest.contains(": starting up ") => None,
+        // It had given up its disks before.
+        Some((_, rest)) if rest.starts_with("migrated") => Some(file.modified()?),
+        Some(_) => Some(file.modified()? + CLOSE_TIMEOUT),
+        None => None,
+    })
 }
 
 /// A file that is missing or unreadable is not the place, but one that hangs may be.
@@ -244,10 +295,15 @@ fn qemu_img(arguments: &[&str]) -> io::Result<(Option<i32>, String)> {
     Ok((output.status.code(), String::from_utf8_lossy(&output.stderr).trim().into()))
 }
 
-fn record(mut claims: Vec<Claim>, path: &Path, stat: &Stat, domain: &Domain) -> io::Result<()> {
+fn record(
+    mut claims: Vec<Claim>,
+    (path, stat, fingerprint): (&Path, &Stat, u64),
+    domain: &Domain,
+) -> io::Result<()> {
     let (place, uuid) = (place_id(stat)?, domain.uuid.to_string());
     claims.retain(|it| it.path != path && it.place != place);
-    claims.push(Claim { path: path.into(), place, uuid, sealed: None });
+    let origin = Some((domain.name.clone(), fingerprint));
+    claims.push(Claim { path: path.into(), place, uuid, sealed: None, origin });
     save(&claims)
 }
 

@@ -1,23 +1,27 @@
-//! qcow2 images on a LUN or on the network, where QEMU's locks do not reach the other host.
+//! qcow2 images whose locks do not reach the other host: on a LUN, on the network, or on a mount such
+//! as NFS with `nolock`.
 //!
 //! When a migration's connection breaks at Finish, libvirt opens the images for writing in both
 //! QEMUs, even in one that cannot run. That one must not write their metadata, of which it has a stale view.
+
+use std::path::PathBuf;
 
 use decant_libvirt::disks::Source;
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
 use super::Libvirt;
-use super::disks::is_within;
+use crate::disks::is_within;
 
 impl Libvirt {
     /// Refuses an image that QEMU would take for one that has crashed, and repair under the running guest.
+    /// Only a destination can tell whether a file's locks reach it: see [`Self::find_unlocked_files`].
     pub fn check_no_lazy_refcounts(
         &self,
         connection: &mut Connection,
         domain: &Domain,
     ) -> Result<Result<(), String>, Error> {
-        let nodes = self.unlocked_images(connection, domain)?;
+        let nodes = self.unlocked_images(connection, domain, &[])?;
         let is_lazy =
             |it: &&Value| it["image"]["format-specific"]["data"]["lazy-refcounts"] == true;
         Ok(nodes.iter().find(is_lazy).map_or(Ok(()), |node| {
@@ -34,8 +38,9 @@ impl Libvirt {
         &self,
         connection: &mut Connection,
         domain: &Domain,
+        unlocked_files: &[PathBuf],
     ) -> Result<bool, Error> {
-        let nodes = self.unlocked_images(connection, domain)?;
+        let nodes = self.unlocked_images(connection, domain, unlocked_files)?;
         let mut bitmaps = nodes.iter().filter_map(|it| it["dirty-bitmaps"].as_array()).flatten();
         Ok(bitmaps.any(|it| it["persistent"] == true && it["inconsistent"] != true))
     }
@@ -45,6 +50,7 @@ impl Libvirt {
         &self,
         connection: &mut Connection,
         domain: &Domain,
+        unlocked_files: &[PathBuf],
     ) -> Result<Vec<Value>, Error> {
         let (mut has_one, mut others) = (false, Vec::new());
         for disk in connection.disks(domain, false)? {
@@ -54,6 +60,7 @@ impl Libvirt {
             let path = disk.image.as_ref().map(|it| connection.path_of(it)).transpose()?.flatten();
             let is_device = matches!(disk.image, Some(Source::Device(_)));
             match path {
+                Some(path) if unlocked_files.contains(&path) => has_one = true,
                 Some(path) if is_within(&path, &self.local_directories) => others.push(path),
                 Some(path) if !is_device && !path.starts_with("/dev") => others.push(path),
                 _ => has_one = true,

@@ -57,7 +57,7 @@ mod tests {
             { "inserted": { "node-name": "disk1", "image": { "backing-image": middle } } },
         ]);
         let image = |(path, unlisted)| {
-            let expected = Expected::Unmarked { lock: None, inode: None };
+            let expected = Expected::Unmarked { lock: None, inode: None, bytes: None };
             Image { path, volume: None, unlisted: Some(unlisted), expected }
         };
         let images = Vec::from_iter(unlisted(&drives).into_iter().map(image));

@@ -19,6 +19,8 @@ pub struct Installation {
     pub allowed_args: Vec<String>,
     /// Where a VM's kernel, initrd and disks may be.
     pub directories: Vec<PathBuf>,
+    /// Those of them that the operator knows to be shared, where nothing can prove it.
+    pub vouched_directories: Vec<PathBuf>,
     /// The bridges that a VM may join.
     pub bridges: Vec<String>,
     /// Directories besides `/usr` that every QEMU may read, for a QEMU that is installed elsewhere.
@@ -35,7 +37,17 @@ impl Default for Installation {
         let (args, allowed_args, directories, bridges, readable, is_on_trial) = Default::default();
         // Above the ranges that Debian and systemd hand out.
         let (binary, first_uid) = ("qemu-system-x86_64".into(), 0x7000_0000);
-        Self { binary, args, allowed_args, directories, bridges, readable, first_uid, is_on_trial }
+        Self {
+            binary,
+            args,
+            allowed_args,
+            directories,
+            vouched_directories: Vec::new(),
+            bridges,
+            readable,
+            first_uid,
+            is_on_trial,
+        }
     }
 }
 
@@ -187,11 +199,13 @@ impl Installation {
     }
 }
 
-/// The disks and backing files that a VM's settings name.
-pub fn images(settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
+/// The disks and backing files that a VM's settings name, and whether the VM writes to each.
+pub fn images(settings: &serde_json::Value) -> Result<Vec<(PathBuf, bool)>, String> {
     let vm = Option::<Description>::deserialize(settings).map_err(|error| error.to_string())?;
-    let chain =
-        |disk: Disk| [disk.path].into_iter().chain(disk.backing.into_iter().map(|it| it.path));
+    let chain = |disk: Disk| {
+        let backing = disk.backing.into_iter().map(|it| (it.path, false));
+        [(disk.path, !disk.read_only)].into_iter().chain(backing)
+    };
     Ok(vm.unwrap_or_default().disks.into_iter().flat_map(chain).collect())
 }
 

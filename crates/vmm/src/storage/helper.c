@@ -26,7 +26,7 @@ enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, 
 #define IDLE_MS 300000
 
 static struct { int64_t operation, fd, number; char path[4096]; } request;
-static struct { int64_t result; uint64_t words[10]; } reply;
+static struct { int64_t result; uint64_t words[11]; } reply;
 static struct marker { struct marker *next; char *path; int image, handle; } *markers;
 
 static long describe(int fd, int flags)

@@ -30,7 +30,7 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 const PATH_BYTES: usize = 4096;
-const REPLY_BYTES: usize = 80;
+const REPLY_BYTES: usize = 88;
 
 /// As in `helper.c`.
 #[derive(Clone, Copy)]
@@ -178,7 +178,7 @@ impl Storage {
         self.on(Operation::Open, file, flags.bits().into()).map(Handle)
     }
 
-    /// The first 80 bytes of an open file, or all of a shorter one.
+    /// The first 88 bytes of an open file, or all of a shorter one.
     pub fn head(&self, file: Handle) -> io::Result<Vec<u8>> {
         let (length, reply) = self.call(Operation::Read, file, 0, Path::new(""))?;
         Ok(reply[..length as usize].into())

@@ -34,8 +34,12 @@ fn verify(guest: &Guest, image: &Image) -> Result<(), String> {
 
 /// As a host that has `other` mounted at `place`.
 fn verify_with(guest: &Guest, image: &Image, other: &Path, place: &Path) -> Result<(), String> {
+    with_mount(other, place, || verify(guest, image))
+}
+
+fn with_mount<T>(other: &Path, place: &Path, act: impl FnOnce() -> T) -> T {
     mount_bind(other, place).unwrap();
-    let outcome = verify(guest, image);
+    let outcome = act();
     unmount(place, UnmountFlags::DETACH).unwrap();
     outcome
 }
@@ -78,25 +82,35 @@ fn a_disk_that_was_replaced_under_its_guest_is_refused() {
 
 /// As on NFS, the two have different device numbers. These also share no locks, and take no marker.
 #[test]
-fn two_clients_of_one_server_have_the_same_disk() {
+fn two_clients_of_one_server_have_the_same_disk_if_the_operator_says_so() {
     let server = Storage::default();
-    verify_between([&server, &server]).unwrap();
+    verify_between([&server, &server], true).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "a replica was taken for the disk")]
-fn known_issue_l6_a_replica_passes_where_no_marker_or_lock_can_be_seen() {
-    let outcome = verify_between([&Storage::default(), &Storage::default()]);
-    assert!(outcome.is_err(), "a replica was taken for the disk");
+fn a_replica_is_not_taken_for_the_disk_where_no_marker_or_lock_can_be_seen() {
+    let outcome = verify_between([&Storage::default(), &Storage::default()], false);
+    assert!(outcome.expect_err("a replica was taken for the disk").contains("vouched_directories"));
+}
+
+#[test]
+fn a_raw_image_must_have_its_sources_size_on_fuse() {
+    let (fresh, stale) = (Storage::default(), Storage::default());
+    fresh.grow(1 << 20);
+    assert!(verify_between([&fresh, &stale], true).unwrap_err().contains("writeback_cache"));
 }
 
 /// With the source as a client of the first server, and the destination of the second.
-fn verify_between([first, second]: [&Storage; 2]) -> Result<(), String> {
+fn verify_between([first, second]: [&Storage; 2], is_vouched: bool) -> Result<(), String> {
     let (guest, other) = (with_disk(), tempfile::tempdir().unwrap());
     let (_mounts, home) = ([first.mount(guest.storage()), second.mount(other.path())], Home::new());
     let source = guest.launch(&home, false, &[]).unwrap();
     let (_marks, image) = mark(&guest, &*source).unwrap();
-    verify_with(&guest, &image, other.path(), guest.storage())
+    let vouched_directories = Vec::from_iter(is_vouched.then(|| guest.storage().into()));
+    let destination = Launcher::Qemu(Installation { vouched_directories, ..Default::default() });
+    with_mount(other.path(), guest.storage(), || {
+        destination.verify_disks(&guest.settings, &[image])
+    })
 }
 
 #[test]

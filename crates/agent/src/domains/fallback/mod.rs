@@ -20,7 +20,7 @@ use std::{fs, io};
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{MigrationId, Problem, ProblemKind};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::{Libvirt, check_for_bitmaps};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -87,14 +87,20 @@ impl Fallbacks {
     pub fn receive(
         &self,
         attempt: &Attempt,
-        offer: Option<&FallbackOffer>,
+        offer: &FallbackOffer,
     ) -> Result<Arc<Fallback>, Problem> {
         let mut connection = self.libvirt.connect().map_err(internal)?;
         let before = receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?);
         let before = before.map_err(internal)?;
-        let FallbackOffer { autostart, checkpoints, .. } = offer.cloned().unwrap_or_default();
-        let notes =
-            Notes { handover: Handover::of(offer), autostart, checkpoints, ..Notes::default() };
+        check_for_bitmaps(&offer.images_with_bitmaps).map_err(internal)?;
+        let FallbackOffer { autostart, checkpoints, unlocked_files, .. } = offer.clone();
+        let notes = Notes {
+            handover: Handover::of(offer),
+            autostart,
+            checkpoints,
+            unlocked_files,
+            ..Notes::default()
+        };
         let stage = Stage::Destination(destination::Stage::Expecting);
         let watcher = Reserved::new("watch-domain").map_err(internal)?;
         let fallback = self.create(attempt, stage, notes)?;
@@ -107,20 +113,25 @@ impl Fallbacks {
     pub fn send(
         &self,
         Outgoing { attempt, address }: &Outgoing,
-        offer: Option<&FallbackOffer>,
+        offer: &FallbackOffer,
     ) -> Result<Arc<Fallback>, Problem> {
         let forbidden = || Problem::new(ProblemKind::Invalid, "`fallback_uri` is not set");
         let uris = self.libvirt.fallback_uris(&attempt.destination, address.ip());
         let uris = uris.ok_or_else(forbidden)?;
-        let notes = Notes { handover: Handover::of(offer), is_untouched: true, ..Notes::default() };
+        let notes = Notes {
+            handover: Handover::of(offer),
+            unlocked_files: offer.unlocked_files.clone(),
+            is_untouched: true,
+            ..Notes::default()
+        };
         let watcher = Reserved::new("watch-domain").map_err(internal)?;
         let caller = Reserved::new("perform").map_err(internal)?;
         let fallback = self.create(attempt, Stage::Source(source::Stage::Sending), notes)?;
         let (libvirt, sent) = (self.libvirt.clone(), fallback.clone());
-        let (attempt, offer) = (attempt.clone(), offer.cloned());
+        let (attempt, offer) = (attempt.clone(), offer.clone());
         let (answer, call) = mpsc::channel();
         caller.run(move || {
-            _ = answer.send(perform::perform(&libvirt, &sent, (&attempt, offer.as_ref()), uris));
+            _ = answer.send(perform::perform(&libvirt, &sent, (&attempt, &offer), uris));
         });
         sender::spawn(watcher, &self.libvirt, fallback.clone(), Some(call));
         Ok(fallback)

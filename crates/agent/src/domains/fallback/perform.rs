@@ -18,8 +18,6 @@ type Named = Vec<(&'static str, Parameter)>;
 /// QEMU's default. Without postcopy, decant's own is out of reach for most guests.
 const DEFAULT_DOWNTIME_MS: u64 = 300;
 
-const UPGRADE: &str = "upgrade decant on the destination and the controllers";
-
 /// What the destination must know beside what libvirt tells it. Nothing here changes.
 pub fn offer(
     libvirt: &Libvirt,
@@ -34,6 +32,10 @@ pub fn offer(
         is_barred: bar::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
         checkpoints: connection.checkpoints(domain)?,
+        unlocked_files: Vec::new(),
+        images_with_bitmaps: libvirt
+            .plan_disks(connection, domain)?
+            .with_bitmaps(connection, domain)?,
     })
 }
 
@@ -41,13 +43,16 @@ pub fn offer(
 pub fn perform(
     libvirt: &Libvirt,
     fallback: &Fallback,
-    (attempt, offered): (&Attempt, Option<&FallbackOffer>),
+    (attempt, offered): (&Attempt, &FallbackOffer),
     [uri, migrate_uri]: [String; 2],
 ) -> Result<(), Trouble> {
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
     let offer = offer(libvirt, &mut connection, domain)?;
-    check(&offer, offered)?;
-    libvirt.plan_disks(&mut connection, domain)?.check_for_bitmaps(&mut connection, domain)?;
+    if *offered
+        != (FallbackOffer { unlocked_files: offered.unlocked_files.clone(), ..offer.clone() })
+    {
+        return Err("it was changed while its destination was being prepared".into());
+    }
     let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
@@ -73,24 +78,8 @@ pub fn perform(
     if let Some((_, cause)) = fallback.abort_cause() {
         return Err(cause.into());
     }
-    let paused = if offered.is_some() { flags::PAUSED } else { 0 };
     connection.set_timeout(None)?;
-    Ok(connection.perform(domain, &uri, &parameters, flags | paused)?)
-}
-
-/// Refuses a domain that is not as its destination expects, or that needs one that got an offer.
-fn check(offer: &FallbackOffer, offered: Option<&FallbackOffer>) -> Result<(), String> {
-    match offered {
-        Some(offered) if offered == offer => Ok(()),
-        Some(_) => Err("it was changed while its destination was being prepared".into()),
-        None if !offer.is_barred => {
-            Err(format!("under a QEMU before 10.0, it could end up running twice; {UPGRADE}"))
-        }
-        None if offer.autostart || !offer.checkpoints.is_empty() => {
-            Err(format!("it would lose its autostart or its checkpoints; {UPGRADE}"))
-        }
-        None => Ok(()),
-    }
+    Ok(connection.perform(domain, &uri, &parameters, flags | flags::PAUSED)?)
 }
 
 /// Applies the attempt's parameters, and gives those that go with Perform, and its flags.
@@ -118,24 +107,4 @@ fn set_up(
         named.push(("tls.destination", destination.as_str().into()));
     }
     Ok((named, flags))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_earlier_release_is_sent_only_what_it_can_take_safely_and_whole() {
-        let plain = FallbackOffer { is_barred: true, autostart: false, checkpoints: Vec::new() };
-        check(&plain, None).unwrap();
-        for other in [
-            FallbackOffer { is_barred: false, ..plain.clone() },
-            FallbackOffer { autostart: true, ..plain.clone() },
-            FallbackOffer { checkpoints: vec![String::new()], ..plain.clone() },
-        ] {
-            assert!(check(&other, None).unwrap_err().ends_with(UPGRADE));
-            check(&other, Some(&other)).unwrap();
-            check(&other, Some(&plain)).unwrap_err();
-        }
-    }
 }

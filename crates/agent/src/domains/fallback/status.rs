@@ -69,6 +69,8 @@ pub struct Notes {
     pub qemu: Option<String>,
     /// Who owned the disks then.
     pub disk_owners: Vec<DiskOwner>,
+    /// See [`FallbackOffer::unlocked_files`].
+    pub unlocked_files: Vec<PathBuf>,
     /// The source has turned autostart off, or the destination must turn it on.
     pub autostart: bool,
     /// At the destination, the checkpoints to restore.
@@ -83,12 +85,8 @@ pub struct Notes {
 
 impl Handover {
     /// With no offer, some party is of an earlier release.
-    pub fn of(offer: Option<&FallbackOffer>) -> Self {
-        match offer {
-            Some(offer) if offer.is_barred => Self::Barred,
-            Some(_) => Self::Awaited,
-            None => Self::ByLibvirt,
-        }
+    pub fn of(offer: &FallbackOffer) -> Self {
+        if offer.is_barred { Self::Barred } else { Self::Awaited }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What both ends have in common: a loop that looks at this host's libvirtd and takes the next step.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub struct Local {
     pub connection: Connection,
     pub domain: Domain,
     libvirt: Libvirt,
+    unlocked_files: Vec<PathBuf>,
     /// Whether libvirtd may have died in the middle of pausing or resuming the guest.
     was_interrupted: bool,
 }
@@ -46,8 +48,15 @@ pub fn spawn(
                         let (mut connection, domain) =
                             (libvirt.connect()?, fallback.domain.clone());
                         connection.subscribe()?;
-                        let libvirt = libvirt.clone();
-                        local.insert(Local { connection, domain, libvirt, was_interrupted })
+                        let (libvirt, unlocked_files) =
+                            (libvirt.clone(), fallback.notes().unlocked_files);
+                        local.insert(Local {
+                            connection,
+                            domain,
+                            libvirt,
+                            unlocked_files,
+                            was_interrupted,
+                        })
                     }
                 };
                 if !step(local)? {
@@ -103,7 +112,11 @@ impl Local {
 
     /// Whether this copy would write to the other's disk as it closes it.
     pub fn must_not_close_disks(&mut self) -> Result<bool, Error> {
-        match self.libvirt.stores_unlocked_bitmaps(&mut self.connection, &self.domain) {
+        match self.libvirt.stores_unlocked_bitmaps(
+            &mut self.connection,
+            &self.domain,
+            &self.unlocked_files,
+        ) {
             // It has such a disk, and cannot read it.
             Err(Error::Monitor(_)) => Ok(true),
             answer => answer,

@@ -26,7 +26,7 @@ pub enum Handover {
     /// The source's QEMU is too old for the bar, and libvirt may resume it for as long as it lives.
     /// The destination waits for word that it has ended.
     Awaited,
-    /// The peer or the controller is of an earlier release, so libvirt resumes the guest.
+    /// libvirt resumes the guest. Only a migration that an earlier release began is of this kind.
     #[default]
     ByLibvirt,
 }
