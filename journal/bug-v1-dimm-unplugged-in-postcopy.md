@@ -15,7 +15,7 @@ The next agent leaves that job alone, and ends it by replacing the descriptors.
 
 **Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh dimm monitor`. For the job, `changed-in-postcopy.sh` and `unprotected-in-postcopy.sh` in `checks/findings/libvirt`.
 
-**Still open.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down: `unprotected-in-postcopy.sh libvirtd`. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job.
+**Still open.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down: `unprotected-in-postcopy.sh libvirtd`. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job: `unprotected-in-postcopy.sh resume`.
 QEMU itself refuses devices only during an outgoing migration, which would read the pages that are missing. libvirt before 9.0 cannot hold the connection.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.

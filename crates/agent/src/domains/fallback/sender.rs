@@ -58,7 +58,10 @@ impl Sender {
             leftover::forget(&local.domain);
         }
         if then != stage {
-            definition::unlock(&local.domain)?;
+            // libvirt removes the definition only some time after it has ended QEMU.
+            if then != Stage::Leaving {
+                definition::unlock(&local.domain)?;
+            }
             DiskOwner::restore_all(&notes.disk_owners);
             self.fallback.enter(status::Stage::Source(then), self.cause(then))?;
         }
