@@ -13,6 +13,6 @@
 **Second reader.** Of the fallback: a checkpoint in a qcow2 image on a LUN let a broken connection corrupt that image. See [L1](bug-l1-fallback-runs-two-copies.md).
 
 **Second reader.** The engine still dropped checkpoints under an earlier controller or destination, and now refuses such a move before it starts
-(`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`). The proxy does not refuse: its callers would get libvirt's own migration, which drops them too.
+(`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`, which fails without the refusal). The proxy does not refuse: its callers would get libvirt's own migration, which drops them too.
 
 **Still open.** Under the proxy, an old destination drops checkpoints. No test shows it.

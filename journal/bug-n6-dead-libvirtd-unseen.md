@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_host_that_may_have_unlisted_guests_is_unhealthy_and_fails_a_dry_run`, in the fleet, and `each_stall_is_counted_once`, in the agent. `n6-unseen.sh` first showed it.
+**Test.** `a_host_that_may_have_unlisted_guests_is_unhealthy_and_fails_a_dry_run`, in the fleet, and `each_stall_is_counted_once`, in the agent. Each fails with its line of the fix taken out. `n6-unseen.sh` first showed it.

@@ -14,8 +14,9 @@ After Prepare, the destination vets the domain as its own libvirt runs it, and c
 
 **Falling back.** If only the destination has an untested QEMU, vhost-net or AppArmor, that attempt fails before any page is sent. The host then reports the refusal for five minutes, and the domain [goes by libvirt](bug-l16-slow-prepare-and-false-promises.md),
 within the same `vm migrate` or drain (`destination-adds.sh apparmor fallback`). The cost is one failed attempt in the list.
+AppArmor and SELinux hold for the whole host, so its agent asks libvirt for those beforehand (`destination-adds.sh apparmor dry-run`, with a stand-in for AppArmor).
 
-**Still open.** Until that first attempt, a dry run names the engine. If the source has no fallback, it thus promises a move that is refused: `destination-adds.sh apparmor dry-run`.
-Only Prepare shows what libvirt adds to a domain, and a dry run must not start a QEMU on the shared disks.
+**Still open.** For the other two, a dry run names the engine until that first attempt. If the source has no fallback, it thus promises a move that is refused: `destination-adds.sh vhost-net dry-run`.
+They depend on the domain and on its emulator. Only Prepare shows what libvirt makes of those, and a dry run must not start a QEMU on the shared disks.
 
 **Second reader.** Ran a real inner guest under KVM, on an emulated AMD processor: the count rose. But after QEMU's own migration the count was 0 while the vCPU still ran that inner guest, so `guest_mode` is now asked too. The destination's refusals of vhost-net and AppArmor fire, with stand-ins for both.

@@ -74,7 +74,7 @@ impl Agent {
         let (boot, term) = (host.files.boot.clone(), config.state_dir.join("term"));
         let gate = FenceGate::new(boot, term, config.term_file.clone());
         let (engine, engines) = (host.engine.clone(), Mutex::default());
-        config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt));
+        config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt, None));
         domains::unlock_definitions(&config, &host.inventory);
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());

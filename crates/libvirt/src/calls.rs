@@ -17,6 +17,7 @@ const GET_MAX_MEMORY: Procedure = Procedure::remote(17);
 const RESUME: Procedure = Procedure::remote(28);
 const SET_AUTOSTART: Procedure = Procedure::remote(29);
 const SUSPEND: Procedure = Procedure::remote(34);
+const GET_SECURITY_MODEL: Procedure = Procedure::remote(122);
 const IS_PERSISTENT: Procedure = Procedure::remote(151);
 const ABORT_JOB: Procedure = Procedure::remote(164);
 const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
@@ -79,6 +80,14 @@ impl Connection {
             }
         }
         Ok(others)
+    }
+
+    /// The security driver that labels this host's domains: `apparmor`, `selinux` or `none`.
+    pub fn security_model(&mut self) -> Result<String, Error> {
+        let reply = self.call(GET_SECURITY_MODEL, Encoder::default())?;
+        // XDR gives each character of an array a word.
+        let characters = Decoder::new(&reply).array(Decoder::u32)?;
+        Ok(characters.into_iter().filter_map(char::from_u32).filter(|it| *it != '\0').collect())
     }
 
     /// Asks for an event whenever a domain starts, stops, pauses or resumes, or its devices change.

@@ -43,7 +43,8 @@ impl Agent {
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
-            Engines::refresh(&agent.engines, libvirt);
+            let confinement = survey.as_mut().and_then(|it: &mut Survey| it.confinement().ok()?);
+            Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
                 agent.seal_places(libvirt);
             }

@@ -20,10 +20,14 @@ pub struct Engines {
 }
 
 impl Engines {
-    /// Looks at the host anew, without the lock.
-    pub fn refresh(this: &parking_lot::Mutex<Self>, libvirt: &Libvirt) {
+    /// Looks at the host anew, without the lock. `confinement` is what libvirtd has said.
+    pub fn refresh(
+        this: &parking_lot::Mutex<Self>,
+        libvirt: &Libvirt,
+        confinement: Option<String>,
+    ) {
         let can_fall_back = libvirt.fallback_uri.is_some() && libvirt.check_fallback_tls().is_ok();
-        let refusal = libvirt.check_destination().err();
+        let refusal = libvirt.check_destination().err().or(confinement);
         let mut this = this.lock();
         (this.can_fall_back, this.refusal) = (can_fall_back, refusal);
         this.refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_LIFETIME);

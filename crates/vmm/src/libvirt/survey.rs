@@ -1,7 +1,9 @@
 //! Finds the host's domains, and works out how each would be moved.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine};
@@ -93,6 +95,21 @@ impl Survey {
             verdicts: BTreeMap::new(),
             answers: BTreeMap::new(),
         })
+    }
+
+    /// Why the engine can bring no domain here, if libvirt would confine each.
+    pub fn confinement(&mut self) -> Result<Option<String>, Error> {
+        // For its first answer libvirt probes every emulator, which takes seconds.
+        let has_apparmor = fs::read("/sys/module/apparmor/parameters/enabled");
+        if !has_apparmor.is_ok_and(|it| it.starts_with(b"Y"))
+            && !Path::new("/sys/fs/selinux/enforce").exists()
+        {
+            return Ok(None);
+        }
+        let model = self.connection.security_model()?;
+        let is_confined = ["apparmor", "selinux"].contains(&&*model);
+        Ok(is_confined
+            .then(|| format!("its libvirt labels domains for {model}, which is untested")))
     }
 
     /// Returns when a domain may have changed, or after `timeout`.
