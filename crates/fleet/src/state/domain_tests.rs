@@ -226,6 +226,37 @@ fn a_copy_that_libvirts_migration_left_held_is_resolved_by_the_other_hosts_word(
 }
 
 #[test]
+fn libvirts_migration_ends_in_doubt_if_its_destination_waits_for_a_source_that_has_rebooted() {
+    for is_controller_new in [false, true] {
+        let engine = Some(MigrationEngine::Libvirt);
+        let mut script = with_a_domain(engine);
+        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+        let attempt = outgoing.attempt.clone();
+        let says = |script: &mut Script, host, state, phase| {
+            let vms = vec![Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) }];
+            let view = Some(super::script::going(&attempt, phase));
+            script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
+        };
+        says(&mut script, "a", VmState::Leaving, Phase::Active);
+        says(&mut script, "b", VmState::Held, Phase::Handover);
+        script.fleet.finished(&Order::Move(outgoing.into()), None);
+        if is_controller_new {
+            script = script.with_a_new_controller();
+            says(&mut script, "b", VmState::Held, Phase::Handover);
+        }
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Handover);
+        script.reboots("a");
+        let failure = script.fleet.migration(attempt.id).unwrap().failure.expect("it never ends");
+        assert_eq!(failure.vm_outcome, VmOutcome::InDoubt);
+        assert!(failure.message.contains("decant vm resolve web"));
+        assert_eq!(script.step(), []);
+        script.fleet.resolve_vm("web", ResolveVm { resume: true }).unwrap();
+        says(&mut script, "b", VmState::Running, Phase::Completed);
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Completed);
+    }
+}
+
+#[test]
 fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
     let copying = (Some(VmState::Leaving), Phase::Active, None);
     let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);

@@ -156,6 +156,16 @@ impl MoveRecord {
         };
         let (exited, ended) =
             (FailureKind::GuestExited, "the domain's QEMU has ended on both hosts");
+        let is_waiting = self.destination.as_ref().is_some_and(|it| it.phase == Phase::Handover);
+        let is_unlisted = self.source.is_none() && !self.ordering && is_reachable(source);
+        if is_waiting && (self.source_lost || is_unlisted) {
+            let vm = &self.attempt.vm;
+            let why = format!(
+                "`{destination}` holds it, and `{source}` has lost its records, so nobody can say \
+                 whether it ran on there. If it did not, `decant vm resolve {vm} --resume`"
+            );
+            return fail(FailureKind::PeerLost, InDoubt, why);
+        }
         match (end(&self.source)?, end(&self.destination)) {
             (None, Some(Some((_, Lost) | (FailureKind::GuestExited, Stayed))))
             | (Some((FailureKind::GuestExited, _)), Some(Some((_, Stayed)))) => {

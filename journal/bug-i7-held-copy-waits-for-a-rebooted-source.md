@@ -1,0 +1,11 @@
+# I7. libvirt's own migration stayed in `handover` for ever, once its source had rebooted
+
+**Showed.** In the domains' soak, under a QEMU before 10.0. The source lost power just after libvirt had ended its copy. Minutes later both hosts answered, the destination's copy was `held`, and the move had not ended.
+
+**Cause.** That destination waits for word that the source's QEMU has ended, and the controller waited for the destination. A source that has lost its records can never give that word.
+
+**Fix.** The move ends `in-doubt`, and its cause names `vm resolve`. The copy stays held, since libvirt may have resumed the source's before the power went.
+
+**Cost.** None.
+
+**Test.** `fleet/src/state/domain_tests.rs`: `libvirts_migration_ends_in_doubt_if_its_destination_waits_…`.
