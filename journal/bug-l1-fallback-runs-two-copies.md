@@ -10,6 +10,7 @@ The decisions are two tables without I/O, in `agent/src/domains/fallback/handove
 
 A qcow2 file on storage whose locks stay on each host was taken for locked, and so was corrupted as a LUN is (see below). The source now locks a random byte of each such image, and the destination says which locks it does not see. Those files are treated as LUNs.
 Looking for the other QEMU's lock when a copy ends was tried first, and failed: an inactive QEMU holds none.
+The engine's barred copy repaired such a file under the guest too, at a `virsh resume` while its agent was down, so lazy refcounts are refused there for either engine (`barred-copy-repairs.sh`).
 
 Making the agent the migration's client, as the engine is, would have given one mechanism for every QEMU. But a destination would then pass XML that it cannot vet to its libvirtd, on the word of a host's certificate.
 

@@ -131,11 +131,11 @@ pub(crate) fn verify(
     explain(path, compare(storage, path, expected, is_within(path, vouched)))
 }
 
-/// On the destination of libvirt's own migration, once [`verify`] has passed: whether the VM writes to
+/// On a domain's destination, once [`verify`] has passed: whether the VM writes to
 /// a qcow2 file whose locks do not reach this host.
 ///
-/// If the connection breaks at Finish, both QEMUs open such an image for writing. With lazy refcounts
-/// the second takes it for one that has crashed, and repairs it under the guest, so that is refused.
+/// A resume that the bar refuses has opened such an image for writing all the same. With lazy refcounts
+/// QEMU takes it for one that has crashed, and repairs it under the guest, so that is refused.
 pub(crate) fn is_unlocked(
     storage: &Storage,
     path: &Path,
@@ -146,7 +146,7 @@ pub(crate) fn is_unlocked(
     else {
         return Ok(false);
     };
-    let lazy = "has lazy refcounts, and its locks do not reach this host, so one broken connection \
+    let lazy = "has lazy refcounts, and its locks do not reach this host, so a fault in the move \
                 could corrupt it; mount it with locks, or turn them off with \
                 `qemu-img amend -o lazy_refcounts=off` while the domain is shut off";
     let mut is_unlocked = false;

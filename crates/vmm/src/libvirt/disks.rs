@@ -208,7 +208,11 @@ impl Libvirt {
             }
             match expected {
                 Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
-                _ => verify(&storage, &path, expected, &self.vouched_directories)?,
+                _ => {
+                    verify(&storage, &path, expected, &self.vouched_directories)?;
+                    // For its refusal of lazy refcounts, which binds the engine too.
+                    is_unlocked(&storage, &path, expected)?;
+                }
             }
         }
         copies.into_iter().try_for_each(|(path, format, bytes)| {
