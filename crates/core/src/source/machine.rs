@@ -105,6 +105,10 @@ struct SentState {
     state: Vec<u8>,
     connection: StreamId,
     at: Instant,
+    /// It has gone on another connection before.
+    is_repeat: bool,
+    /// When TCP last delivered part of it.
+    drained_at: Option<Instant>,
 }
 
 /// See the [module](super).
@@ -298,7 +302,16 @@ impl Source {
     /// TCP has delivered more of the frames that wait in a connection's socket.
     pub fn on_draining(&mut self, id: StreamId, now: Instant) {
         self.idle.on_heard(now);
-        self.sessions.pool_mut().into_iter().for_each(|pool| pool.on_draining(id, now));
+        let Some(pool) = self.sessions.pool_mut() else { return };
+        pool.on_draining(id, now);
+        if let Some(sent) = self.sent_state.as_mut().filter(|sent| sent.connection == id) {
+            sent.drained_at = Some(now);
+            self.idle.on_progress();
+            // If two connections are slow it is the link that is, and a third copy would slow it more.
+            if sent.is_repeat {
+                pool.restart_ping_timeout(id, now);
+            }
+        }
     }
 
     /// A message has come on a connection. If it is malformed, that connection must be closed.
@@ -402,7 +415,9 @@ impl Source {
         let downtime = self.paused_at.map(|at| now - at);
         let may_fail_over = downtime.is_some_and(|it| it < FAILOVER_IN_PAUSE)
             && self.pool().is_some_and(Pool::may_fail_over);
-        let has_no_way = self.is_interrupted && !may_fail_over;
+        let drained_at = self.sent_state.as_ref().and_then(|sent| sent.drained_at);
+        let is_state_draining = drained_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
+        let has_no_way = self.is_interrupted && !may_fail_over && !is_state_draining;
         if has_no_way && downtime.is_some_and(|it| it >= self.downtime_goal()) {
             self.handle(Input::DowntimeGoalPassed, now);
         }
@@ -513,7 +528,9 @@ impl Source {
     fn send(&mut self, message: ToDestination, now: Instant) -> Option<Action> {
         let connection = self.pool()?.control();
         if let ToDestination::State(state) = &message {
-            self.sent_state = Some(SentState { state: state.clone(), connection, at: now });
+            let (state, is_repeat) = (state.clone(), self.sent_state.is_some());
+            let drained_at = self.sent_state.as_ref().and_then(|sent| sent.drained_at);
+            self.sent_state = Some(SentState { state, connection, at: now, is_repeat, drained_at });
         }
         Some(Action::Send(connection, message))
     }
@@ -528,10 +545,11 @@ impl Source {
                     self.handle(Input::Connected, now);
                     // The destination ignores a repeat.
                     let control = self.pool().map(Pool::control);
-                    let is_astray = |sent: &mut SentState| Some(sent.connection) != control;
-                    if let Some(sent) = self.sent_state.take_if(is_astray)
+                    if let Some(sent) = &self.sent_state
+                        && Some(sent.connection) != control
                         && self.handover.step() == Step::Pausing
-                        && let Some(action) = self.send(ToDestination::State(sent.state), now)
+                        && let Some(action) =
+                            self.send(ToDestination::State(sent.state.clone()), now)
                     {
                         return Some(action);
                     }

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_core::TooLate;
 use decant_core::source::Source;
+use decant_core::timeout::TICK;
 use decant_protocol::StreamId;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -14,6 +15,12 @@ use crate::Error;
 use crate::link::SocketQueues;
 use crate::moves::Cancel;
 use crate::net::{self, Poller, Sender};
+
+/// A socket that holds no more than this holds only pings.
+const EMPTY_SOCKET_BYTES: usize = 8 << 10;
+
+/// The longest that a switchover waits for the sockets to empty.
+const MAX_EMPTYING: Duration = Duration::from_secs(3);
 
 /// Any thread may pass it events. Only the runner carries out its actions.
 pub struct Machine {
@@ -78,6 +85,20 @@ impl Machine {
 
     pub fn lock(&self) -> MutexGuard<'_, Connections> {
         self.connections.lock()
+    }
+
+    /// Waits while TCP delivers what the sockets still hold. A late acknowledgement settles a batch whose
+    /// retransmission is still on its way, and the device state would share a slow link with all those.
+    pub fn await_empty_sockets(&self, min_rtt: Duration) {
+        let mut emptying = Emptying::new(min_rtt, Instant::now());
+        loop {
+            let senders = self.lock().senders();
+            let held = Vec::from_iter(senders.iter().map(|it| it.queues().unacknowledged));
+            if !emptying.goes_on(&held, Instant::now()) {
+                return;
+            }
+            std::thread::sleep(TICK / 10);
+        }
     }
 
     pub fn on_broken(&self, id: StreamId, error: net::Error) {
@@ -195,10 +216,57 @@ impl Connections {
     }
 }
 
+/// Decides for how long to wait for the sockets to empty. It reads no clock.
+struct Emptying {
+    /// The least that they have held together, and since when.
+    least: (usize, Instant),
+    patience: Duration,
+    deadline: Instant,
+}
+
+impl Emptying {
+    fn new(min_rtt: Duration, now: Instant) -> Self {
+        let patience = 5 * TICK + 2 * min_rtt;
+        Self { least: (usize::MAX, now), patience, deadline: now + MAX_EMPTYING }
+    }
+
+    /// Takes the bytes that each socket holds. Stuck sockets leave the link free, and so does one slow one.
+    fn goes_on(&mut self, held: &[usize], now: Instant) -> bool {
+        let busy = || held.iter().filter(|&&bytes| bytes > EMPTY_SOCKET_BYTES);
+        if busy().sum::<usize>() < self.least.0 {
+            self.least = (busy().sum(), now);
+        }
+        busy().count() > 1 && now < self.deadline.min(self.least.1 + self.patience)
+    }
+}
+
 /// The total bytes that `senders` have queued in the kernel.
 pub fn socket_queues(senders: &[Sender]) -> SocketQueues {
     senders.iter().map(Sender::queues).fold(SocketQueues::default(), |sum, it| SocketQueues {
         qdisc: sum.qdisc + it.qdisc,
         unacknowledged: sum.unacknowledged + it.unacknowledged,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many ms the switchover waits for sockets of 100 kB that lose so many bytes each ms.
+    fn wait_ms(rates: &[usize]) -> usize {
+        let start = Instant::now();
+        let mut emptying = Emptying::new(Duration::ZERO, start);
+        let is_over = |&ms: &usize| {
+            let held = rates.iter().map(|rate| 100_000_usize.saturating_sub(rate * ms));
+            !emptying.goes_on(&Vec::from_iter(held), start + Duration::from_millis(ms as u64))
+        };
+        (0..60_000).find(is_over).unwrap()
+    }
+
+    #[test]
+    fn the_switchover_waits_for_sockets_that_empty_but_not_for_one_nor_for_stuck_ones_nor_for_ever()
+    {
+        let rates: [&[usize]; 4] = [&[100; 16], &[1, 100_000, 100_000], &[0; 16], &[1; 16]];
+        assert_eq!(rates.map(wait_ms), [919, 1, 100, 3000]);
+    }
 }

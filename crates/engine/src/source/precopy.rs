@@ -15,7 +15,9 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 use decant_vmm::Vmm;
 
+use super::connections::Machine;
 use super::deltas::Encoder;
+use super::dialer::Dialer;
 use super::outbox::{DirtySnapshot, Outbox, Totals};
 use super::policy::{Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
@@ -75,6 +77,7 @@ impl<'a> Suspension<'a> {
 pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
+    machine: &'a Machine,
     flow: &'a Flow,
     throttle: &'a Throttle,
     deltas: Option<&'a Encoder>,
@@ -106,9 +109,9 @@ struct ChunkEstimate {
 
 /// Runs precopy to its end, and returns the reason for the switchover.
 pub fn run(
-    this: &Move,
+    Dialer { this, flow, .. }: &Dialer,
     outbox: &Outbox,
-    flow: &Flow,
+    machine: &Machine,
     control: Option<&WeakSender>,
     throttle: &Throttle,
     deltas: Option<&Encoder>,
@@ -130,6 +133,7 @@ pub fn run(
     let mut precopy = Precopy {
         this,
         outbox,
+        machine,
         flow,
         throttle,
         deltas,
@@ -157,6 +161,10 @@ pub fn run(
     // Do not pause the guest until the batches in flight are acknowledged, which shows that the
     // link works.
     while !outbox.await_acks(Duration::ZERO) {}
+    // With postcopy forbidden that came before the forecast, which a wait would now falsify.
+    if this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested() {
+        machine.await_empty_sockets(flow.min_rtt());
+    }
     flow.await_drained_link();
     Ok(reason)
 }
@@ -210,6 +218,9 @@ impl Precopy<'_> {
         let goal = Duration::from_millis(parameters.max_downtime_ms);
         let patience = 2 * self.flow.min_rtt() + goal.min(MAX_ACK_WAIT);
         let straggling = round_over && is_promised && !self.outbox.await_acks(patience);
+        if round_over && is_promised && !straggling {
+            self.machine.await_empty_sockets(self.flow.min_rtt());
+        }
         let (elapsed, round) = (self.began.elapsed(), self.round);
         let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;

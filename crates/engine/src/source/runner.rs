@@ -318,7 +318,8 @@ impl Runner {
         let session = self.session();
         let (control, has_deltas) = (session.control(), session.has_feature(delta::FEATURE));
         let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
-        let (throttle, guest) = (self.throttle.clone(), self.guest());
+        let (machine, throttle, guest) =
+            (self.machine.clone(), self.throttle.clone(), self.guest());
         let precopy = self.spawn_or_fail("precopy", move |report| {
             let Dialer { this, flow, deltas, .. } = &*dialer;
             if let Err(error) = outbox.reader.look_for_poison(|| outbox.is_closed()) {
@@ -340,8 +341,8 @@ impl Runner {
             }
             report(Event::Dequeued);
             let deltas = has_deltas.then_some(deltas);
-            match precopy::run(this, &outbox, flow, control.as_ref(), &throttle, deltas, suspension)
-            {
+            let control = control.as_ref();
+            match precopy::run(&dialer, &outbox, &machine, control, &throttle, deltas, suspension) {
                 Ok(reason) => {
                     this.stats(|stats| stats.switchover_reason = Some(reason));
                     report(Event::Converged);

@@ -173,19 +173,29 @@ fn a_device_state_that_is_getting_through_slowly_is_not_sent_again() {
     assert_eq!(rig.states, [CONTROL]);
 }
 
-/// Duplicates that are still in the streams' sockets leave the device state little of a slow link.
 #[test]
-#[should_panic(expected = "the guest stayed")]
-fn known_issue_c14_a_device_state_that_shares_a_full_link_is_given_up_while_it_gets_through() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
-    // No pong overtakes the state, on whichever connection it goes.
-    rig.narrow = Some(StreamId(u32::MAX));
-    rig.pause();
-    for _ in 0..18 {
-        rig.run(100);
-        rig.source.on_draining(*rig.states.last().unwrap(), rig.now);
+fn a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_while_it_drains() {
+    // Either every connection is behind the same queue, or all but the state's answer pings.
+    for (is_cut, copies) in [(true, 1), (false, 2)] {
+        for (draining_ms, pause_ms) in [(4000, 5000), (60_000, 10_000)] {
+            let mut rig = Rig::in_precopy(Parameters::default(), true);
+            rig.narrow = Some(StreamId(u32::MAX));
+            if is_cut {
+                rig.cut();
+            }
+            rig.pause();
+            for ms in (100..pause_ms).step_by(100) {
+                rig.run(100);
+                assert_eq!(rig.outcome(), None, "the guest stayed after {ms} ms");
+                if ms <= draining_ms {
+                    rig.source.on_draining(*rig.states.last().unwrap(), rig.now);
+                }
+            }
+            assert_eq!(rig.states.len(), copies);
+            rig.run(200);
+            assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
+        }
     }
-    assert_ne!(rig.outcome(), Some(VmOutcome::Stayed), "the guest stayed");
 }
 
 /// Each try costs a ping's timeout, since small packets pass everywhere, and the pause is short.

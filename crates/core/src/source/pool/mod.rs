@@ -128,6 +128,8 @@ struct Member {
     is_hedged: bool,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
+    /// When that ping's timeout began.
+    pong_awaited_since: Instant,
     /// That ping went before the stall, maybe ahead of the stuck frames, so its pong proves nothing.
     is_ping_stale: bool,
     /// It was a straggler, so until then it gets work only if most others are slow too.
@@ -173,6 +175,7 @@ impl Member {
             is_hedged: false,
             pinged_at: None,
             is_pong_due: false,
+            pong_awaited_since: now,
             is_ping_stale: false,
             resting_until: now,
             may_hold_answers: !matches!(lane, Lane::Bulk(_)),
@@ -263,7 +266,7 @@ impl Pool {
             let ping_timeout =
                 if is_hurried { PING_TIMEOUT.min(batch_timeout) } else { PING_TIMEOUT };
             let is_pong_late =
-                member.is_pong_due && member.pinged_at.is_some_and(|at| waited(at) > ping_timeout);
+                member.is_pong_due && waited(member.pong_awaited_since) > ping_timeout;
             // Stuck answers would leave it trusted, with no room for the batches that wait for it.
             let needs_ping = member.may_hold_answers && Some(id) != self.urgent;
             if is_pong_late && id == self.control {
@@ -334,6 +337,10 @@ impl Pool {
 
     pub(super) fn on_draining(&mut self, id: StreamId, now: Instant) {
         self.open.entry(id).and_modify(|member| member.drained_at = Some(now));
+    }
+
+    pub(super) fn restart_ping_timeout(&mut self, id: StreamId, now: Instant) {
+        self.open.entry(id).and_modify(|member| member.pong_awaited_since = now);
     }
 
     /// `is_refused` says that the destination answered, and does not have this session.
@@ -487,6 +494,7 @@ impl Pool {
         let Some(member) = self.open.get_mut(&id) else { return };
         if !member.is_pong_due && member.pinged_at.is_none_or(|at| now - at >= interval) {
             (member.pinged_at, member.is_pong_due) = (Some(now), true);
+            member.pong_awaited_since = now;
             // A late `MoveControl` on an earlier control connection sends the destination's messages
             // there, and nothing here would show it.
             if id == self.control && self.has_control_moved {
