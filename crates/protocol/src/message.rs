@@ -43,6 +43,14 @@ pub enum ToDestination {
     Demand(Demand),
 }
 
+impl ToDestination {
+    /// A message that says nothing, and is longer than a jumbo frame. Every release takes it.
+    pub fn padding() -> Self {
+        // Each of these takes ten bytes.
+        Self::Allocate(vec![Span::new(Page::MAX, Page::MAX); 1000])
+    }
+}
+
 /// From the destination, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToSource {

@@ -82,6 +82,7 @@ impl Environment {
         let is_large = match &packet {
             Packet::Pages(frame) => frame.runs.iter().any(|(_, contents)| !contents.is_empty()),
             Packet::ToDestination(ToDestination::State(_)) => self.scenario.is_state_large,
+            Packet::ToDestination(ToDestination::Allocate(_)) => true,
             Packet::ToSource(ToSource::Finals(_)) => self.scenario.is_bitmap_large,
             _ => false,
         };

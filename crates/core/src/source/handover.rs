@@ -461,12 +461,14 @@ impl Handover {
         self.is_connected
     }
 
+    /// Whether the guest is paused, and the destination has yet to load it.
+    pub(super) fn is_loading(&self) -> bool {
+        self.step == Step::Pausing && !self.is_loaded
+    }
+
     /// Whether the control connection has failed in the pause and is back, and the destination has yet to load.
     pub(super) fn has_reconnected_while_loading(&self) -> bool {
-        self.step == Step::Pausing
-            && self.interruption.is_some()
-            && self.is_connected
-            && !self.is_loaded
+        self.is_loading() && self.interruption.is_some() && self.is_connected
     }
 
     pub(super) fn is_waiting_for_pause(&self) -> bool {

@@ -376,7 +376,10 @@ impl Source {
             Step::Pausing if is_early => Guest::JustPaused,
             _ => Guest::Waiting,
         };
-        self.sessions.pool_mut().into_iter().for_each(|pool| pool.set_guest(guest));
+        if let Some(pool) = self.sessions.pool_mut() {
+            pool.set_guest(guest);
+            pool.set_loading(self.handover.is_loading());
+        }
         self.sessions.on_tick(self.handover.needs_session(), ping_interval, now);
         self.advance(now);
         if self.paused_at.is_some() && self.is_throttle_lifted.is_some() {

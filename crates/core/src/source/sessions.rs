@@ -204,6 +204,7 @@ impl Sessions {
             Some(match session.pool.poll_action()? {
                 pool::Action::Dial(id, lane) => Output::Act(Action::Dial(id, lane)),
                 pool::Action::Ping(id) => send(id, ToDestination::Ping),
+                pool::Action::Pad(id) => send(id, ToDestination::padding()),
                 pool::Action::MoveControl(id) => send(id, ToDestination::MoveControl),
                 pool::Action::Retransmit(id) => Output::Act(Action::Retransmit(id)),
                 pool::Action::Close(id) => {

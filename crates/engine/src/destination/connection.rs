@@ -117,6 +117,7 @@ impl Incoming {
 
     fn handle(&self, message: ToDestination, sender: &Sender) {
         match (&message, self.arrival()) {
+            (ToDestination::Allocate(_), _) if message == ToDestination::padding() => {}
             (ToDestination::Allocate(spans), Some(arrival)) => arrival.allocate_ahead(spans),
             // A source that gives up must not kill a guest whose last page has just been placed.
             (ToDestination::Step(..), Some(arrival)) => arrival.report_if_whole(),

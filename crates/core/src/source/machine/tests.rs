@@ -12,6 +12,8 @@ struct Rig {
     dead: Vec<StreamId>,
     /// The device state gets stuck on every connection but this one.
     narrow: Option<StreamId>,
+    /// Padding does too, since it is the size of its packets that is at fault.
+    drops_large: bool,
     /// The connections on which the device state has gone.
     states: Vec<StreamId>,
 }
@@ -21,7 +23,7 @@ impl Rig {
         let now = Instant::now();
         let (source, (readings, dead, narrow, states)) =
             (Source::new(parameters, 1, now), Default::default());
-        let mut rig = Self { source, now, readings, dead, narrow, states };
+        let mut rig = Self { source, now, readings, dead, narrow, drops_large: false, states };
         rig.run(20);
         let (peer, setup) = (Peer::Receiving, Duration::ZERO);
         let opened = Opened { peer, reason: None, can_fail_over: true, is_rto_capped, setup };
@@ -56,6 +58,9 @@ impl Rig {
                     self.states.push(id);
                     dead.extend(self.narrow.is_some_and(|open| open != id).then_some(id));
                 }
+                Action::Send(id, ToDestination::Allocate(_)) if self.drops_large => {
+                    dead.extend(self.narrow.is_some_and(|open| open != id).then_some(id));
+                }
                 Action::ResumeGuest => source.handle(Input::Resumed(Ok(())), *now),
                 _ => {}
             }
@@ -64,8 +69,7 @@ impl Rig {
 
     /// The destination's VMM needs a page in order to load, and each answer blocks the control connection
     /// of the moment. Gives the pause in ms. As in the engine, a failover fits between two readings.
-    fn pause_for_a_load_whose_answers_get_stuck(&mut self) -> u64 {
-        self.pause();
+    fn wait_for_a_load_whose_answers_get_stuck(&mut self) -> u64 {
         let is_over = |ms: &u64| {
             self.now += TIMER_INTERVAL;
             if ms.is_multiple_of(600) {
@@ -198,21 +202,22 @@ fn a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_w
     }
 }
 
-/// Each try costs a ping's timeout, since small packets pass everywhere, and the pause is short.
 #[test]
-#[should_panic(expected = "the guest stayed")]
-fn known_issue_c11_the_pause_is_too_short_to_find_the_one_connection_that_passes_the_state() {
+fn the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try() {
     let mut rig = Rig::in_precopy(Parameters::default(), true);
-    rig.narrow = Some(StreamId(17));
+    (rig.narrow, rig.drops_large) = (Some(StreamId(17)), true);
     rig.pause();
-    rig.run(3000);
-    assert_ne!(rig.outcome(), Some(VmOutcome::Stayed), "the guest stayed");
+    rig.run(400);
+    assert_eq!(rig.states, [CONTROL, StreamId(17)]);
+    rig.run(2600);
+    assert_eq!(rig.outcome(), None);
 }
 
 #[test]
 fn a_pause_is_not_drawn_out_by_one_failover_after_another() {
     let mut rig = Rig::in_precopy(Parameters::default(), true);
-    let pause_ms = rig.pause_for_a_load_whose_answers_get_stuck();
+    rig.pause();
+    let pause_ms = rig.wait_for_a_load_whose_answers_get_stuck();
     assert!(pause_ms < 2300, "paused for {pause_ms} ms");
 }
 
@@ -233,12 +238,15 @@ fn a_slow_load_survives_one_late_failover_and_more_within_its_downtime_goal() {
     }
 }
 
-/// Until its ping times out, a connection that is stuck looks like one that works.
 #[test]
-#[should_panic(expected = "paused for over 1.5 s")]
-fn known_issue_c11_a_load_whose_pages_get_stuck_outlasts_the_time_for_a_failover() {
+fn a_load_whose_pages_get_stuck_on_every_connection_ends_with_the_time_for_a_failover() {
     let mut rig = Rig::in_precopy(Parameters::default(), true);
-    assert!(rig.pause_for_a_load_whose_answers_get_stuck() < 1600, "paused for over 1.5 s");
+    rig.pause();
+    rig.run(20);
+    // Only the device state was small enough.
+    (rig.narrow, rig.drops_large) = (Some(StreamId(u32::MAX)), true);
+    let pause_ms = 20 + rig.wait_for_a_load_whose_answers_get_stuck();
+    assert!(pause_ms < 1600, "paused for {pause_ms} ms");
 }
 
 #[test]

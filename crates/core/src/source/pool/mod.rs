@@ -11,6 +11,7 @@
 //! - If every stream crawls while a guest waits, the control connection takes batches too, for as long as
 //!   it is much quicker.
 //! - When the control connection fails, every other is pinged, and one that answers takes its place.
+//!   While the destination loads the guest those pings are padded, so only one that passes large packets can.
 //!
 //! So a timeout never costs a connection, which matters when no new one can be made.
 
@@ -54,6 +55,8 @@ pub enum Action {
     /// Open a connection, and tell the pool how that went.
     Dial(StreamId, Lane),
     Ping(StreamId),
+    /// Send something large, which the next ping must wait for.
+    Pad(StreamId),
     /// Tell the destination, on this connection, that it is the control connection.
     MoveControl(StreamId),
     /// Send again whatever is in flight on this connection.
@@ -80,6 +83,9 @@ pub struct Pool {
     streams: usize,
     can_fail_over: bool,
     guest: Guest,
+    /// The guest is paused until the destination has its device state, and the pages that loading it needs.
+    /// That leaves no time to try them on one connection after another.
+    is_loading: bool,
     open: BTreeMap<StreamId, Member>,
     dialing: BTreeMap<StreamId, Lane>,
     /// The connections with lower numbers are the session's first, which start out trusted.
@@ -210,6 +216,7 @@ impl Pool {
             streams: streams.into(),
             can_fail_over,
             guest: Guest::Running,
+            is_loading: false,
             open: [(control, Member::new(Lane::Control, false, now))].into(),
             dialing: BTreeMap::new(),
             first_replacement: StreamId(control.0 + 2 + u32::from(streams)),
@@ -240,6 +247,10 @@ impl Pool {
 
     pub(super) fn set_guest(&mut self, guest: Guest) {
         self.guest = guest;
+    }
+
+    pub(super) fn set_loading(&mut self, is_loading: bool) {
+        self.is_loading = is_loading && self.can_fail_over;
     }
 
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
@@ -433,7 +444,8 @@ impl Pool {
             return (id == self.control).then_some(rtt);
         }
         // A new connection may pass small packets only, so one that has carried pages is preferred.
-        if id != self.control && (is_trusted || !self.open.values().any(Member::is_trusted)) {
+        let is_proven = is_trusted || self.is_loading;
+        if id != self.control && (is_proven || !self.open.values().any(Member::is_trusted)) {
             (self.control, self.has_control_moved) = (id, true);
             self.open.entry(id).and_modify(|member| member.may_hold_answers = true);
             self.actions.push_back(Action::MoveControl(id));
@@ -500,6 +512,9 @@ impl Pool {
             if id == self.control && self.has_control_moved {
                 self.actions.push_back(Action::MoveControl(id));
             }
+            if self.is_loading && self.control_down_since.is_some() {
+                self.actions.push_back(Action::Pad(id));
+            }
             self.actions.push_back(Action::Ping(id));
         }
     }
@@ -507,7 +522,8 @@ impl Pool {
     fn dial_what_is_missing(&mut self, now: Instant) {
         let has_urgent = self.dialing.values().any(|&lane| lane == Lane::Urgent)
             || self.urgent.and_then(|id| self.open.get(&id)).is_some_and(|it| !it.is_stalled);
-        if !has_urgent && now >= self.urgent_redial.next {
+        // Each new one that gets stuck too would cost the paused guest a timeout.
+        if !has_urgent && now >= self.urgent_redial.next && !self.is_loading {
             self.dial(|_| Lane::Urgent);
         }
         if now >= self.bulk_redial.next {
