@@ -27,8 +27,8 @@ pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 /// and a connection has been dialled. So a silence is waited out for this much past the postcopy timeout.
 pub const TIME_TO_BE_HEARD: Duration = Duration::from_millis(2200);
 
-/// With any less, one handshake that is stuck until its timeout could cost the guest.
-pub const MIN_POSTCOPY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A shorter timeout counts as this, which still ends a guest within 3 s of it.
+const MIN_POSTCOPY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A source that is heard has this much past the postcopy timeout to find a connection that carries pages.
 pub const SEARCH: Duration = Duration::from_secs(20);

@@ -49,6 +49,7 @@ enum Dial {
     Session(u64, Time),
     Member(StreamId),
     Outcome(ToDestination),
+    Knock,
 }
 
 impl SourceHost {
@@ -255,6 +256,8 @@ impl SourceHost {
                 agent.dial(env, host, Lane::Control, Dial::Outcome(outcome))
             }
             (Action::Dial(id, lane), _) => agent.dial(env, host, lane, Dial::Member(id)),
+            (Action::Knock, None) => {}
+            (Action::Knock, Some(_)) => agent.dial(env, host, Lane::Bulk(StreamId(0)), Dial::Knock),
             (Action::StartWorkers(finals), outbox) => {
                 let outbox = outbox.as_mut().expect("no session opens without an outbox");
                 outbox.backlog.retransmit(|_| true);
@@ -287,7 +290,11 @@ fn can_read(env: &Environment, host: &Host) -> bool {
 
 impl Agent {
     fn dial(&mut self, env: &mut Environment, host: &Host, lane: Lane, dial: Dial) {
-        let session = if lane == Lane::Control { self.next_session } else { self.session };
+        let session = match dial {
+            Dial::Session(..) | Dial::Outcome(_) => self.next_session,
+            Dial::Member(_) => self.session,
+            Dial::Knock => u64::MAX,
+        };
         self.next_session += u64::from(lane == Lane::Control);
         let (socket, is_connected) = env.network.connect(lane, env.now);
         env.send(socket, Side::Source, Packet::Hello { session, lane });
@@ -301,7 +308,7 @@ impl Agent {
             None => return,
             Some(Dial::Session(..)) => _ = self.machine.on_session(Err(cause), env.instant()),
             Some(Dial::Member(id)) => _ = self.machine.on_dialed(id, Err(cause), env.instant()),
-            Some(Dial::Outcome(_)) => {}
+            Some(Dial::Outcome(_) | Dial::Knock) => {}
         }
         env.close(socket, Side::Source);
     }

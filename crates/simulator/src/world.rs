@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_api::VmOutcome;
 use decant_core::LocalState;
-use decant_core::timeout::{BEFORE_COMMIT, MIN_POSTCOPY_TIMEOUT, SEARCH};
+use decant_core::timeout::{BEFORE_COMMIT, SEARCH};
 use decant_protocol::handshake::Lane;
 use decant_protocol::{Span, StreamId};
 use rand::RngExt;
@@ -454,10 +454,7 @@ impl World {
         }
         let since = self.destination_heard_at.max(self.away_until[Side::Destination as usize]);
         let backoff = if scenario.is_rto_capped { 1 } else { 2 };
-        let limit = scenario
-            .parameters
-            .postcopy_timeout_ms
-            .map(|it| MIN_POSTCOPY_TIMEOUT.max(backoff * ms(it)) + KILLING);
+        let limit = scenario.parameters.postcopy_timeout_ms.map(|it| backoff * ms(it) + KILLING);
         if self.destination.host.process == Process::Running
             && !self.destination.is_whole()
             && limit.is_some_and(|limit| *now > since + limit)

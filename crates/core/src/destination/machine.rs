@@ -159,6 +159,8 @@ impl Destination {
         if !self.takes_pages || self.handover.is_concluded() {
             return Err(Refusal::Session);
         }
+        // Even if it is refused, the source is alive.
+        self.was_heard = true;
         let age = self.session.as_ref().and_then(|current| current.id.checked_sub(session));
         // A greeting that was stuck in the network must not end the session that has replaced it.
         if lane == Lane::Control && !age.is_some_and(|age| (1..SAME_AGENT).contains(&age)) {
@@ -170,7 +172,6 @@ impl Destination {
         self.next_id.0 += 1;
         let current = self.session.as_mut().filter(|current| current.id == session);
         self.closed.extend(current.ok_or(Refusal::Session)?.add(id, lane));
-        self.was_heard = true;
         Ok(id)
     }
 

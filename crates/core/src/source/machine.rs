@@ -29,6 +29,10 @@ const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 /// Until the pause has lasted this long, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
+/// How often a committed source that hears nothing knocks. Its other dials may all be stuck in handshakes,
+/// whose timeout is longer than the destination gives it to be heard.
+const KNOCK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -123,6 +127,7 @@ pub struct Source {
     early_phase: Phase,
     idle: IdleTimer,
     is_rto_capped: bool,
+    knocked_at: Instant,
     /// A pong has come since the last readings, while some connection could have carried pages.
     has_pong: bool,
     /// Why there is no control connection.
@@ -182,6 +187,7 @@ impl Source {
             early_phase: Phase::Setup,
             idle: IdleTimer::new(now),
             is_rto_capped: true,
+            knocked_at: now,
             has_pong: false,
             connection_error: None,
             stall: None,
@@ -400,6 +406,11 @@ impl Source {
             self.idle.on_progress();
         }
         let gap = self.idle.on_tick(now);
+        let is_awaited = self.handover.is_committed() && self.handover.needs_session();
+        if is_awaited && self.idle.silence().min(now - self.knocked_at) >= KNOCK_INTERVAL {
+            self.knocked_at = now;
+            self.actions.push_back(Action::Knock);
+        }
         let is_precopy = self.handover.step() == Step::Precopy;
         if let Some(goal) = readings.max_downtime_ms.filter(|_| is_precopy) {
             // Precopy may have decided by the earlier goal.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_core::timeout;
+use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
@@ -100,6 +101,11 @@ impl Dialer {
         // The destination closes the connection, so that nothing unread makes it a reset.
         while Instant::now() < deadline && control.receiver.message::<ToSource>().is_ok() {}
         Ok(peer)
+    }
+
+    /// Lets the destination hear this host, by asking to join a session that it cannot have.
+    pub fn knock(&self) {
+        _ = self.dial(u64::MAX, Lane::Bulk(StreamId(0)));
     }
 
     /// Also gives the features agreed, and whether both kernels cap TCP's backoff.

@@ -238,6 +238,13 @@ impl Runner {
                     move |result| Event::Dialed(id, lane, result),
                 );
             }
+            // A source that has no pages to serve must not keep the guest waiting.
+            Action::Knock if self.outbox.is_none() => {}
+            Action::Knock => {
+                let dialer = self.dialer.clone();
+                // With no thread to spare, it must not queue ahead of the dials that matter more.
+                _ = decant_threads::spawn("dial", self.reporting(move |_| dialer.knock()));
+            }
             Action::Send(id, message) => self.session().send(id, &message),
             Action::Retransmit(id) => self.outbox().retransmit(|stream| stream == id),
             Action::Close(id) => self.session().close(id),

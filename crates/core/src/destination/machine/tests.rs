@@ -145,15 +145,21 @@ fn known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest
 }
 
 #[test]
-fn even_a_timeout_of_zero_outlasts_a_handshake_that_is_stuck() {
-    assert!(Rig::new(0).lifetime(|_| {}) > timeout::CONNECTION.as_secs_f64() + 0.5);
+fn even_a_timeout_of_zero_outlasts_a_handshake_that_is_stuck_since_the_source_knocks() {
+    let rig = Rig::new(0);
+    let knocks_at = rig.now + Duration::from_secs(1);
+    let lifetime = rig.lifetime(|rig| {
+        if rig.now == knocks_at {
+            let knock = rig.destination.on_hello(u64::MAX, Lane::Bulk(StreamId(0)), true);
+            assert_eq!(knock, Err(Refusal::Session));
+        }
+    });
+    assert!(lifetime > timeout::CONNECTION.as_secs_f64() + 0.5);
 }
 
-/// The other half of promise 4 outranks it: see the test above.
 #[test]
-#[should_panic(expected = "killed over 3 s past its timeout")]
-fn known_issue_c2_a_timeout_under_700_ms_is_outlived_by_over_3_s() {
-    assert!(Rig::new(0).lifetime(|_| {}) <= 3.0, "killed over 3 s past its timeout");
+fn even_a_timeout_of_zero_is_outlived_by_under_3_s() {
+    assert!((2.0..3.0).contains(&Rig::new(0).lifetime(|_| {})));
 }
 
 #[test]

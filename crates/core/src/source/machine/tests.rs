@@ -145,6 +145,19 @@ fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
 }
 
 #[test]
+fn a_committed_source_knocks_each_second_while_its_handshake_is_stuck() {
+    let start = Instant::now();
+    let mut source = Source::recover(Parameters::default(), 1, Step::Committed, true, start);
+    let knocks = |ms: &u64| {
+        let now = start + Duration::from_millis(*ms);
+        source.on_readings(&Readings::default(), now);
+        source.on_timer(TICK, now);
+        Vec::from_iter(std::iter::from_fn(|| source.poll_action(now))).contains(&Action::Knock)
+    };
+    assert_eq!(Vec::from_iter((0..3500).step_by(20).filter(knocks)), [1000, 2000, 3000]);
+}
+
+#[test]
 fn a_restarted_source_on_an_old_kernel_waits_as_long_as_its_destination() {
     let mut rig = Rig::in_precopy(Parameters::default(), false);
     rig.source = Source::recover(Parameters::default(), 1, Step::Committed, true, rig.now);
