@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::agent::Attempt;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
@@ -18,9 +18,13 @@ use decant_protocol::handshake::Lane;
 use decant_protocol::message::Reason;
 use decant_protocol::pages::Builder;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
-use crate::record::{Files, Record};
+use crate::record::{Files, Record, Silence};
 use crate::{Error, Guest, marker};
+
+/// A silence is recorded whenever it has grown by this much.
+const SILENCE_STEP_MS: u64 = 200;
 
 /// The wait before a VMM that could not resume its guest is asked again.
 const RESUME_RETRY: Duration = Duration::from_millis(200);
@@ -347,11 +351,23 @@ impl Move {
         Duration::from_secs(self.0.state.lock().record.unheard_s.unwrap_or(0))
     }
 
-    /// Records for how long the source has gone unheard, whenever the whole seconds change.
-    pub(crate) fn set_unheard(&self, unheard: Duration) {
+    /// The silence that was last recorded, and when.
+    pub(crate) fn silence(&self) -> Option<(Duration, Instant)> {
+        let Silence { length_ms, at_ms } = self.0.state.lock().record.silence?;
+        let age = Duration::from_millis(monotonic_ms().checked_sub(at_ms)?);
+        Some((Duration::from_millis(length_ms), Instant::now().checked_sub(age)?))
+    }
+
+    /// Records for how long the source has gone unheard, rounded down, whenever that changes.
+    pub(crate) fn set_unheard(&self, unheard: Duration, silence: Duration) {
         let seconds = Some(unheard.as_secs()).filter(|&seconds| seconds > 0);
-        let before = std::mem::replace(&mut self.0.state.lock().record.unheard_s, seconds);
-        if before != seconds {
+        let length_ms = micros(silence) / 1000 / SILENCE_STEP_MS * SILENCE_STEP_MS;
+        let mut state = self.0.state.lock();
+        let record = &mut state.record;
+        if (record.unheard_s, record.silence.map_or(0, |it| it.length_ms)) != (seconds, length_ms) {
+            record.unheard_s = seconds;
+            record.silence = (length_ms > 0).then(|| Silence { length_ms, at_ms: monotonic_ms() });
+            drop(state);
             self.save();
         }
     }
@@ -424,4 +440,9 @@ fn mark(migration: &mut Migration, milestone: Milestone) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         migration.timeline.push(Mark { milestone, at_us: micros(now) });
     }
+}
+
+/// Unlike an `Instant`, this means the same to the next agent.
+fn monotonic_ms() -> u64 {
+    micros(clock_gettime(ClockId::Monotonic).try_into().expect("it is not negative")) / 1000
 }

@@ -41,6 +41,16 @@ pub struct Record {
     /// Higher than in any record that this host had when the attempt began. A clock can be set back.
     #[serde(default)]
     pub sequence: u64,
+    /// For how long the destination's guest has had a silent source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silence: Option<Silence>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Silence {
+    pub length_ms: u64,
+    /// When that was so, by `CLOCK_MONOTONIC`.
+    pub at_ms: u64,
 }
 
 impl Record {
@@ -56,6 +66,7 @@ impl Record {
             acknowledged: false,
             unheard_s: None,
             sequence: 0,
+            silence: None,
         }
     }
 

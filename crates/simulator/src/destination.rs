@@ -1,7 +1,7 @@
 //! The destination host. Its agent is a runner for the real [`Destination`], as the engine's is.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_core::destination::{Action, ConnectionId, Destination, Input};
 use decant_core::recovery::Step;
@@ -26,6 +26,8 @@ pub struct DestinationHost {
     /// The page that the guest, or the VMM that loads it, waits for.
     pub waiting: Option<Page>,
     is_loading: bool,
+    /// What the record says of the source's silence.
+    unheard: (Duration, Option<(Duration, Instant)>),
     pub is_up: bool,
     /// `None` if the agent knows no attempt.
     pub agent: Option<Agent>,
@@ -46,6 +48,7 @@ impl DestinationHost {
             finals: PageSet::empty(pages),
             waiting: None,
             is_loading: false,
+            unheard: Default::default(),
             is_up: true,
             agent: None,
         };
@@ -66,8 +69,9 @@ impl DestinationHost {
         let failure = (takes_over && is_dead).then_some(Cause::GuestExited);
         let versions = (takes_over && !is_dead)
             .then(|| PageVersions::recovered(self.finals.runs(self.finals.bounds())));
-        let machine =
+        let mut machine =
             Destination::recover(env.scenario.parameters, step, has_guest, failure, env.instant());
+        machine.resume_unheard(self.unheard.0, self.unheard.1);
         self.start(env, machine, versions);
     }
 
@@ -119,6 +123,7 @@ impl DestinationHost {
                     }
                 }
                 agent.machine.on_tick(now);
+                self.unheard = (agent.machine.unheard(), Some((agent.machine.silence(), now)));
                 if !agent.machine.is_finished() {
                     self.host.wake(env, TICK, Wakeup::Timer);
                 }

@@ -26,6 +26,10 @@ const LINGER: Duration = timeout::BEFORE_COMMIT;
 /// below another is from the same agent, and so is older, whatever the clock has done.
 const SAME_AGENT: u64 = 1000;
 
+/// An agent that is back within this goes on with the silence that the last one saw. Even one that had
+/// been running could not be sure to hear a source that came back for no longer.
+const QUICK_RESTART: Duration = Duration::from_secs(2);
+
 /// Where and how to ask for a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchRoute {
@@ -56,6 +60,8 @@ pub struct Destination {
     trickled: Duration,
     /// For how long earlier agents ran without ever hearing the source, until this one hears it.
     unheard: Option<Duration>,
+    /// Until the first tick: the last agent's [`silence`](Self::silence), and when it noted that.
+    last_silence: Option<(Duration, Instant)>,
     /// Whether both kernels cap TCP's backoff. It does not matter until there is a connection.
     is_rto_capped: bool,
     /// How many pages were missing after the last frame.
@@ -86,6 +92,7 @@ impl Destination {
             was_heard: false,
             trickled: Duration::ZERO,
             unheard: None,
+            last_silence: None,
             is_rto_capped: true,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
@@ -111,10 +118,11 @@ impl Destination {
         }
     }
 
-    /// Gives a recovered attempt what an earlier agent last had as [`unheard`](Self::unheard). Otherwise
-    /// an agent that crashes in a loop would never end a guest whose source is gone.
-    pub fn resume_unheard(&mut self, unheard: Duration) {
+    /// Gives a recovered attempt what the last agent had as [`unheard`](Self::unheard), and as
+    /// [`silence`](Self::silence) at some time. Otherwise each restart would begin the timeout afresh.
+    pub fn resume_unheard(&mut self, unheard: Duration, silence: Option<(Duration, Instant)>) {
         self.unheard = (self.handover.step() == Step::Running).then_some(unheard);
+        self.last_silence = silence;
     }
 
     /// Takes an event for the handover: a failure, the last page, or an answer of the VMM.
@@ -297,6 +305,11 @@ impl Destination {
             return;
         }
         self.check_urgent(now);
+        if let Some((silence, _)) =
+            self.last_silence.take().filter(|it| now - it.1 <= QUICK_RESTART)
+        {
+            self.unheard = self.unheard.map(|unheard| unheard.max(silence));
+        }
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
@@ -311,10 +324,10 @@ impl Destination {
         self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
         let is_overdue = match step {
             Step::Running => self.postcopy_timeout().is_some_and(|limit| {
-                // Each agent gives the source its time to be heard.
-                let is_long_gone = idle > timeout::TIME_TO_BE_HEARD
-                    && self.unheard() > limit + timeout::TIME_TO_BE_HEARD;
-                is_long_gone
+                // Each agent gives the source its time to be heard, unless many have not lived that long.
+                let has_listened = idle > timeout::TIME_TO_BE_HEARD;
+                let grace = if has_listened { timeout::TIME_TO_BE_HEARD } else { timeout::SEARCH };
+                (self.unheard() > limit + grace && !self.handover.is_independent())
                     || self.idle.has_outlasted(limit)
                     || idle - self.trickled > limit + timeout::SEARCH
             }),
@@ -435,6 +448,16 @@ impl Destination {
     /// For how long restarted agents, this one included, have run without ever hearing the source.
     pub fn unheard(&self) -> Duration {
         self.unheard.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
+    }
+
+    /// For how long the guest's source is known to have been silent, by this agent and earlier ones.
+    pub fn silence(&self) -> Duration {
+        let silence = match self.handover.step() {
+            Step::Running => self.idle.silence(),
+            _ => Duration::ZERO,
+        };
+        // Half of it may have been TCP's backoff, which the next agent will not know of.
+        self.unheard().max(if self.is_rto_capped { silence } else { silence / 2 })
     }
 
     /// Whether the guest runs here, and no page has come for a while.

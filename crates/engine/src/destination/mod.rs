@@ -73,7 +73,7 @@ pub fn recover(
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
     let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
-    destination.resume_unheard(this.unheard());
+    destination.resume_unheard(this.unheard(), this.silence());
     if destination.is_finished() {
         this.publish(&destination.status());
         this.save();

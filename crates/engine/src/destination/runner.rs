@@ -181,16 +181,17 @@ impl Runner {
         let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
         self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
         self.machine.read_traffic();
-        self.machine.with(|destination| {
-            if !is_alive {
-                destination.handle(Input::Failed(Cause::GuestExited), Instant::now());
-            }
-            // While a restarted agent is still recovering its other VMs, no source can be heard.
-            if self.is_open.load(Relaxed) {
+        if !is_alive {
+            self.machine.with(|it| it.handle(Input::Failed(Cause::GuestExited), Instant::now()));
+        }
+        // While a restarted agent is still recovering its other VMs, no source can be heard.
+        if self.is_open.load(Relaxed) {
+            let (unheard, silence) = self.machine.with(|destination| {
                 destination.on_tick(Instant::now());
-            }
-        });
-        self.this.set_unheard(self.machine.with(|destination| destination.unheard()));
+                (destination.unheard(), destination.silence())
+            });
+            self.this.set_unheard(unheard, silence);
+        }
         self.update_stats();
     }
 

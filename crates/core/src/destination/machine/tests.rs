@@ -29,11 +29,24 @@ impl Rig {
         Self { destination, control, now }
     }
 
-    fn restart(&mut self) {
+    /// The next agent starts after `down_ms`.
+    fn restart(&mut self, down_ms: u64) {
         let (parameters, unheard) = (self.destination.parameters, self.destination.unheard());
+        let silence = (self.destination.silence(), self.now);
+        self.now += Duration::from_millis(down_ms);
         self.destination = Destination::recover(parameters, Step::Running, true, None, self.now);
-        self.destination.resume_unheard(unheard);
+        self.destination.resume_unheard(unheard, Some(silence));
         self.destination.handle(Input::Resumed, self.now);
+    }
+
+    /// The guest's lifetime, if its source is silent and its agent is down for `down_ms` after 20 s.
+    fn lifetime_with_a_restart(self, down_ms: u64) -> f64 {
+        let dies_at = self.now + Duration::from_secs(20);
+        self.lifetime(|rig| {
+            if rig.now == dies_at {
+                rig.restart(down_ms);
+            }
+        })
     }
 
     fn dial(&mut self, stream: usize) -> ConnectionId {
@@ -125,14 +138,14 @@ fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
         rig.lifetime(|rig| {
             let age = rig.now - began;
             if age.as_millis().is_multiple_of(5000) {
-                rig.restart();
+                rig.restart(0);
                 if age.as_secs() == heard_s {
                     rig.destination.on_hello(2, Lane::Control, true).unwrap();
                 }
             }
         })
     };
-    assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [37.0, 67.0]);
+    assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [32.0, 62.0]);
 }
 
 /// Such a source may leave one postcopy waiting until another has ended, so its pings count as progress.
@@ -163,27 +176,34 @@ fn even_a_timeout_of_zero_is_outlived_by_under_3_s() {
 }
 
 #[test]
-#[should_panic(expected = "the guest waits for ever")]
-fn known_issue_k25_an_agent_that_never_lives_long_enough_to_hear_a_source_ends_nothing() {
-    let rig = Rig::new(30);
-    let began = rig.now;
-    rig.lifetime(|rig| {
-        if (rig.now - began).as_millis().is_multiple_of(2000) {
-            rig.restart();
-        }
-    });
+fn agents_that_each_live_too_briefly_to_be_sure_end_a_guest_in_the_end() {
+    for down_ms in [0, 8000] {
+        let rig = Rig::new(30);
+        let (mut dies_at, mut lives) = (rig.now + Duration::from_secs(2), 0);
+        rig.lifetime(|rig| {
+            if rig.now == dies_at {
+                rig.restart(down_ms);
+                (dies_at, lives) = (rig.now + Duration::from_secs(2), lives + 1);
+            }
+        });
+        assert!((24..=26).contains(&lives), "{lives}");
+    }
 }
 
-/// The source may have come back while no agent ran, and a wrong kill cannot be undone.
+#[test]
+fn an_agent_that_is_back_at_once_goes_on_with_the_silence_but_not_with_its_own_absence() {
+    assert_eq!(Rig::new(30).lifetime_with_a_restart(1000).round(), 33.0);
+    // It always gives the source its time to be heard.
+    assert_eq!(Rig::new(19).lifetime_with_a_restart(1000).round(), 23.0);
+    let mut rig = Rig::new(30);
+    rig.destination.on_uncapped_rto();
+    assert_eq!(rig.lifetime_with_a_restart(1000).round(), 43.0);
+}
+
+/// The source may have come back while no agent ran, and been cut off anew. The next agent sees the
+/// same either way, and a wrong kill cannot be undone.
 #[test]
 #[should_panic(expected = "the timeout began afresh")]
-fn known_issue_k25_the_first_restart_forgets_for_how_long_the_source_was_silent() {
-    let rig = Rig::new(30);
-    let began = rig.now;
-    let lifetime = rig.lifetime(|rig| {
-        if rig.now - began == Duration::from_secs(20) {
-            rig.restart();
-        }
-    });
-    assert!(lifetime < 33.0, "the timeout began afresh");
+fn known_issue_k25_a_slow_restart_forgets_for_how_long_the_source_was_silent() {
+    assert!(Rig::new(30).lifetime_with_a_restart(5000) < 38.0, "the timeout began afresh");
 }

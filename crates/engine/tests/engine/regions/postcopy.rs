@@ -283,6 +283,36 @@ fn k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_sour
     }
 }
 
+#[test]
+fn k25_a_new_agent_goes_on_with_a_silence_that_was_recorded_a_moment_ago() {
+    helper::play_role();
+    let mut pair = patient_pair(ANONYMOUS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
+    let records = commit_and_kill_the_agent(&pair);
+    let path = records.join(format!("{}.json", pair.attempt.id));
+    let read = |path| serde_json::from_slice::<Value>(&fs::read(path).unwrap()).unwrap();
+    let now_ms = || {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        now.tv_sec * 1000 + now.tv_nsec / 1_000_000
+    };
+    let (_engine, into) = crate::pair::in_time(Duration::from_millis(1500), || {
+        // Each try has records of its own, since an engine goes on for ever.
+        let own = records.with_extension(now_ms().to_string());
+        let [json, step] = ["json", "step"].map(|it| own.join(format!("{}.{it}", pair.attempt.id)));
+        fs::create_dir(&own).unwrap();
+        fs::copy(path.with_extension("step"), step).unwrap();
+        let (mut record, began) = (read(path.clone()), std::time::Instant::now());
+        record["silence"] = serde_json::json!({ "length_ms": 1_003_000, "at_ms": now_ms() });
+        fs::write(&json, record.to_string()).unwrap();
+        let engine = Pair::engine_on(own);
+        let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+        engine.open().unwrap();
+        until("it is saved", || read(json.clone())["silence"] != record["silence"]);
+        (began, (engine, into))
+    });
+    until("the guest is ended", || into.migration().failure.is_some());
+}
+
 /// Each session's thread waits for room with a page in hand, until the next session replaces it.
 #[test]
 fn c8_a_destination_that_waits_for_room_keeps_no_thread_of_a_closed_connection() {
