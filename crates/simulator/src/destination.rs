@@ -130,7 +130,7 @@ impl DestinationHost {
             }
             Wakeup::Packet(socket, packet) => self.on_packet(env, socket, packet),
             Wakeup::Done(call) => self.on_done(env, call),
-            Wakeup::PageFault => self.fetch(env),
+            Wakeup::PageFault => self.fetch(env, self.waiting),
             Wakeup::Cancel => env.checker.on_cancel(agent.machine.cancel().is_ok()),
             Wakeup::DialTimeout(_) | Wakeup::Dequeued | Wakeup::ForcePostcopy => {}
         }
@@ -165,7 +165,7 @@ impl DestinationHost {
                 let page = env.rng.random_range(0..env.scenario.pages);
                 if env.scenario.load_faults && !self.is_final(page) {
                     (self.waiting, self.is_loading) = (Some(page), true);
-                    return self.fetch(env);
+                    return self.fetch(env, self.waiting);
                 }
                 Input::Loaded
             }
@@ -257,9 +257,9 @@ impl DestinationHost {
         }
     }
 
-    fn fetch(&mut self, env: &mut Environment) {
+    fn fetch(&mut self, env: &mut Environment, page: Option<Page>) {
         let agent = self.agent.as_mut().filter(|agent| agent.versions.is_some());
-        if let Some((page, agent)) = self.waiting.zip(agent)
+        if let Some((page, agent)) = page.zip(agent)
             && let Some(route) = agent.machine.route_fetch(env.instant())
             && let Some(socket) = agent.socket(route.connection)
         {
@@ -306,7 +306,10 @@ impl DestinationHost {
                     env.checker.violate(2, "the guest was shown pages that had not arrived");
                 }
             }
-            Action::RepeatFaults => self.fetch(env),
+            Action::RepeatFaults => self.fetch(env, self.waiting),
+            Action::FetchAny => {
+                self.fetch(env, (0..env.scenario.pages).find(|&it| !self.is_final(it)))
+            }
             Action::ClosePages => agent.versions = None,
             Action::Send(id, message) => {
                 if let Some(socket) = agent.socket(id) {

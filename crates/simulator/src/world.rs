@@ -436,7 +436,7 @@ impl World {
             if shows_end(&self.source.host) && shows_end(&self.destination.host) {
                 // A held copy waits for its destination, or for an operator.
                 self.check_end();
-            } else if (timeout.is_some() && env.scenario.can_fail_over)
+            } else if timeout.is_some()
                 || !env.checker.is_committed
                 || (undisturbed > COMPLETION && has_source)
             {

@@ -30,6 +30,9 @@ const SAME_AGENT: u64 = 1000;
 /// been running could not be sure to hear a source that came back for no longer.
 const QUICK_RESTART: Duration = Duration::from_secs(2);
 
+/// How often a source of the first release is asked for a page, while none comes.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Where and how to ask for a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchRoute {
@@ -56,6 +59,7 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
+    probed_at: Instant,
     /// The part of the idle time in which frames were on their way in.
     trickled: Duration,
     /// For how long earlier agents ran without ever hearing the source, until this one hears it.
@@ -90,6 +94,7 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
+            probed_at: now,
             trickled: Duration::ZERO,
             unheard: None,
             last_silence: None,
@@ -320,6 +325,13 @@ impl Destination {
         }
         let gap = self.idle.on_tick(now);
         let (step, idle) = (self.handover.step(), self.idle.idle());
+        // A source of the first release may leave one postcopy waiting until another has ended. It answers
+        // fetches meanwhile, which tells that from a path that passes only its pings.
+        let is_old = self.session.as_ref().is_some_and(|session| !session.can_fail_over);
+        if is_old && step == Step::Running && idle.min(now - self.probed_at) >= PROBE_INTERVAL {
+            self.probed_at = now;
+            self.actions.push_back(Action::FetchAny);
+        }
         let is_trickling = self.session.as_ref().is_some_and(|it| it.is_trickling(now));
         self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
         let is_overdue = match step {
@@ -352,8 +364,7 @@ impl Destination {
             // A source that is in doubt pings for ever, and will never send its commit again.
             Step::Loaded => false,
             _ if Sabotage::PingsAreProgress.is_on() => true,
-            // A source of the first release may leave one postcopy waiting until another has ended.
-            Step::Running => self.session.as_ref().is_some_and(|session| !session.can_fail_over),
+            Step::Running => false,
             _ => true,
         }
     }

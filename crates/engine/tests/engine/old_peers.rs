@@ -55,6 +55,18 @@ fn an_old_source_that_takes_a_second_to_answer_a_fetch_keeps_its_session() {
     assert_eq!(read.join().unwrap(), POISON);
 }
 
+/// Its pings cannot show whether it waits for its turn, or its pages cannot pass.
+#[test]
+fn an_old_source_that_sends_no_page_is_asked_for_those_that_are_missing() {
+    let mut pair = Pair::new(Postcopy::Force);
+    pair.attempt.parameters.postcopy_timeout_ms = None;
+    let (_into, _control, mut urgent) = hand_over(&pair);
+    assert_eq!(urgent.listen().unwrap().1, message::encode(&Fetch(0)));
+    urgent.send(Kind::Pages, Round::FINAL, &poison(0));
+    while urgent.listen().unwrap().1 != message::encode(&Fetch(1)) {}
+    assert_eq!(pair.new.read(0), POISON);
+}
+
 /// Such a source does not owe a page again that it sent in answer to a fetch, until a new session.
 #[test]
 fn the_session_of_an_old_source_ends_with_its_urgent_connection() {

@@ -148,13 +148,39 @@ fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
     assert_eq!([0, 30].map(|heard_s| lifetime(heard_s).round()), [32.0, 62.0]);
 }
 
-/// Such a source may leave one postcopy waiting until another has ended, so its pings count as progress.
 #[test]
-#[should_panic(expected = "the guest waits for ever")]
-fn known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest_waiting() {
+fn a_source_of_the_first_release_that_only_pings_does_not_keep_its_guest_waiting() {
     let mut rig = Rig::new(30);
     rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
-    rig.lifetime(Rig::ping);
+    assert_eq!(rig.lifetime(Rig::ping).round(), 50.0);
+}
+
+#[test]
+fn a_source_of_the_first_release_may_wait_for_its_turn_for_as_long_as_it_answers_fetches() {
+    let mut rig = Rig::new(2);
+    rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
+    let mut pages = 0..600;
+    let lifetime = rig.lifetime(|rig| {
+        rig.ping();
+        rig.destination.on_tick(rig.now);
+        if rig.destination.actions.contains(&Action::FetchAny)
+            && let Some(page) = pages.next()
+        {
+            rig.destination.on_pages(page, 1000 - page, rig.now);
+        }
+    });
+    assert!(lifetime > 600.0, "{lifetime}");
+}
+
+/// Only a new session makes such a source resend the answers that were lost.
+#[test]
+#[should_panic(expected = "the stream was closed")]
+fn known_issue_k23_a_source_of_the_first_release_loses_its_streams_with_its_urgent_connection() {
+    let mut rig = Rig::new(30);
+    let [_, urgent, stream] = [Lane::Control, Lane::Urgent, Lane::Bulk(StreamId(0))]
+        .map(|lane| rig.destination.on_hello(2, lane, false).unwrap());
+    rig.destination.on_broken(urgent);
+    assert!(!rig.destination.take_closed().contains(&stream), "the stream was closed");
 }
 
 #[test]
