@@ -36,6 +36,11 @@ const MIN_RETRIAL: Duration = Duration::from_millis(250);
 /// The longest that the time between two trials grows to.
 const MAX_RETRIAL: Duration = Duration::from_secs(60);
 
+/// Trials that do not fill the link may keep it for this long, and a tenth of the time that passes. The
+/// path is then far or slow, and for `TRIAL_REST` its trials run beside the other paths.
+const MAX_IDLE_TRIALS: Duration = Duration::from_millis(400);
+const TRIAL_REST: Duration = Duration::from_secs(8);
+
 /// A fast path also gets a new trial when it has left the link partly idle for this long: with an
 /// empty qdisc, or at under this share of its trial's rate.
 const MAX_UNDERUSE: Duration = Duration::from_millis(300);
@@ -99,6 +104,9 @@ pub struct Path {
     underuse: Duration,
     read_at: Instant,
     trial: Option<Trial>,
+    /// What counts towards [`MAX_IDLE_TRIALS`], and when that was last raised.
+    idle_trials: (Duration, Instant),
+    trials_rest_until: Instant,
     /// When the last trial ended, and the least time until the next.
     judged: (Instant, Duration),
     pacing: Pacing,
@@ -125,6 +133,8 @@ impl Path {
             underuse: Duration::ZERO,
             read_at: now,
             trial: None,
+            idle_trials: (Duration::ZERO, now),
+            trials_rest_until: now,
             judged: (now, MIN_RETRIAL),
             pacing: Pacing::Off,
             pacer: Pacer::new(Duration::ZERO, now),
@@ -191,6 +201,9 @@ impl Path {
         let Some(bottleneck) = bottleneck.filter(|_| self.is_on_trial()) else {
             return self.trial = None;
         };
+        if bottleneck != Bottleneck::Link && self.claims_link_for_trial(now) {
+            self.on_idle_trial(now);
+        }
         let trial = self.trial.get_or_insert_with(|| {
             self.estimator.restart_sample(now);
             Trial::new(self.estimator.min_rtt(), now)
@@ -205,6 +218,15 @@ impl Path {
         (self.needs_trial, self.is_lagging, self.trial) = (false, false, None);
         self.underuse = Duration::ZERO;
         tracing::debug!(?verdict, "judged a path");
+    }
+
+    fn on_idle_trial(&mut self, now: Instant) {
+        let gap = now - self.idle_trials.1;
+        self.idle_trials =
+            (self.idle_trials.0.saturating_sub(gap / 10) + gap.min(MAX_READING_GAP), now);
+        if self.idle_trials.0 > MAX_IDLE_TRIALS {
+            self.trials_rest_until = now + TRIAL_REST;
+        }
     }
 
     /// Takes a reading while the path has the link to itself. A fast path that keeps leaving the link
@@ -295,10 +317,15 @@ impl Path {
 
 /// Methods that only read the path.
 impl Path {
-    /// Whether the path wants the link to itself for a trial. A paced path cannot have one, since
+    /// Whether the path needs a trial. A paced path cannot have one, since
     /// pacing would limit its rate.
     pub fn is_on_trial(&self) -> bool {
         self.needs_trial && !self.needs_short_queues()
+    }
+
+    /// Whether its trial may keep other paths off the link.
+    pub fn claims_link_for_trial(&self, now: Instant) -> bool {
+        self.is_on_trial() && now >= self.trials_rest_until
     }
 
     /// Whether the path carries all that this host can send.

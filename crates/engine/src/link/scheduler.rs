@@ -9,7 +9,7 @@
 //! | is about to pause its guest | all |
 //! | is in postcopy | all if its path is fast, or else those on its path |
 //! | is converging | all if its path is fast or crowded, or else those on its path |
-//! | has its path on [trial](super::trial) | all |
+//! | has its path on [trial](super::trial) | all, but only briefly unless it fills the link |
 //! | is older | those on its path; and if that is fast, those on other fast paths |
 //!
 //! No migration holds back one that is in postcopy, or holds back any while it has nothing to send.
@@ -189,7 +189,7 @@ impl Scheduler {
 
     /// Says whether a migration that has sent nothing should start. If not, it is queued.
     pub fn try_start(&mut self, id: FlowId, now: Instant) -> bool {
-        let is_queued = self.rivals_ahead(&self.flows[&id]).any(|ahead| {
+        let is_queued = self.rivals_ahead(&self.flows[&id], now).any(|ahead| {
             let path = &self.paths[&ahead.to];
             let nearly_done = path.estimator.rate() * NEARLY_DONE.as_secs_f64();
             let is_cut = ahead.to != self.flows[&id].to
@@ -535,32 +535,35 @@ impl Scheduler {
         flow.was_crowded || has_claim && self.paths[&flow.to].is_fast()
     }
 
-    fn is_on_trial(&self, flow: &Flow) -> bool {
-        self.paths[&flow.to].is_on_trial() && flow.cap().is_none()
+    fn is_on_trial(&self, flow: &Flow, now: Instant) -> bool {
+        self.paths[&flow.to].claims_link_for_trial(now) && flow.cap().is_none()
     }
 
     /// The flow's sort key for priority. The lowest goes first.
-    fn rank(&self, flow: &Flow) -> impl Ord + use<> {
+    fn rank(&self, flow: &Flow, now: Instant) -> impl Ord + use<> {
         let claims =
-            [flow.is_urgent, flow.is_suspended, self.needs_link(flow), self.is_on_trial(flow)];
+            [flow.is_urgent, flow.is_suspended, self.needs_link(flow), self.is_on_trial(flow, now)];
         (claims.map(|it| !it), !flow.is_converging, flow.id)
     }
 
     /// The migrations that `own` must wait for whenever they are busy.
-    fn rivals_ahead(&self, own: &Flow) -> impl Iterator<Item = &Flow> {
+    fn rivals_ahead(&self, own: &Flow, now: Instant) -> impl Iterator<Item = &Flow> {
         let is_peer = |other: &Flow| self.paths[&own.to].is_as_fast_as(&self.paths[&other.to]);
         self.flows.values().filter(move |it| {
             // A capped migration cannot fill the link, so nobody waits for it.
             (!own.is_urgent && it.id != own.id && it.cap().is_none())
-                && self.rank(it) < self.rank(own)
-                && (it.to == own.to || self.needs_link(it) || self.is_on_trial(it) || is_peer(it))
+                && self.rank(it, now) < self.rank(own, now)
+                && (it.to == own.to
+                    || self.needs_link(it)
+                    || self.is_on_trial(it, now)
+                    || is_peer(it))
         })
     }
 
     /// Whether the flow has used the link within the last `time`, plus its linger.
     fn is_busy(&self, flow: &Flow, time: Duration, now: Instant) -> bool {
         match () {
-            () if flow.is_converging || self.is_on_trial(flow) => {
+            () if flow.is_converging || self.is_on_trial(flow, now) => {
                 flow.is_sending(time + LONG_LINGER, now)
             }
             () if flow.is_in_long_postcopy(now) => flow.is_backlogged(time + LONG_LINGER, now),
@@ -579,6 +582,6 @@ impl Scheduler {
         !own.is_urgent
             && (self.paths[&own.to].must_yield(now)
                 || self.flows.values().any(has_reserved)
-                || self.rivals_ahead(own).any(is_in_the_way))
+                || self.rivals_ahead(own, now).any(is_in_the_way))
     }
 }

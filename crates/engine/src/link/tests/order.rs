@@ -186,10 +186,9 @@ fn a_path_that_is_cut_holds_up_no_other() {
 }
 
 /// One destination answers each ping after 0.9 s, and takes a frame or three every 1.5 s. No timeout
-/// fires. Its rate never settles, so its path keeps going on trial, which holds back every other.
+/// fires. Its rate never settles, so its path keeps going on trial.
 #[test]
-#[should_panic(expected = "the other move was held back")]
-fn known_issue_c12_a_destination_that_trickles_cannot_keep_the_link() {
+fn a_destination_that_trickles_cannot_keep_the_link() {
     use std::time::{Duration, Instant};
 
     use crate::link::scheduler::Scheduler;
