@@ -24,6 +24,9 @@ pub struct Credentials {
     pub authorities: Vec<CertificateDer<'static>>,
     pub server: Arc<ServerConfig>,
     pub client: Arc<ClientConfig>,
+    /// The same, but they ignore the revocation list.
+    pub lenient_server: Arc<ServerConfig>,
+    pub lenient_client: Arc<ClientConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
 }
 
@@ -58,30 +61,50 @@ impl Credentials {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .expect("there is a root, and no revocation list to parse");
-        let verifier = Arc::new(Unrevoked { verifier, revocations: revocations.clone() });
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.clone())
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
-        // Without resumption, every connection shows a certificate that is valid now.
-        server.send_tls13_tickets = 0;
+        let server = |verifier| -> Result<_, rustls::Error> {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+            // Without resumption, every connection shows a certificate that is valid now.
+            server.send_tls13_tickets = 0;
+            // The engine's own record layer encrypts in place, with the keys from rustls's handshake.
+            server.enable_secret_extraction = true;
+            Ok(Arc::new(server))
+        };
+        let lenient_server = server(verifier.clone())?;
+        let verifier: Arc<dyn ClientCertVerifier> =
+            Arc::new(Unrevoked { verifier, revocations: revocations.clone() });
+        let server = server(verifier.clone())?;
 
         let of_servers: Arc<dyn ServerCertVerifier> =
             WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
                 .build()
                 .expect("there is a root, and no revocation list to parse");
-        let of_servers = Unrevoked { verifier: of_servers, revocations: revocations.clone() };
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&TLS13])?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(of_servers))
-            .with_client_auth_cert(vec![certificate.clone()], key)?;
-        client.resumption = Resumption::disabled();
-        // The engine's own record layer encrypts in place, with the keys from rustls's handshake.
-        (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
+        let client = |verifier| -> Result<_, rustls::Error> {
+            let mut client = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .dangerous()
+                .with_custom_certificate_verifier(verifier)
+                .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+            client.resumption = Resumption::disabled();
+            client.enable_secret_extraction = true;
+            Ok(Arc::new(client))
+        };
+        let lenient_client = client(of_servers.clone())?;
+        let client =
+            client(Arc::new(Unrevoked { verifier: of_servers, revocations: revocations.clone() }))?;
 
-        let (server, client) = (server.into(), client.into());
-        Ok(Self { principal, certificate, authorities, server, client, verifier })
+        Ok(Self {
+            principal,
+            certificate,
+            authorities,
+            server,
+            client,
+            lenient_server,
+            lenient_client,
+            verifier,
+        })
     }
 
     /// Verifies a certificate as a handshake would now, and says when it expires.

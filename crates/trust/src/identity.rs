@@ -92,6 +92,16 @@ impl Identity {
         self.current().client.clone()
     }
 
+    /// As [`Self::server_config`], but a revoked client passes too. The caller must ask [`Self::is_revoked`].
+    pub fn lenient_server_config(&self) -> Arc<ServerConfig> {
+        self.current().lenient_server.clone()
+    }
+
+    /// As [`Self::client_config`], but a revoked server passes too. The caller must ask [`Self::is_revoked`].
+    pub fn lenient_client_config(&self) -> Arc<ClientConfig> {
+        self.current().lenient_client.clone()
+    }
+
     /// The revocation list in force.
     pub fn crl(&self) -> Option<Arc<Crl>> {
         self.0.revocations.crl()

@@ -17,7 +17,7 @@ use super::arrival::Arrivals;
 use super::connection::Incoming;
 use crate::Move;
 use crate::host::Host;
-use crate::net::{Connection, Error};
+use crate::net::{self, Connection, Error};
 
 /// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
 const MAX_PENDING: usize = 512;
@@ -66,7 +66,12 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
         }
         let (host, arrivals) = (host.clone(), arrivals.clone());
         let thread = decant_threads::spawn("receive", move || {
-            let greeted = Connection::answer(socket, host.settings.identity.as_ref());
+            let is_any_spared = || {
+                let moves = Vec::from_iter(arrivals.lock().values().map(|it| it.this.clone()));
+                moves.iter().any(Move::has_begun_handover)
+            };
+            let greeted =
+                Connection::answer(socket, host.settings.identity.as_ref(), is_any_spared);
             if let Err(error) = greeted
                 .and_then(|(connection, hello)| welcome(&host, &arrivals, slot, connection, &hello))
             {
@@ -101,10 +106,20 @@ fn welcome(
 ) -> Result<(), Error> {
     let connection = connection.with_timeout(Some(timeout::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
-    let this = match identify(host, &connection, hello) {
-        Ok(this) => this,
+    let identified = identify(host, &connection, hello);
+    // A revoked source gets in only with the ticket of a move whose VM would die without it.
+    let is_spared =
+        |this: &Move| this.has_begun_handover() && arrivals.lock().contains_key(&this.id());
+    if connection.is_revoked(host.settings.identity.as_ref())
+        && !identified.as_ref().is_ok_and(|(this, _)| is_spared(this))
+    {
+        return Err(net::revoked());
+    }
+    let (this, proof) = match identified {
+        Ok(identified) => identified,
         Err(refusal) => return refuse(refusal),
     };
+    proof.iter().try_for_each(|proof| connection.sender.greet(proof))?;
     let _span = this.span().entered();
     slot.pending.lock().authenticated(slot.from, &Principal::Host(this.attempt().source.clone()));
     host.close_if_revoked(&connection, &this);
@@ -132,8 +147,13 @@ fn welcome(
     }
 }
 
-/// The migration that a connection's hello names, if the caller is its source.
-fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move, Refusal> {
+/// The migration that a connection's hello names, if the caller is its source. Also the proof that it
+/// asks for, if any.
+fn identify(
+    host: &Host,
+    connection: &Connection,
+    hello: &Hello,
+) -> Result<(Move, Option<String>), Refusal> {
     let label = connection.sender.label();
     let this =
         host.moves.lock().get(&MigrationId(label.migration)).cloned().ok_or(Refusal::Unknown)?;
@@ -144,8 +164,9 @@ fn identify(host: &Host, connection: &Connection, hello: &Hello) -> Result<Move,
     if !(is_incoming && is_source && label == this.label()) {
         return Err(Refusal::Unknown);
     }
-    hello.check(&attempt.ticket, this.pages(), &this.regions(), &host.format)?;
-    Ok(this)
+    let (ticket, proof) = connection.expect_ticket(hello, &attempt.ticket);
+    hello.check(&ticket, this.pages(), &this.regions(), &host.format)?;
+    Ok((this, proof))
 }
 
 fn tell_outcome(this: &Move, outcome: &ToSource, mut connection: Connection) -> Result<(), Error> {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use decant_protocol::frame::{Expected, HEADER_BYTES, Header, Kind, Label, Malformed};
 use decant_protocol::handshake::{self, Hello, Reply};
 use decant_protocol::{Buffer, message};
-use decant_trust::{Identity, Principal};
+use decant_trust::{CertError, Identity, Principal};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use serde::Serialize;
@@ -31,6 +31,9 @@ use decant_core::timeout;
 
 /// Enough for any frame but the device state and the bitmap of final pages.
 pub const SMALL_FRAME_BYTES: usize = 1 << 20;
+
+/// What a [`Hello`]'s ticket begins with if it is only a proof of the ticket.
+const PROOF: &str = "proof:";
 
 /// Why a connection failed. It cannot be used again.
 #[derive(Debug, thiserror::Error)]
@@ -92,38 +95,74 @@ pub struct Connection {
     pub receiver: Receiver,
     /// The certificate that the peer showed, if the connection has TLS.
     peer: Option<CertificateDer<'static>>,
+    binding: tls::Binding,
 }
 
 impl Connection {
     /// Connects to the host `name`, and runs the TLS and migration handshakes.
+    ///
+    /// If the move `is_spared`, that host's certificate may have been revoked. A thief may then have its key,
+    /// so it is not told the ticket, and must prove that it knows it.
     pub fn dial(
         address: SocketAddr,
         name: &str,
         identity: Option<&Identity>,
         label: Label,
         hello: &Hello,
+        is_spared: bool,
     ) -> Result<(Self, Reply), Error> {
         let wait = Wait::Until(Instant::now() + timeout::CONNECTION);
         let tls = identity.map(|identity| {
             let server = Principal::Host(name.into()).server_name();
-            rustls::ClientConnection::new(identity.client_config(), server).map(Into::into)
+            let config =
+                if is_spared { identity.lenient_client_config() } else { identity.client_config() };
+            rustls::ClientConnection::new(config, server).map(Into::into)
         });
         let socket = Socket::connect(address, timeout::CONNECTION / 3)?;
         let mut this = Self::new(socket, tls, label, wait)?;
-        this.sender.greet(hello)?;
+        match this.is_revoked(identity) {
+            true if is_spared => this.exchange_proofs(hello)?,
+            true => return Err(revoked()),
+            false => this.sender.greet(hello)?,
+        }
         let reply = handshake::decode(this.receiver.frame(&[Kind::Handshake])?.1)?;
         Ok((this, reply))
     }
 
+    fn exchange_proofs(&mut self, hello: &Hello) -> Result<(), Error> {
+        let [ours, theirs] =
+            ["source", "destination"].map(|it| self.binding.proof(it, &hello.ticket));
+        self.sender.greet(&Hello { ticket: format!("{PROOF}{ours}"), ..hello.clone() })?;
+        let proof = handshake::decode::<String>(self.receiver.frame(&[Kind::Handshake])?.1);
+        // The time that this takes tells nothing, since a connection has one try.
+        if proof.is_ok_and(|proof| proof == theirs) { Ok(()) } else { Err(revoked()) }
+    }
+
+    /// What `hello` must have as its ticket, and the proof that it asks for in return, if any.
+    pub fn expect_ticket(&self, hello: &Hello, ticket: &str) -> (String, Option<String>) {
+        if self.peer.is_none() || !hello.ticket.starts_with(PROOF) {
+            return (ticket.into(), None);
+        }
+        let [theirs, ours] = ["source", "destination"].map(|it| self.binding.proof(it, ticket));
+        (format!("{PROOF}{theirs}"), Some(ours))
+    }
+
     /// Accepts a connection, and reads its [`Hello`]. One deadline covers all of that, against
-    /// slowloris attacks.
-    pub fn answer(socket: TcpStream, identity: Option<&Identity>) -> Result<(Self, Hello), Error> {
+    /// slowloris attacks. If `is_any_spared`, the caller must ask [`Self::is_revoked`].
+    pub fn answer(
+        socket: TcpStream,
+        identity: Option<&Identity>,
+        is_any_spared: impl FnOnce() -> bool,
+    ) -> Result<(Self, Hello), Error> {
         let wait = Wait::Until(Instant::now() + timeout::CONNECTION);
         let socket = Socket::new(socket)?;
         // Getting the settings reads the certificate's files, which a mere connection must not cost.
         socket.await_first_byte(wait)?;
-        let tls =
-            identity.map(|it| rustls::ServerConnection::new(it.server_config()).map(Into::into));
+        let tls = identity.map(|it| {
+            let config =
+                if is_any_spared() { it.lenient_server_config() } else { it.server_config() };
+            rustls::ServerConnection::new(config).map(Into::into)
+        });
         let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
         let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
         let hello = handshake::decode(body)?;
@@ -138,12 +177,12 @@ impl Connection {
         wait: Wait,
     ) -> io::Result<Self> {
         let socket = Arc::new(socket);
-        let (key, reader, peer) = match tls.transpose().map_err(io::Error::other)? {
-            None => (None, SocketReader::plain(socket.clone()), None),
+        let (key, reader, peer, binding) = match tls.transpose().map_err(io::Error::other)? {
+            None => (None, SocketReader::plain(socket.clone()), None, Default::default()),
             Some(tls) => {
-                let tls::Agreed { sending_key, reader, peer } =
+                let tls::Agreed { sending_key, reader, peer, binding } =
                     tls::shake_hands(&socket, tls, wait)?;
-                (Some(sending_key), reader, peer)
+                (Some(sending_key), reader, peer, binding)
             }
         };
         let writer = Arc::new(Writer::new(key).into());
@@ -158,12 +197,17 @@ impl Connection {
             body: Buffer::default(),
             max_body_bytes: SMALL_FRAME_BYTES,
         };
-        Ok(Self { sender, receiver, peer })
+        Ok(Self { sender, receiver, peer, binding })
     }
 
     /// Whose certificate the peer showed, if the connection has TLS.
     pub fn peer(&self) -> Option<Principal> {
         Principal::of(self.peer.as_ref()?).ok()
+    }
+
+    /// Whether the certificate that the peer showed has been revoked.
+    pub fn is_revoked(&self, identity: Option<&Identity>) -> bool {
+        identity.zip(self.peer.as_ref()).is_some_and(|(identity, peer)| identity.is_revoked(peer))
     }
 
     /// Arranges to close the connection when the peer's certificate is revoked, unless `is_spared`
@@ -217,6 +261,11 @@ impl Connection {
         self.receiver.wait = Wait::Eagerly;
         self
     }
+}
+
+/// The error for a peer whose certificate has been revoked.
+pub fn revoked() -> Error {
+    io::Error::other(format!("its certificate {}", CertError::Revoked)).into()
 }
 
 impl Sender {

@@ -42,7 +42,7 @@ fn echo(identity: Option<Identity>) -> SocketAddr {
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         let socket = listener.accept().unwrap().0;
-        let answered = Connection::answer(socket, identity.as_ref()).unwrap().0;
+        let answered = Connection::answer(socket, identity.as_ref(), || false).unwrap().0;
         let Connection { sender, mut receiver, .. } = answered.with_timeout(None);
         receiver.allow_messages_of(usize::MAX);
         while let Ok((header, body)) = receiver.frame(&[Kind::Message]) {

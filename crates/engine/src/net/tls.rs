@@ -4,6 +4,7 @@
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
 use decant_trust::CertError;
 use rustls::pki_types::CertificateDer;
 
@@ -20,6 +21,20 @@ pub struct Agreed {
     pub sending_key: Key,
     pub reader: SocketReader,
     pub peer: Option<CertificateDer<'static>>,
+    pub binding: Binding,
+}
+
+/// What the two ends of one TLS connection share, and no other connection has (RFC 9266).
+#[derive(Clone, Copy, Default)]
+pub struct Binding([u8; 32]);
+
+impl Binding {
+    /// Shows that this connection's `role` knows `ticket`, and is of no use on another connection.
+    pub fn proof(self, role: &str, ticket: &str) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, ticket.as_bytes());
+        let tag = hmac::sign(&key, &[&self.0, role.as_bytes()].concat());
+        tag.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    }
 }
 
 pub fn shake_hands(
@@ -43,9 +58,11 @@ pub fn shake_hands(
         outcome.and(send_flight(socket, &mut tls, wait))?;
     }
     let peer = tls.peer_certificates().and_then(|chain| chain.first().cloned());
+    let binding = tls.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
+    let binding = Binding(binding.map_err(io::Error::other)?);
     let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
     let reader = SocketReader::decrypting(intake, Key::new(secrets.rx));
-    Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer })
+    Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer, binding })
 }
 
 fn send_flight(socket: &Socket, tls: &mut rustls::Connection, wait: Wait) -> io::Result<()> {

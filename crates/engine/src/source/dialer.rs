@@ -131,6 +131,7 @@ impl Dialer {
             identity,
             self.this.label(),
             &hello,
+            self.this.has_begun_handover(),
         )?;
         self.host.close_if_revoked(&connection, &self.this);
         let theirs = reply?;

@@ -22,7 +22,6 @@ mod held;
 mod holes;
 mod hostile;
 mod impostors;
-mod known_issues;
 mod nonsense;
 mod old_peers;
 mod ordering;
