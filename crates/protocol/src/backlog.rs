@@ -353,6 +353,14 @@ impl Backlog {
         }
     }
 
+    /// Records pages whose answer may well be stuck, as may an earlier one. They are pending, so that the
+    /// guest need not wait until all others have gone.
+    pub fn fetched_in_doubt(&mut self, span: Span) {
+        if self.is_last_scan_done() {
+            self.pending.insert(span);
+        }
+    }
+
     fn requeue_fetched_if_drained(&mut self) {
         if self.is_drained() && !Sabotage::FetchesTrusted.is_on() {
             self.fetched.drain(..).for_each(|span| self.pending.insert(span));

@@ -124,10 +124,13 @@ impl Outbox {
     }
 
     /// The answer to a fetch. There is none before the pause.
-    pub fn fetch(&mut self, page: Page, ram: &[u32]) -> Option<Frame> {
+    pub fn fetch(&mut self, page: Page, is_in_doubt: bool, ram: &[u32]) -> Option<Frame> {
         let Mode::Frozen(_, cursor) = &mut self.mode else { return None };
         *cursor = cursor.and(Some(page));
-        self.backlog.fetched(Span::page(page));
+        match is_in_doubt {
+            true => self.backlog.fetched_in_doubt(Span::page(page)),
+            false => self.backlog.fetched(Span::page(page)),
+        }
         let mut batch = Batch::empty(Round::FINAL);
         batch.runs.push(Run { span: Span::page(page), fill: Fill::Data });
         Some(read(&batch, BatchId::default(), ram))

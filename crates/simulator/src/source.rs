@@ -371,7 +371,9 @@ impl Agent {
                 }
             }
             Some(PageEvent::Fetch(page)) => {
-                if let Some(answer) = outbox.fetch(page, &host.ram).filter(|_| can_read(env, host))
+                let is_in_doubt = env.network.lane(socket) != Lane::Urgent;
+                if let Some(answer) =
+                    outbox.fetch(page, is_in_doubt, &host.ram).filter(|_| can_read(env, host))
                 {
                     env.send(socket, Side::Source, Packet::Pages(answer));
                 }

@@ -28,6 +28,8 @@ pub struct Replies {
     connection: Connection,
     /// Without failover, the urgent connection carries bare fetches and nothing else.
     has_only_fetches: bool,
+    /// Fetches come on it only once the urgent connection has failed, and it may fare no better.
+    is_stand_in: bool,
     fetches_per_answer: usize,
     fetches: Vec<Page>,
     answer: Builder,
@@ -42,6 +44,7 @@ impl Replies {
             id,
             connection,
             has_only_fetches: lane == Lane::Urgent && !has(FAILOVER),
+            is_stand_in: lane != Lane::Urgent,
             fetches_per_answer: if has(JOINT_ANSWERS) { FETCHES_PER_ANSWER } else { 1 },
             fetches: Vec::new(),
             answer: Builder::default(),
@@ -110,7 +113,7 @@ impl Replies {
     fn answer_fetches(&mut self) {
         let (Workers { dialer, outbox, .. }, sender) = (&*self.workers, &self.connection.sender);
         if sender.unsent_bytes() < MAX_UNSENT_ANSWERS
-            && let Some(batch) = outbox.fetch(&self.fetches)
+            && let Some(batch) = outbox.fetch(&self.fetches, self.is_stand_in)
             && self.workers.read_pages(&batch, &mut self.answer).unwrap_or(false)
         {
             let label = dialer.this.label();

@@ -132,6 +132,34 @@ fn a_page_whose_fetch_is_never_answered_still_comes() {
 }
 
 #[test]
+fn a_page_whose_answers_all_get_stuck_is_pushed_before_the_rest() {
+    let mut pair = Pair::with_settings(Postcopy::Force, |it| it.bandwidth = Some(400_000), |_| {});
+    pair.attempt.parameters.postcopy_timeout_ms = None;
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        (0..LAST).for_each(|page| guest.write_noise(page));
+        guest.write(LAST, 1);
+        Ok(())
+    }));
+    let pushed = Arc::new(AtomicU32::new(0));
+    let count = pushed.clone();
+    let moves = start_in_postcopy(&pair, move |frame| {
+        if frame.is_answer() {
+            return Fate::Stall;
+        }
+        count.fetch_add(frame.copies().len() as u32, SeqCst);
+        Fate::Pass
+    });
+    _ = moves.out.start_postcopy();
+    until("the push has begun", || pushed.load(SeqCst) > 0);
+    let guest = pair.new.clone();
+    let read = std::thread::spawn(move || guest.read(LAST));
+    until("the guest has its page", || {
+        assert!(pushed.load(SeqCst) < FILLED * 3 / 4, "it waits for all the others");
+        read.is_finished()
+    });
+}
+
+#[test]
 fn a_guest_does_not_wait_for_the_bulk_streams_when_the_urgent_connection_stalls() {
     let (pair, read) = (with_every_page_missing(), Flag::default());
     let has_read = read.clone();
