@@ -26,7 +26,7 @@ const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Or after twice its downtime goal, if that is longer.
 const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 
-/// Until the pause has lasted this long, another connection may take over from the control connection.
+/// Until this long after the VMM has given the device state, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
 /// How often a committed source that hears nothing knocks. Its other dials may all be stuck in handshakes,
@@ -135,6 +135,8 @@ pub struct Source {
     stall: Option<Stall>,
     /// When the VMM was asked to pause the guest. The downtime is measured from here.
     paused_at: Option<Instant>,
+    /// When the VMM gave the device state.
+    saved_at: Option<Instant>,
     sent_state: Option<SentState>,
     /// The control connection has failed since one was last known to have carried the device state.
     is_interrupted: bool,
@@ -192,6 +194,7 @@ impl Source {
             connection_error: None,
             stall: None,
             paused_at: None,
+            saved_at: None,
             sent_state: None,
             is_interrupted: false,
             resumed_at: None,
@@ -210,13 +213,14 @@ impl Source {
         let patience = FAILOVER_IN_PAUSE.max(self.downtime_goal());
         let has_failed_again = matches!(input, Input::Disconnected(_))
             && self.handover.has_reconnected_while_loading()
-            && self.paused_at.is_some_and(|at| now - at >= patience);
+            && self.time_since_save(now).is_some_and(|it| it >= patience);
         match &input {
             Input::Connected => self.connection_error = None,
             Input::Disconnected(cause) => {
                 self.connection_error = Some(cause.clone());
                 self.is_interrupted = true;
             }
+            Input::Paused(_) => self.saved_at = Some(now),
             Input::Heard(Peer::Loaded, _) => self.sent_state = None,
             Input::Heard(Peer::Running | Peer::Completed, _) => {
                 self.resumed_at.get_or_insert(now);
@@ -376,7 +380,7 @@ impl Source {
 
     /// Runs the short timers. Gives the longest time until the next call.
     pub fn on_timer(&mut self, ping_interval: Duration, now: Instant) -> Duration {
-        let is_early = self.paused_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
+        let is_early = self.time_since_save(now).is_some_and(|it| it < MIN_PAUSE_TIMEOUT);
         let guest = match self.handover.step() {
             Step::Precopy => Guest::Running,
             Step::Pausing if is_early => Guest::JustPaused,
@@ -427,7 +431,7 @@ impl Source {
             self.handle(Input::Failed(hung.unwrap_or(Cause::DiskHung(disk_wait))), now);
         }
         let downtime = self.paused_at.map(|at| now - at);
-        let may_fail_over = downtime.is_some_and(|it| it < FAILOVER_IN_PAUSE)
+        let may_fail_over = self.time_since_save(now).is_some_and(|it| it < FAILOVER_IN_PAUSE)
             && self.pool().is_some_and(Pool::may_fail_over);
         let drained_at = self.sent_state.as_ref().and_then(|sent| sent.drained_at);
         let is_state_draining = drained_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
@@ -445,6 +449,11 @@ impl Source {
         if self.ended_at.is_some_and(|at| now - at >= STALL) {
             self.handle(Input::ResumeOverdue, now);
         }
+    }
+
+    /// The part of the pause that was the network's. A slow VMM must not use up the time for a failover.
+    fn time_since_save(&self, now: Instant) -> Option<Duration> {
+        self.paused_at.map(|_| self.saved_at.map_or(Duration::ZERO, |at| now - at))
     }
 
     fn downtime_goal(&self) -> Duration {

@@ -217,13 +217,17 @@ fn a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_w
 
 #[test]
 fn the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
-    (rig.narrow, rig.drops_large) = (Some(StreamId(17)), true);
-    rig.pause();
-    rig.run(400);
-    assert_eq!(rig.states, [CONTROL, StreamId(17)]);
-    rig.run(2600);
-    assert_eq!(rig.outcome(), None);
+    for save_ms in [0, 2000] {
+        let mut rig = Rig::in_precopy(Parameters::default(), true);
+        (rig.narrow, rig.drops_large) = (Some(StreamId(17)), true);
+        rig.source.on_converged(rig.now);
+        rig.run(save_ms);
+        rig.source.handle(Input::Paused(Ok(b"registers".to_vec())), rig.now);
+        rig.run(400);
+        assert_eq!(rig.states, [CONTROL, StreamId(17)]);
+        rig.run(2600);
+        assert_eq!(rig.outcome(), None);
+    }
 }
 
 #[test]
