@@ -69,7 +69,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 [the README](../README.md#known-issues) says what they mean for operators.
 
 - [C1](bug-c1-slow-link-livelock.md). A link that turned slow killed the guest, or made a precopy endless.
-- [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back. *Open.*
+- [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back.
 - [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
 - [C4](bug-c4-source-never-says-its-pages-are-gone.md). A source whose pages were gone never said so.
 - [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stayed paused while the source's agent was down.
@@ -78,11 +78,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C8](bug-c8-threads-wait-for-room.md). A destination that waited for room gained 15 threads a second.
 - [C9](bug-c9-long-downtime-goal.md). A downtime goal over 10 s paused the guest for 10 s, and failed.
 - [C10](bug-c10-postcopy-crawls.md). Postcopy crawled on slow streams.
-- [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move. *Open.*
-- [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination keeps other moves off the link. *Open.*
+- [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move.
+- [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination kept other moves off the link.
 - [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
-- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover can time out. *Open.*
-- [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover cannot reconnect. *Open.*
+- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out.
+- [C15](bug-c15-fetched-page-comes-last.md). A guest waited for its page until the whole postcopy had ended.
+- [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.
 - [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*

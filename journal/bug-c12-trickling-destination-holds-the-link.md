@@ -1,9 +1,11 @@
-# C12. A far or trickling destination keeps other moves off the link
+# C12. A far or trickling destination kept other moves off the link
 
 **Showed.** Behind a move on a path of 20 Mbit/s and 400 ms, a move of 1.6 s took 8.2 s. In the scheduler alone, a destination that takes under 70 KB/s held the link for over half of ten minutes. A drain is delayed; no VM is at risk.
 
 **Cause.** A path on trial holds back all others. A trial lasts 8 to 24 of the peer's round trips, and can be repeated after 250 ms.
 
-**Test.** `known_issue_c12_…` in `engine/src/link/tests/order.rs`, and `core/far-path.sh` in `checks/findings`.
+**Fix.** A path's trials may keep the link without filling it for 400 ms, and a tenth of the time that passes. For the next 8 s they run beside the other paths.
 
-**Still open.** No fix was tried. A move could be allowed to hold back another path's only while it delivers a fair part of the best known rate, or for 300 ms in any 3 s.
+**Cost.** A fast path with an RTT of over 50 ms or so may be judged while others send, and be taken for a slow one. Its moves then share the link, in place of queueing.
+
+**Test.** `engine/src/link/tests/order.rs`: `a_destination_that_trickles_cannot_keep_the_link`; and `core/far-path.sh` in `checks/findings`.

@@ -1,17 +1,16 @@
-# C14. On a slow link that is full, the handover can time out
+# C14. On a slow link that is full, the handover could time out
 
 **Showed.** `libvirt/source-destroyed.sh` failed in its set-up: on a link of 20 Mbit/s, a forced postcopy ended with "timed out", and the VM stayed after a pause of 1.5 s.
-That set-up by itself failed in 6 of 132 moves, and in none of 156 at 1d217ea. So one of the latest fixes caused it.
+That set-up by itself failed in 6 of 132 moves, and in none of 156 at 1d217ea.
 
 **Cause.** In four traced failures the device state of 370 kB was getting through all the time, but shared the link with bulk streams that were still emptying their sockets. Its ping timed out after 1 s,
-and its second copy was given up at 1.5 s. Those streams most likely held duplicates: since [C1](bug-c1-slow-link-livelock.md), a late acknowledgement ends the wait before the pause while the retransmission is still on its way.
-C1's fix stays, since that bug killed guests.
+and its second copy was given up at 1.5 s. Since [C1](bug-c1-slow-link-livelock.md), a late acknowledgement ends the wait before the pause while the retransmission is still on its way.
 
-**Fix.** None. Two were tried and dropped: waiting for a second copy that is getting through left 4 failures in 144, and hurrying the ping less left 9.
+**Fix.** Before the pause the source waits while two or more sockets hold frames and TCP is delivering them, for 3 s at most. With postcopy forbidden that comes before the forecast.
+In the pause, a state that TCP is delivering counts as progress, and goes twice at most. A slow VMM no longer uses up the time for a failover ([C11](bug-c11-control-fails-in-pause.md)).
+On one loaded machine that set-up stayed in 11 of 141 moves before, and in none of 170 after.
 
-**Cost.** None.
+**Cost.** The guest runs up to 3 s longer on its source, or 0.1 s if several streams are stuck. On a link that is too slow for its state, it is now paused until that has arrived, or for 10 s, where it stayed after 1.5 s.
 
-**Test.** `known_issue_c14_…` in `crates/core/src/source/machine/tests.rs` shows the giving up, and not what fills the link.
-
-**Still open.** All of it. Left to try: before the pause, wait while the streams' sockets are emptying, for a bounded time and not for one odd stream. A `--max-downtime` of some seconds avoids it,
-and the scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) that need postcopy on such a link ask for that.
+**Test.** `core/src/source/machine/tests.rs`: `a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_while_it_drains`. `engine/src/source/connections.rs` tests for how long the wait lasts.
+The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a link again.

@@ -1,10 +1,14 @@
-# E24. A move whose certificate is revoked in its handover cannot reconnect
+# E24. A move whose certificate is revoked in its handover could not reconnect
 
 **Showed.** It was a documented exception. Such a move keeps its connections, though a revoked certificate's should end within a second. If they break while the guest lacks pages, the VM is lost,
 unless the fresh certificate is in place within the postcopy timeout.
 
 **Cause.** The open connections are spared, since closing them would kill the guest. A new one is refused by TLS, before it can name its move.
 
-**Test.** `known_issue_e24_…` in `engine/tests/engine/known_issues.rs` shows the refusal after the commit. The loss that follows is known from the code, and was not run.
+**Fix.** While a move is in its handover, TLS lets a revoked certificate as far as the greeting, and the move's ticket decides. A revoked source gets an answer only with the ticket of such a move.
+A revoked destination is not told the ticket: each end sends an HMAC of it over the connection's channel binding. So a thief who has only the key gets no page, and can say nothing.
 
-**Still open.** No fix was tried. The two aims conflict: to save the guest, a host must let a revoked peer in.
+**Cost.** The handshake has a new form, used only towards a revoked destination; an older one is refused as before. Such a move still outlives the revocation, by design: its peer has the guest's memory already, and cutting it off would kill the VM.
+
+**Test.** `engine/tests/engine/revocation.rs`: `a_committed_move_can_reconnect_though_either_host_or_both_are_revoked`, `a_revoked_source_gets_no_answer_without_the_ticket_of_a_move_in_its_handover`,
+`a_thief_of_a_revoked_destinations_key_learns_no_ticket_and_is_not_believed`.

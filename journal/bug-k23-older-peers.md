@@ -1,15 +1,17 @@
 # K23. With a peer of an earlier release, a move can lose or hang its VM
 
-**Showed.** From the code. A destination takes the pings of a first-release source for progress, so on a path that drops large packets its guest waits for ever.
+**Showed.** From the code. A destination took the pings of a first-release source for progress, so on a path that drops large packets its guest waited for ever.
 
-**Cause.** That source may leave one postcopy waiting until another has ended, and the destination cannot tell that from a broken path. The other ways to lose a VM are in the old agent's own code.
+**Cause.** That source may leave one postcopy waiting until another has ended, and the destination could not tell that from a broken path. The other ways to lose a VM are in the old agent's own code.
 
-**Fix.** None. A limit on the wait would kill guests that are only waiting for their turn. Forbidding postcopy does not work either: in an upgrade the old agent is the source,
-and decides on postcopy by itself, so the destination could only refuse the move, and the old host could never be drained. An old source does gain from a new
-destination's longer patience, and from its room for connections.
+**Fix.** Such a source answers fetches even while it waits for its turn. So when no page has come for a second, the destination asks for one that is missing, and pings no longer count as progress.
+On a path that passes no page the guest is killed 20 s after the postcopy timeout, as with any source.
 
-**Cost.** None.
+**Cost.** One fetch a second while an old source waits.
 
-**Test.** `core/src/destination/machine/tests.rs`: `known_issue_k23_a_source_of_the_first_release_that_only_pings_keeps_its_guest_waiting`, which is expected to fail.
+**Test.** `core/src/destination/machine/tests.rs`: the two `a_source_of_the_first_release_…` tests; `engine/tests/engine/old_peers.rs`: `an_old_source_that_sends_no_page_is_asked_for_those_that_are_missing`.
+The simulator now demands that a move with such a peer ends too.
 
-**Still open.** All of it. Move VMs off such hosts with `--postcopy never` where the path is in doubt.
+**Still open.** With an old peer a VM can be lost when only some connections fail, and no new one can be made: `known_issue_k23_…`. No fix is possible in the new agent. The old one has no failover, resends lost answers only in a new session,
+and as a destination kills by its own timeout. Forbidding postcopy does not work either: in an upgrade the old agent is the source, and decides on postcopy by itself, so the destination could only refuse the move,
+and the old host could never be drained. Move VMs off such hosts with `--postcopy never` where the path is in doubt.

@@ -9,3 +9,6 @@
 **Cost.** A round with a stuck stream may wait that much longer, or until its batch is retransmitted.
 
 **Test.** `engine/tests/engine/progress.rs`: `a_slow_acknowledgement_that_is_far_within_the_goal_does_not_keep_a_move_from_pausing`.
+
+**Second reader.** Read the fix, and found no way to a wrong page or an endless wait: the pause still waits for every acknowledgement, and a cancel ends the longer wait at once. A request for postcopy is noticed only after it.
+An acknowledgement may take 0.2 s more than the goal and not count as late, as before the fix, so the pause can miss the goal by that much.

@@ -19,6 +19,6 @@ The next agent leaves that job alone, and ends it by replacing the descriptors.
 QEMU itself refuses devices only during an outgoing migration, which would read the pages that are missing. libvirt before 9.0 cannot hold the connection.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
-The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. It now limits the precopy.
+The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. That was [C14](bug-c14-pause-on-a-full-link.md).
 
 **Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit, which remains: 1 of 10 such moves timed out on the full link, and the VM stayed.

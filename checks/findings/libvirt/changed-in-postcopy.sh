@@ -4,8 +4,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; FILL=96 boot a web
 fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
-# A precopy that fills the link would make it drop the handover, and the VM would stay.
-decant vm migrate web --to b --bandwidth 5mbit --max-downtime 10s --postcopy-timeout 600s --no-wait >/dev/null 2>&1
+decant vm migrate web --to b --postcopy-timeout 600s --no-wait >/dev/null 2>&1
 to_postcopy web; throttle a 2mbit
 has_job() { v b domjobinfo web | grep -q 'Job type: *Unbounded'; }
 await 40 has_job || bug "no job protects the domain"

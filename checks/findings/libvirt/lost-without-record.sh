@@ -5,8 +5,7 @@ TABLE="socket = \"$W/relay.sock\"" host a; host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
 FILL=96 boot a web; fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
 echo "307: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}" >"$W/steps"
-# A precopy that fills the link would make it drop the handover, and the VM would stay.
-decant vm migrate web --to b --bandwidth 5mbit --max-downtime 10s --no-wait >/dev/null 2>&1; to_postcopy web
+decant vm migrate web --to b --no-wait >/dev/null 2>&1; to_postcopy web
 kill -9 "$(qemu_pid b web)"; await 120 test ! -s "$W/steps" || fail "a did not end its copy"
 end "${AGENT[a]}" 2>/dev/null; end "${LIBVIRTD[a]}" 2>/dev/null; rm "$W"/a/state/engine/* || fail "no record"
 start_libvirtd a; start_agent a

@@ -9,8 +9,7 @@ if [ "$1" = resume ]; then
     python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 fi
 fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
-# A precopy that fills the link would make it drop the handover, and the VM would stay.
-decant vm migrate web --to b --bandwidth 5mbit --max-downtime 10s --postcopy-timeout 600s --no-wait >/dev/null 2>&1
+decant vm migrate web --to b --postcopy-timeout 600s --no-wait >/dev/null 2>&1
 to_postcopy web; throttle a 2mbit
 job_is() { v b domjobinfo web | grep -q "Job type: *$1"; }
 await 60 job_is Unbounded || fail "no job protects the domain"
