@@ -27,3 +27,6 @@ After a VMM that took 1.5 s to save, a stuck state thus cost another second of p
 so only a connection that passes large packets answers. No new urgent connection is dialled meanwhile. The padding is an `Allocate` of no pages, which every release takes; an older one then allocates on demand.
 The cost: if no connection passes large packets and the control connection fails, the guest stays even if its state is small. After a slow save the pause can be 0.5 s longer.
 Tests: `the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try`, `a_load_whose_pages_get_stuck_on_every_connection_ends_with_the_time_for_a_failover`.
+
+In `narrow`, seed 8102, at a load of up to 290, no VM was then lost, and 3 of 53 moves stayed in the pause. The run still failed, for eight pauses of 3 to 4 s, in each of which the checker itself held the guest for 2 s or more.
+Those three were silent for 1 s, most likely since slow batches had raised the ping's timeout to the pause's own. It is now 0.5 s at most: `slow_batches_in_precopy_leave_the_pause_its_time_for_a_failover`.

@@ -231,6 +231,18 @@ fn the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try
 }
 
 #[test]
+fn slow_batches_in_precopy_leave_the_pause_its_time_for_a_failover() {
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.source.on_sent(StreamId(2), BatchId(1), 1, rig.now);
+    rig.run(280);
+    rig.source.on_message(CONTROL, ToSource::Ack(BatchId(1)), rig.now).unwrap();
+    (rig.narrow, rig.drops_large) = (Some(StreamId(17)), true);
+    rig.pause();
+    rig.run(600);
+    assert_eq!(rig.states, [CONTROL, StreamId(17)]);
+}
+
+#[test]
 fn a_pause_is_not_drawn_out_by_one_failover_after_another() {
     let mut rig = Rig::in_precopy(Parameters::default(), true);
     rig.pause();

@@ -269,13 +269,14 @@ impl Pool {
                 !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
             let is_batch_late = is_batch_late
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
-            // The ping is queued behind the device state, which may only be slow.
+            // The ping is queued behind the device state, which may only be slow. However slow the batches
+            // were, half of the pause's timeout must be left for the failover.
+            let hurried_timeout = batch_timeout.min(PING_TIMEOUT / 2);
             let is_hurried = self.guest == Guest::JustPaused
                 && id == self.control
                 && self.can_fail_over
-                && member.drained_at.is_none_or(|at| waited(at) > batch_timeout);
-            let ping_timeout =
-                if is_hurried { PING_TIMEOUT.min(batch_timeout) } else { PING_TIMEOUT };
+                && member.drained_at.is_none_or(|at| waited(at) > hurried_timeout);
+            let ping_timeout = if is_hurried { hurried_timeout } else { PING_TIMEOUT };
             let is_pong_late =
                 member.is_pong_due && waited(member.pong_awaited_since) > ping_timeout;
             // Stuck answers would leave it trusted, with no room for the batches that wait for it.
