@@ -210,3 +210,16 @@ fn a_destination_cannot_write_to_the_operators_terminal() {
     assert!(message.contains("formats differ") && message.len() < 2000, "{message:?}");
     assert!(!message.contains(char::is_control), "{message:?}");
 }
+
+#[test]
+fn a_move_completes_with_its_parameters_at_their_extremes() {
+    for postcopy in [Postcopy::Auto, Postcopy::Force, Postcopy::Never] {
+        let mut pair = Pair::new(postcopy);
+        let it = &mut pair.attempt.parameters;
+        (it.max_downtime_ms, it.max_brownout_ms) = (u64::MAX, u64::MAX);
+        (it.postcopy_timeout_ms, it.bandwidth) = (Some(u64::MAX), Some(u64::MAX));
+        (it.streams, it.max_throttle_percent) = (1, 0);
+        pair.moved(&pair.start(crate::wiretap::pass));
+        pair.assert_differs_in(&[]);
+    }
+}

@@ -60,7 +60,7 @@ impl<'a> CapacityTable<'a> {
             } else {
                 // Equally fast paths may all be slower than the link, so start a move on each idle
                 // one.
-                leaving[source] - outflow.on_slow_paths < limit.unwrap_or(MOVES_OUT)
+                leaving[source].saturating_sub(outflow.on_slow_paths) < limit.unwrap_or(MOVES_OUT)
                     || on_path == 0 && (path.is_measured || has_spare_link.contains(&source))
             };
             // More may arrive than leave, since a VM still counts as arriving while its huge pages

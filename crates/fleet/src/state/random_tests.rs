@@ -170,5 +170,7 @@ fn no_report_makes_the_controller_panic() {
         };
         std::panic::catch_unwind(run).is_err()
     };
-    assert_eq!(Vec::from_iter((0..seeds).filter(panics)), [0; 0]);
+    // In these a source has more transfers than VMs that are leaving.
+    let rare = [11_367, 15_029, 24_384];
+    assert_eq!(Vec::from_iter((0..seeds).chain(rare).filter(panics)), [0; 0]);
 }
