@@ -158,6 +158,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
+- [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
 - [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.

@@ -247,6 +247,8 @@ impl Leader {
                 leader.refresh(&boot.host).await;
                 leader.update(|fleet| fleet.booted(&boot));
             });
+        } else if let Ok(vm) = &outcome {
+            self.update(|fleet| fleet.booted_as(&boot, vm.epoch));
         } else {
             self.update(|fleet| fleet.booted(&boot));
         }

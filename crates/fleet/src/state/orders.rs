@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
-use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
+use decant_api::{
+    Failure, Migration, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec, VmState,
+};
 use rand::RngExt;
 
 use super::{Fleet, HostRecord, MoveOrder, Repair, Summary};
@@ -84,6 +86,16 @@ impl Fleet {
     pub fn booted(&mut self, boot: &Boot) {
         self.needs_step = true;
         self.unexpect(&boot.host, &boot.spec, true);
+    }
+
+    /// Marks a boot as done, whose host has answered that the VM runs in this `epoch`. If that host
+    /// has not reported since, only the registry can tell of the VM.
+    pub fn booted_as(&mut self, boot: &Boot, epoch: u64) {
+        self.booted(boot);
+        if self.hosts.get(&boot.host).is_some_and(|host| !host.reachable) {
+            let Boot { host, spec } = boot.clone();
+            self.register(&Vm { spec, host, epoch, state: VmState::Running, reason: None });
+        }
     }
 
     fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {

@@ -136,7 +136,9 @@ impl Fleet {
                 );
                 return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
             }
-            Some(host) if host.is_unknown() => return vm,
+            Some(host) if host.is_unknown() || host.unconfirmed.contains(&vm.spec.name) => {
+                return vm;
+            }
             Some(_) => format!("it was last seen on host `{name}`, which no longer has it"),
             None => format!("it was last seen on host `{name}`, which was removed"),
         };

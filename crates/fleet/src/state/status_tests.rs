@@ -245,6 +245,19 @@ fn a_vm_that_could_not_be_destroyed_is_still_listed_by_the_next_controller() {
 }
 
 #[test]
+fn a_vm_that_has_booted_is_listed_though_its_host_has_not_reported_since() {
+    let mut script = Script::without_the_vm();
+    let boot = script.fleet.start_vm(StartVm { spec: spec(), host: Some("b".into()) }).unwrap();
+    script.fleet.handle_unreachable("b", "cut off");
+    script.fleet.booted_as(&boot, 1);
+    let [vm] = script.fleet.vms().try_into().expect("it is not listed");
+    assert_eq!((&*vm.host, vm.state), ("b", Running));
+    assert!(vm.reason.unwrap().contains("does not answer"));
+    script.reboots("b");
+    shown_as(&script, "failed");
+}
+
+#[test]
 fn a_vm_is_unknown_once_its_host_has_long_been_silent() {
     let mut script = Script::new();
     script.fleet.handle_unreachable("a", "cut off");
