@@ -122,7 +122,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
 - [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open. *Open.*
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
-- [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova. *Open.*
+- [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova.
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
 - [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
@@ -136,7 +136,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.
-- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped. *Open.*
+- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped.
 - [L13](bug-l13-power-cut-brings-definition-back.md). A power cut after `drained` brought back the source's definition.
 - [L14](bug-l14-drained-while-libvirtd-is-frozen.md). `drained` while libvirtd was frozen and a guest ran.
 - [L15](bug-l15-fallback-false-completed.md). `completed`, of a domain that never left.
@@ -180,7 +180,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
-- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
+- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
 - [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.
@@ -190,7 +190,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [W7](bug-w7-too-many-holes.md). A huge guest with scattered holes overflowed a message.
 - [W9](bug-w9-nested-guests.md). The engine took domains that run guests of their own, and destinations that were untested. *Open.*
 - [W10](bug-w10-mapping-split-while-opened.md). A mapping that changed while a new agent opened it cost the VM.
-- [X1](bug-x1-lost-host-never-reported.md). Under the proxy, a host that was lost after the commit was never reported. *Open.*
+- [X1](bug-x1-lost-host-never-reported.md). Under the proxy, a host that was lost after the commit was never reported.
 - [X2](bug-x2-held-copy-needs-controller.md). Nothing could resume a whole, paused copy.
 - [X3](bug-x3-start-waits-for-the-job.md). A start that waited for the move's job booted the domain again on the source.
 - [X4](bug-x4-declined-job-in-the-way.md). With no fault, moves that were left to libvirt failed at random.

@@ -13,7 +13,10 @@ libvirt no longer resumes a guest in the fallback, since [earlier releases get n
 
 **Test.** `the_destination_sees_an_image_that_has_grown_since_its_launch`, `a_raw_image_must_have_its_sources_size_on_fuse`, `libvirt/growing-image.sh` and `host/h3-old-destination.sh`.
 
-**Still open.** Nobody asks when the proxy leaves a move to libvirt, or in the moves between old releases that L6 leaves open.
+**Where the proxy leaves a move to libvirt,** the guest read zeros too (`proxy/growing-image.py`). If the destination has a written qcow2 image on FUSE, the proxy now adds `VIR_MIGRATE_PAUSED`,
+and that host's agent refreshes the sizes and resumes the guest. The pause then includes the source's exit and a run of `virsh`, and the whole of any postcopy. A caller that is not peer to peer is refused.
+
+**Still open.** Nobody asks in the moves between old releases that L6 leaves open.
 
 **Second reader.** `libvirt/growing-image.sh` makes the size stale for a domain, and the fallback's guest still read zeros: its QEMU had taken the old size by the time of the refresh. If QEMU's size is behind, its disks are now made inactive, so that it looks again as it resumes; that costs a monitor command in the downtime. With a checkpoint, Finish itself read beyond the old size and the guest lost its disk, so the fallback now refuses checkpoints on FUSE. A destination also finds `writeback_cache` with a scratch file, and refuses qcow2 there.
 

@@ -25,3 +25,8 @@ One more route asks the destination which files' locks reach it, and lazy refcou
 **Second reader.** After a broken connection libvirt opens a qcow2 image on a LUN for writing in both QEMUs, and the one that lost stored its bitmaps as it ended, which left an image that could not be opened, with the bar or without.
 That copy is now killed, at the cost of its checkpoints' bitmaps and of an undefine outside the job, and such an image with lazy refcounts, which a refused resume wrote at once, is refused (`fallback-qcow2-on-lun.sh`, whose three cases failed before).
 On 1d217ea `lost-reply` ends with both copies running.
+
+**Where the proxy leaves a move to libvirt,** one lost reply ran two copies as well. The source's agent now *escorts* such a move (`fallback/escort.rs`): it raises the bar, and after a failure with the guest sent whole,
+it asks the destination. If the guest is there, the source's copy is ended and the call succeeds. If it is promptly found absent, and would have left a definition, the source resumes. Otherwise the copy is held.
+Under a QEMU before 10.0 the guest arrives paused, and is resumed once the source's QEMU has ended, at the cost that [H3](bug-h3-stale-size-on-fuse.md) gives. A caller that is not peer to peer still hears that its own Finish failed.
+`proxy/lost-finish.py` shows it; its old QEMU is a new one whose version is falsified.

@@ -13,6 +13,8 @@
 **Second reader.** Of the fallback: a checkpoint in a qcow2 image on a LUN let a broken connection corrupt that image. See [L1](bug-l1-fallback-runs-two-copies.md).
 
 **Second reader.** The engine still dropped checkpoints under an earlier controller or destination, and now refuses such a move before it starts
-(`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`, which fails without the refusal). The proxy does not refuse: its callers would get libvirt's own migration, which drops them too.
+(`checkpoints-old-controller.sh`, `a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them`, which fails without the refusal).
 
-**Still open.** Under the proxy, an old destination drops checkpoints. No test shows it.
+**Under the proxy** an old destination dropped checkpoints, and so did every move that was left to libvirt. The source now first tries a route that such a destination lacks, and fails the call.
+After libvirt's move the destination's agent restores them; a caller that is not peer to peer is refused. `proxy/uncopied-disks.py` and `l12_a_destination_that_lacks_the_later_routes_is_found_out` show it,
+and so does `proxy/old-destination.py` with a build of 1d217ea, which `make test` does not make.

@@ -14,8 +14,12 @@ With an earlier release there was no proof at all. Now a domain does not move th
 
 **Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `libvirt/unproven.sh engine` and `host/l6-old-peer.sh`; `vmm/tests/qemu/disks.rs`; `no_domain_moves_to_or_from_an_earlier_release`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
 
-**Still open.** A migration that the proxy leaves to libvirt gets no proof (`proxy/other-disk.py libvirt`).
-Nor does one of decant's own QEMUs to an old destination, from an old source or by an old controller (`host/l6-old-peer.sh OLD a b`). An old source makes no marker and an old controller asks for none. An old destination looks at no lock, and its waiting QEMU takes none that the source could look for. Refusing all those moves would break the promise that VMs move between releases.
+**Where the proxy leaves a move to libvirt** there was no proof. The proxy now asks its agent first, and fails the call unless the destination proves each image that libvirt will not copy
+([docs/openstack.md](../docs/openstack.md#moves-that-libvirt-makes)). The engine's move through the proxy fails if the destination is of a release that would ignore the proof.
+That costs two runs of `virsh` before the move, four new routes, and such moves now need the source's agent, and the destination's unless every disk is on the network.
+`proxy/other-disk.py libvirt` and `proxy/uncopied-disks.py` show it. `proxy/declined-job.py` had a destination with no agent, and now has one that refuses the engine.
+
+**Still open.** One of decant's own QEMUs gets no proof on its way to an old destination, from an old source or by an old controller (`host/l6-old-peer.sh OLD a b`). An old source makes no marker and an old controller asks for none. An old destination looks at no lock, and its waiting QEMU takes none that the source could look for. Refusing all those moves would break the promise that VMs move between releases.
 A reader's lock is also weaker than a marker: from an old source, a backing file passes if it is another file on the network that some other VM reads.
 
 **Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.

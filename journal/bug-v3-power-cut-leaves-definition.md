@@ -13,9 +13,10 @@
 **The source's half.** A source that lost power after its pause kept its definition, or lost its autostart. It cannot know whether the VM has left. So before precopy it writes the file that
 [the fallback keeps](bug-l2-fallback-leaves-autostart.md), and its report lists such moves as `untidy` until a controller, of any term, passes on the destination's word. That costs three `fsync`s before precopy, and a field in the report.
 `domains/power-cut-leaves-source-definition.sh` and `a_source_that_asks_hears_what_became_of_the_vm_though_the_controller_is_new` show it.
-The definition stays, on purpose, where it may be the only one: if the VM was lost, if no host remembers the move, and under the proxy.
+The definition stays, on purpose, where it may be the only one: if the VM was lost, or if no host remembers the move.
 
 **Second reader.** Cut the source's power at its Suspend and at its Confirm, also with a restart of the controller. Each left the definition wrong, which the paragraph above mends.
 `domains/soak.sh` with power cuts then found that the word could come while the old QEMU was still ending, and be dropped; the source now asks again (`busy`).
 
-**Still open.** Under the proxy, a source that loses power keeps its definition. No test shows it.
+**Under the proxy** the source kept its definition, with its autostart if libvirt made the move. It now writes the same file, and asks the destination's agent itself; for libvirt's move, [its escort's](bug-l1-fallback-runs-two-copies.md) record outlives the reboot.
+That costs the same `fsync`s, and a route. `vm resolve --discard --local` therefore removes the definition if the destination has the whole VM and the caller had asked for that. `proxy/power-cut.py` shows it.

@@ -13,4 +13,5 @@ A source whose QEMU has ended says so at once, which is C4. The copy that the ti
 
 **Second reader.** Ran the three reproductions and `held-copy.py whole`, which passed. By the code, a one-way cut silences both hosts, since only new bytes count. On an old kernel a restarted source gave up long before its destination, which is mended ([C3](bug-c3-uncapped-backoff.md)).
 
-**Still open.** A destination that is lost just as the call begins is reported only after 38 to 43 s, and once not within 50: the proxy's `virsh` times out, and libvirt then dials again. The guest runs on. No test shows it.
+**A destination that was lost as the call began** was reported after 38 s or more: the agent's `virsh` timed out, and libvirt then dialled again. That timeout now fails the call, and is 30 s or `proxy_timeout_s`,
+whichever is less; so a login that takes longer fails too. Withdrawing the grant no longer holds up the answer. `proxy/silent-destination.py` shows it.

@@ -12,6 +12,11 @@ The lab's test of a restart in postcopy expected the call to fail, and now expec
 
 **Test.** The `x6_` tests in `crates/proxy`, and `a_guest_outlives_the_proxy_and_either_agent_in_postcopy`.
 
-**Still open.** If the proxy itself dies after the commit, its caller's connection dies with it, and Nova records the source (`wrong-host.py proxy`). Only a supervisor that kept both sockets could hide that.
+**The proxy's own death** took its caller's connection with it. From a caller's first move on, the agent now holds a duplicate of its socket, and a file in which the proxy notes the open calls and moves.
+If the proxy dies, the agent serves that caller as the proxy would without libvirtd. systemd's descriptor store would have needed a proxy that comes back, and systemd. A move that is left to libvirt is aborted and seen out in the same way, also if libvirtd dies.
+That costs a thread in each process for such a caller, and a write to memory for each call and reply; and the agent then parses the calls of a caller that may migrate domains. `wrong-host.py proxy` and `dead-proxy.py` show it.
 
 **Second reader.** A call that libvirtd had left unanswered hung until the close. If that was Nova's Suspend, its monitor could not poll, and would have recorded the source. Such calls now fail at once (`x6_a_call_that_libvirtd_left_unanswered_fails_at_once`).
+
+**Still open.** If the proxy dies while the agent is down too, no process has the socket (`dead-proxy.py both`). A third holder could die as well, so no fix is complete; stock libvirtd loses its caller by one death.
+A death in the microseconds in which a message is half read also shows, and so does any to a caller that is not peer to peer, which needs libvirtd for its Confirm.

@@ -27,6 +27,6 @@ Its tap at the destination was promiscuous but down, and `ip link set up` brough
 
 libvirt makes the tap and raises it in Prepare, and decant never touches an interface's flags. Open vSwitch in user space, which was already waiting for a device of that name,
 adds the promiscuous flag by reading the flags and writing them back. We take it that it read them before libvirt raised the tap, and wrote them after.
-The machine's load was over 150. **That is an inference: we did not reproduce it, and did not see it under stock libvirt.**
+The machine's load was over 150. That was [reproduced later](bug-k43-tap-stayed-down.md), with no decant.
 
-Each host now raises such a tap within a second, and logs it in `HOST-raise-taps.log`. That happened once in the next 20 moves.
+The lab at first raised such taps itself. The destination's agent now does.

@@ -28,7 +28,11 @@ def test():
         config.write("socket = '/run/relay'\n")
     a.start("agent")
     a.start("proxy")
-    # The source refuses the first after its Begin. For the second it finds no agent at the destination.
+    # Only an agent can prove the disks. This one refuses the engine.
+    text = open(f"{b.dir}/agent.toml").read()
+    open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false"))
+    b.start("agent")
+    # The source refuses the first after its Begin. The destination refuses the second.
     for vm, disk_more in ("web", "<shareable/>"), ("db", ""):
         a.define(vm, mib=32, disk_more=disk_more)
         a.virsh(f"start {vm}")

@@ -8,32 +8,38 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use decant_api::agent::Attempt;
 use decant_libvirt::{Connection, Domain, Uuid};
 
-/// Seconds. It includes a login by ssh.
-const VIRSH_TIMEOUT: &str = "30";
+/// It includes a login by ssh.
+const VIRSH_TIMEOUT: Duration = Duration::from_secs(30);
+/// What `timeout` exits with.
+const TIMED_OUT: i32 = 124;
 
 /// An attempt's grant. The destination is whichever host has it.
 pub fn of(attempt: &Attempt) -> Domain {
     let Attempt { id, ticket, vm, epoch, source, .. } = attempt;
     let domain = vm.domain().map(|settings| settings.uuid);
     let text = serde_json::json!(["decant grant", id, ticket, vm.name, domain, epoch, source]);
-    let hash = digest(&SHA256, text.to_string().as_bytes());
-    let uuid = Uuid(*hash.as_ref().first_chunk().expect("SHA-256 is longer than a UUID"));
-    Domain { name: format!("decant-grant-{id}"), uuid }
+    Domain { name: format!("decant-grant-{id}"), uuid: hash(&text.to_string()) }
 }
 
-/// Leaves a grant in the libvirtd at `uri`, and gives the first label of that host's name.
-pub fn leave(uri: &str, Domain { name, uuid }: &Domain) -> Result<String, String> {
-    let xml = format!(
-        "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>\
-         <memory unit='MiB'>1</memory><os><type>hvm</type></os></domain>"
-    );
-    let output = virsh(uri, "hostname; define /proc/self/fd/0", &xml)?;
-    Ok(output.split(['.', '\n']).next().unwrap_or_default().into())
+/// The grant for one request about a migration that libvirt makes.
+pub fn of_ticket(ticket: &str) -> Domain {
+    let uuid = hash(&format!("decant request {ticket}"));
+    Domain { name: format!("decant-grant-{uuid}"), uuid }
+}
+
+pub fn new_ticket() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn hash(text: &str) -> Uuid {
+    let hash = digest(&SHA256, text.as_bytes());
+    Uuid(*hash.as_ref().first_chunk().expect("SHA-256 is longer than a UUID"))
 }
 
 /// Removes a grant from this host's libvirtd, and says whether it was there.
@@ -44,29 +50,96 @@ pub fn take(connection: &mut Connection, grant: &Domain) -> Result<bool, decant_
     }
 }
 
-/// Removes a grant from the libvirtd at `uri`, unless the destination has taken it.
-pub fn withdraw(uri: &str, grant: &Domain) {
-    _ = virsh(uri, &format!("undefine {}", grant.uuid), "");
+/// Reaches another host's libvirtd as this one's would.
+#[derive(Clone, Copy)]
+pub struct Virsh {
+    timeout: Duration,
 }
 
-fn virsh(uri: &str, commands: &str, input: &str) -> Result<String, String> {
-    let run = || {
-        let mut child = Command::new("timeout")
-            .args([VIRSH_TIMEOUT, "virsh", "--quiet", &format!("--connect={uri}"), commands])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()?;
-        // If virsh has exited already, its own words say why.
-        _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes());
-        child.wait_with_output()
-    };
-    let output = run().map_err(|error| format!("cannot run virsh: {error}"))?;
-    let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
-    match output.status.success() {
-        true => Ok(text(&output.stdout)),
-        false => {
-            Err(format!("virsh failed on {uri} ({}): {}", output.status, text(&output.stderr)))
+#[derive(Debug, thiserror::Error)]
+pub enum VirshError {
+    #[error("libvirtd at {0} has not answered for {1} s")]
+    Silent(String, u64),
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<VirshError> for String {
+    fn from(error: VirshError) -> Self {
+        error.to_string()
+    }
+}
+
+impl Virsh {
+    /// It waits no longer for a host than a move does.
+    pub fn new(move_timeout: Duration) -> Self {
+        Self { timeout: move_timeout.min(VIRSH_TIMEOUT) }
+    }
+
+    /// The first label of the name of the host at `uri`.
+    pub fn hostname(self, uri: &str) -> Result<String, VirshError> {
+        self.run(uri, "hostname", "").map(first_label)
+    }
+
+    /// Leaves a grant in the libvirtd at `uri`, and gives its [`Self::hostname`].
+    pub fn leave(self, uri: &str, Domain { name, uuid }: &Domain) -> Result<String, VirshError> {
+        let xml = format!(
+            "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>\
+             <memory unit='MiB'>1</memory><os><type>hvm</type></os></domain>"
+        );
+        self.run(uri, "hostname; define /proc/self/fd/0", &xml).map(first_label)
+    }
+
+    /// Removes a grant from the libvirtd at `uri`, unless the destination has taken it. The caller's
+    /// answer does not wait long for a host that is lost.
+    pub fn withdraw(self, uri: &str, grant: &Domain) {
+        let (uri, command) = (uri.to_owned(), format!("undefine {}", grant.uuid));
+        let (done, is_done) = std::sync::mpsc::channel();
+        _ = decant_threads::spawn("withdraw", move || done.send(self.run(&uri, &command, "")));
+        _ = is_done.recv_timeout(Duration::from_secs(1));
+    }
+
+    /// A domain's state and its reason, if the libvirtd at `uri` knows the domain.
+    pub fn state(self, uri: &str, uuid: &str) -> Result<Option<String>, VirshError> {
+        // `domstate` has the same words for an unknown domain as for a lookup that failed.
+        let is_known = self.run(uri, "list --all --uuid", "")?.contains(uuid);
+        is_known.then(|| self.run(uri, &format!("domstate --reason {uuid}"), "")).transpose()
+    }
+
+    fn run(self, uri: &str, commands: &str, input: &str) -> Result<String, VirshError> {
+        let seconds = self.timeout.as_secs();
+        let run = || {
+            let mut child = Command::new("timeout")
+                .args([
+                    &seconds.to_string(),
+                    "virsh",
+                    "--quiet",
+                    &format!("--connect={uri}"),
+                    commands,
+                ])
+                .env("LC_ALL", "C")
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .stderr(Stdio::piped())
+                .spawn()?;
+            // If virsh has exited already, its own words say why.
+            _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes());
+            child.wait_with_output()
+        };
+        let output = run().map_err(|it| VirshError::Failed(format!("cannot run virsh: {it}")))?;
+        let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
+        match output.status.code() {
+            Some(0) => Ok(text(&output.stdout)),
+            Some(TIMED_OUT) => Err(VirshError::Silent(uri.into(), seconds)),
+            _ => Err(VirshError::Failed(format!(
+                "virsh failed on {uri} ({}): {}",
+                output.status,
+                text(&output.stderr)
+            ))),
         }
     }
+}
+
+fn first_label(output: String) -> String {
+    output.split(['.', '\n']).next().unwrap_or_default().into()
 }

@@ -17,6 +17,7 @@ mod host;
 mod inventory;
 mod metrics;
 mod moving;
+mod peers;
 mod proxy_socket;
 mod recovery;
 mod routes;

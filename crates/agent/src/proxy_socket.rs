@@ -6,8 +6,10 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
-use decant_api::{Failure, Migration, MigrationId, Milestone, Phase, Postcopy, VmOutcome};
+use decant_api::proxy::{Escorted, Outcome, Progress, Request, Steer, Update};
+use decant_api::{
+    Failure, Migration, MigrationId, Milestone, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
+};
 use decant_threads::BACKGROUND;
 use decant_trust::Identity;
 use serde::Serialize;
@@ -15,7 +17,9 @@ use serde::Serialize;
 use crate::Error;
 use crate::commands::{Agent, StartError};
 use crate::config::Config;
+use crate::domains::Escorts;
 use crate::files::unusable;
+use crate::peers::Peers;
 
 const STAYED: &str = "the guest has stayed on the source";
 
@@ -34,7 +38,10 @@ pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
 
 /// Serves each connection on a thread of its own, for as long as the agent exists.
 pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
-    let (agent, runtime) = (Arc::downgrade(agent), tokio::runtime::Handle::current());
+    let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
+    let (agent, escorts) = (Arc::downgrade(agent), Escorts::recover(libvirt, peers.clone()));
+    let tidied = (agent.clone(), peers.clone());
+    BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
     BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
             let Some(agent) = agent.upgrade() else { return };
@@ -42,11 +49,11 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
                 std::thread::sleep(UPDATE_INTERVAL);
                 continue;
             };
-            let (runtime, identity) = (runtime.clone(), identity.clone());
+            let (peers, escorts) = (peers.clone(), escorts.clone());
             // The proxy takes a dropped connection for a dead agent, and this may follow a committed move.
             BACKGROUND.run("proxy", move || {
-                let _in_runtime = runtime.enter();
-                if let Err(error) = answer(&agent, &socket, identity.as_ref()) {
+                let _in_runtime = peers.runtime.enter();
+                if let Err(error) = answer(&agent, &escorts, &peers, &socket) {
                     tracing::warn!(%error, "the connection from the proxy failed");
                 }
             });
@@ -54,10 +61,20 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
     });
 }
 
-fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io::Result<()> {
+fn answer(
+    agent: &Agent,
+    escorts: &Arc<Escorts>,
+    peers: &Peers,
+    mut socket: &UnixStream,
+) -> io::Result<()> {
     let mut line = String::new();
     BufReader::new(socket).read_line(&mut line)?;
     let id = match serde_json::from_str(&line)? {
+        // Only the outcome says whether that came in time.
+        Request::Steer(id, Steer::Cancel) if let Some(escort) = escorts.find(id) => {
+            escorts.abort(&escort);
+            return send(socket, &Err::<(), _>("libvirt may have completed the migration"));
+        }
         Request::Steer(id, steer) => {
             return send(socket, &agent.steer_proxied(id, steer).map_err(|it| it.message));
         }
@@ -65,13 +82,37 @@ fn answer(agent: &Agent, socket: &UnixStream, identity: Option<&Identity>) -> io
             return send(socket, &agent.abort_proxied(&uuid).map_err(|it| it.message));
         }
         Request::Resolve { vm, resume } => {
-            let outcome = agent.resolve_proxied(&vm, resume);
+            let outcome = match escorts.resolve(&vm, resume) {
+                Some(outcome) => outcome.map_err(|why| Problem::new(ProblemKind::Conflict, why)),
+                None => agent.resolve_proxied(&vm, resume),
+            };
             let refusal = outcome.as_ref().err().map(tracing::field::display);
             tracing::info!(target: decant_http::AUDIT, vm, resume, refusal, "root asked to resolve");
             return send(socket, &outcome);
         }
+        Request::Escort(id, call) => {
+            let escort = match escorts.begin(id, &call) {
+                Ok(escort) => escort,
+                Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
+            };
+            let arrives_paused = escort.arrives_paused();
+            let sent = send(socket, &Ok::<_, ()>(Escorted { arrives_paused }));
+            _ = socket.read_to_end(&mut Vec::new());
+            escort.on_hang_up();
+            return sent;
+        }
+        Request::Conclude(id, has_succeeded) => {
+            return send(socket, &escorts.conclude(id, has_succeeded));
+        }
+        Request::StandBy => {
+            let own = socket.local_addr()?.as_pathname().ok_or(io::ErrorKind::NotFound)?.into();
+            return decant_proxy::stand_by(socket, own);
+        }
+        Request::Follow(id) if let Some(escort) = escorts.find(id) => {
+            return send(socket, &Update::Ended(escort.await_outcome()));
+        }
         Request::Follow(id) => id,
-        Request::Start(id, order) => match agent.start_proxied(id, &order, identity) {
+        Request::Start(id, order) => match agent.start_proxied(id, &order, peers) {
             Ok(()) => id,
             Err(error) => {
                 let outcome = match error {

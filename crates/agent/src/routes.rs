@@ -1,4 +1,4 @@
-//! The HTTP API: operators may read, and only controllers may command, but for one route.
+//! The HTTP API: operators may read, and only controllers may command, but for a host's few routes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Attempt, CHECKPOINTS_FEATURE, Delta, FEATURES_HEADER, FallbackOffer, FallbackOrder,
-    IncomingDisks, IncomingDomain, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report,
-    Resolve, Tidy, Watermark,
+    Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Delta, DomainState, FEATURES_HEADER,
+    FallbackOffer, FallbackOrder, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain,
+    Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Tidy, Watermark,
 };
-use decant_api::disks::Image;
+use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
@@ -49,6 +49,10 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
         .on(route::INCOMING_GRANTED, incoming_granted)
+        .on(route::GRANTED_DISKS, granted_disks)
+        .on(route::GRANTED_ARRIVAL, granted_arrival)
+        .on(route::DOMAIN_STATE, domain_state)
+        .on(route::ARRIVAL, arrival)
         .on(route::OUTGOING, outgoing)
         .on(route::OFFER_FALLBACK, offer_fallback)
         .on(route::INCOMING_FALLBACK, incoming_fallback)
@@ -231,7 +235,7 @@ async fn incoming_domain(
     access.run(move |agent| agent.incoming_domain(&it)).await
 }
 
-/// The one command that is a host's. Its authority is the [grant](crate::grant).
+/// This and the next two are a host's commands. Their authority is the [grant](crate::grant).
 async fn incoming_granted(
     caller: Caller,
     State(agent): State<Arc<Agent>>,
@@ -242,6 +246,47 @@ async fn incoming_granted(
     let Json::<IncomingDomain>(it) = Json::from_request(request, &()).await?;
     caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
     CommandAccess(agent).run(move |agent| agent.incoming_granted(&it)).await
+}
+
+async fn granted_disks(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    request: Request,
+) -> Reply<Vec<Finding>> {
+    caller.require(|who| matches!(who, Principal::Host(_)))?;
+    let Json::<GrantedDisks>(it) = Json::from_request(request, &()).await?;
+    CommandAccess(agent).run(move |agent| agent.granted_disks(&it)).await
+}
+
+async fn granted_arrival(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    request: Request,
+) -> Result<(), ErrorResponse> {
+    caller.require(|who| matches!(who, Principal::Host(_)))?;
+    let Json::<GrantedArrival>(it) = Json::from_request(request, &()).await?;
+    CommandAccess(agent).run(move |agent| agent.granted_arrival(&it)).await.map(drop)
+}
+
+async fn domain_state(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    Path(uuid): Path<String>,
+) -> Reply<DomainState> {
+    caller.require(|who| matches!(who, Principal::Host(_)))?;
+    CommandAccess(agent).run(move |agent| agent.domain_state(&uuid)).await
+}
+
+async fn arrival(
+    caller: Caller,
+    State(agent): State<Arc<Agent>>,
+    Path(id): Path<MigrationId>,
+) -> Reply<Arrival> {
+    caller.require(|who| matches!(who, Principal::Host(_)))?;
+    let is_source = |source: &str| {
+        caller.require(|who| matches!(who, Principal::Host(name) if name == source)).is_ok()
+    };
+    Ok(Json(agent.arrival(id, is_source)))
 }
 
 async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {

@@ -321,6 +321,58 @@ pub struct Accepted {
     pub stream_port: u16,
 }
 
+/// Asks a destination what it has at the paths of a domain that the proxy leaves to libvirt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GrantedDisks {
+    /// The secret behind the grant. Without one, libvirt must be expecting the domain already.
+    pub ticket: Option<String>,
+    /// The domain's UUID.
+    pub uuid: String,
+    /// What its source has marked.
+    pub images: Vec<Image>,
+}
+
+/// What a destination must still do for such a domain, once libvirt has brought it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GrantedArrival {
+    /// The secret behind the grant.
+    pub ticket: String,
+    /// The domain's UUID.
+    pub uuid: String,
+    /// The XML of each of its checkpoints, parents first.
+    pub checkpoints: Vec<String>,
+    /// Whether it was left paused, so that its images' sizes can be refreshed.
+    pub arrives_paused: bool,
+    /// Whether it is then to be resumed.
+    pub resumes: bool,
+    /// Whether it is to be ended instead, since its source has resumed.
+    pub discards: bool,
+    /// See [`FallbackOffer::unlocked_files`].
+    #[schema(value_type = Vec<String>)]
+    pub unlocked_files: Vec<std::path::PathBuf>,
+}
+
+/// What libvirt says of such a domain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DomainState {
+    /// Such as `paused (user)`. `None` if libvirt knows no such domain.
+    pub state: Option<String>,
+}
+
+/// What a destination tells the source of a move, which may have lost its own record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arrival {
+    /// The move has not ended here.
+    Pending,
+    /// This host got the whole VM.
+    Completed,
+    /// The guest never ran here, and never will.
+    NeverRan,
+    /// The VM was lost, or this host has no record of the move.
+    Unknown,
+}
+
 /// Tells the source to start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outgoing {

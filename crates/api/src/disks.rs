@@ -104,6 +104,17 @@ pub enum Expected {
     },
 }
 
+/// What a destination has found at an image's path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    /// Set unless it is the source's image.
+    pub difference: Option<String>,
+    /// Whether this host's kernel may keep an old size for it.
+    pub may_miss_growth: bool,
+    /// Whether it is a qcow2 file that the VM writes to, and whose locks do not reach this host.
+    pub is_unlocked: bool,
+}
+
 impl VmSpec {
     /// `false` if it has no disk that an agent knows of.
     pub fn may_have_disks(&self) -> bool {

@@ -20,6 +20,14 @@ pub enum Request {
     /// Cancels any move of the domain with this UUID, which an earlier proxy may have begun. Is answered
     /// by one `Result<(), String>`.
     Abort(String),
+    /// Asks whether libvirt may make a migration. Is answered by one `Result<Escorted, String>`, and
+    /// the proxy then keeps the connection until libvirtd has replied.
+    Escort(MigrationId, Unserved),
+    /// Says whether that reply is a success. Is answered by one [`Ending`].
+    Conclude(MigrationId, bool),
+    /// Has the agent take a caller over when this connection ends. Is answered by one byte, after which
+    /// the proxy sends that caller's socket and its notes.
+    StandBy,
     /// Resumes or discards a held copy, on an operator's word. Is answered by one `Result<(), Problem>`.
     Resolve {
         /// The domain's name.
@@ -54,6 +62,63 @@ pub struct Order {
     pub needs_tls: bool,
     /// A limit in bytes a second.
     pub bandwidth: Option<u64>,
+}
+
+/// A migration that the engine does not serve.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Unserved {
+    /// The domain's UUID.
+    pub uuid: String,
+    /// The destination's libvirtd, if the migration is peer to peer and its transport names a host.
+    pub uri: Option<String>,
+    /// See [`Order::host`].
+    pub host: Option<String>,
+    /// The destination's name, if the caller has had it prepare already.
+    pub destination: Option<String>,
+    /// See [`Order::destination_xml`].
+    pub destination_xml: Option<String>,
+    /// The disks that libvirt copies.
+    pub copies: Copies,
+    /// Whether the destination gets a definition.
+    pub persists: bool,
+    /// Whether the source loses its definition.
+    pub undefines_source: bool,
+    /// Whether the caller wants the guest paused on the destination.
+    pub stays_paused: bool,
+}
+
+/// The disks that libvirt copies, by their targets. An empty list stands for libvirt's choice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Copies {
+    /// No disk.
+    #[default]
+    None,
+    /// All that the guest sees of these.
+    Whole(Vec<String>),
+    /// These, without their backing files.
+    Top(Vec<String>),
+}
+
+/// The agent's consent to an [`Unserved`] migration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Escorted {
+    /// Whether libvirt must leave the guest paused, for the destination's agent to resume.
+    pub arrives_paused: bool,
+}
+
+/// What the caller of such a migration is to be told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    /// What libvirtd replied.
+    AsReplied,
+    /// Success: the destination has the guest, and the source's QEMU is gone.
+    Moved,
+    /// This error.
+    Failed(String),
 }
 
 /// A change to a migration under way.

@@ -146,8 +146,8 @@ async fn admit(
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
         gate.note(token);
     }
-    // Anybody else could keep a request open, and so this host from being drained. The one command
-    // that a host may give is not fenced, so counting it would prove nothing.
+    // Anybody else could keep a request open, and so this host from being drained. The commands
+    // that a host may give are not fenced, so counting them would prove nothing.
     let is_controller = caller.require(|who| matches!(who, Principal::Controller(_))).is_ok();
     if request.method().is_safe() || !is_controller {
         return Ok(next.run(request).await);

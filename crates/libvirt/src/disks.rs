@@ -24,6 +24,8 @@ pub struct Disk {
     pub format: String,
     /// Whether the guest may write it.
     pub is_writable: bool,
+    /// Whether other guests may write it too.
+    pub is_shareable: bool,
     /// Whether QEMU ignores every flush (`cache='unsafe'`).
     pub ignores_flushes: bool,
     /// Its own image, unless that is on the network or the drive is empty.
@@ -63,6 +65,7 @@ impl Disk {
             target: attribute("target", "dev").unwrap_or_default().into(),
             format: attribute("driver", "type").unwrap_or("raw").into(),
             is_writable: children(disk, "readonly").next().is_none(),
+            is_shareable: children(disk, "shareable").next().is_some(),
             ignores_flushes: attribute("driver", "cache") == Some("unsafe"),
             image: own.and_then(Source::read),
             data_file: (own.into_iter().flat_map(|it| children(it, "dataStore")))

@@ -15,6 +15,7 @@ pub mod flags {
     pub const UNDEFINE_SOURCE: u32 = 1 << 4;
     pub const PAUSED: u32 = 1 << 5;
     pub const NON_SHARED_DISK: u32 = 1 << 6;
+    pub const NON_SHARED_INC: u32 = 1 << 7;
     pub const CHANGE_PROTECTION: u32 = 1 << 8;
     pub const UNSAFE: u32 = 1 << 9;
     pub const OFFLINE: u32 = 1 << 10;
@@ -24,6 +25,7 @@ pub mod flags {
     pub const POSTCOPY: u32 = 1 << 15;
     pub const TLS: u32 = 1 << 16;
     pub const PARALLEL: u32 = 1 << 17;
+    pub const POSTCOPY_RESUME: u32 = 1 << 19;
     pub const ZEROCOPY: u32 = 1 << 20;
 }
 

@@ -49,6 +49,11 @@ impl<'a> Decoder<'a> {
         Self(body)
     }
 
+    /// What has not been read.
+    pub fn rest(&self) -> &'a [u8] {
+        self.0
+    }
+
     /// An `unsigned int`.
     pub fn u32(&mut self) -> Result<u32, Malformed> {
         self.fixed().map(u32::from_be_bytes)

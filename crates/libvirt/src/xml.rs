@@ -110,6 +110,20 @@ impl<'a> DomainXml<'a> {
         self.all("devices/interface/target").filter_map(|it| it.attribute("dev"))
     }
 
+    /// Those that libvirt raises as it makes them. It leaves a macvtap down until the guest runs.
+    pub fn raised_taps(&self) -> impl Iterator<Item = &str> {
+        let is_raised = |card: &Node<'_, '_>| {
+            let is_set = |name, value| card.children().any(|it| it.attribute(name) == Some(value));
+            matches!(card.attribute("type"), Some("ethernet" | "bridge"))
+                && !is_set("state", "down")
+                && !is_set("managed", "no")
+        };
+        let targets = self.all("devices/interface/target");
+        targets
+            .filter(move |it| it.parent().as_ref().is_some_and(is_raised))
+            .filter_map(|it| it.attribute("dev"))
+    }
+
     /// Whether both describe the same machine. The balloon may have moved.
     pub fn is_same_machine(&self, other: &Self) -> bool {
         let [this, other] = [self, other].map(|xml| xml.without(xml.all("currentMemory")));

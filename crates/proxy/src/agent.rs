@@ -1,17 +1,22 @@
 //! The client of [`decant_api::proxy`].
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use decant_api::proxy::{Request, Steer};
+use decant_api::proxy::{Ending, Escorted, Request, Steer, Unserved};
 use decant_api::{MigrationId, Problem};
 use decant_libvirt::Uuid;
 use serde::de::DeserializeOwned;
 
+use crate::channel::Channel;
+
 /// As long as libvirt waits for a domain's job.
 const STEER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// This host's agent, which may come and go.
 #[derive(Clone)]
@@ -40,6 +45,52 @@ impl Agent {
     /// Cancels a move that the proxy does not know of. Without an agent there is libvirt's word alone.
     pub fn abort(&self, domain: Uuid) -> Result<(), String> {
         self.ask_briefly(&Request::Abort(domain.to_string())).unwrap_or(Ok(()))
+    }
+
+    /// Asks whether libvirt may make a migration. Keep the connection until libvirtd has replied.
+    pub fn escort(&self, id: MigrationId, call: Unserved) -> Result<(Escorted, Answers), String> {
+        let ask = || {
+            let mut answers = self.ask(&Request::Escort(id, call))?;
+            io::Result::Ok(answers.read::<Result<_, String>>()?.map(|it| (it, answers)))
+        };
+        ask().unwrap_or_else(|error| {
+            Err(format!(
+                "decant's agent does not answer ({error}), so nothing can check the domain's disks; \
+                 start it, or use libvirtd's own socket; the guest has stayed on the source"
+            ))
+        })
+    }
+
+    /// Waits for an agent if the guest may be paused until there is one.
+    pub fn conclude(&self, id: MigrationId, has_succeeded: bool, escorted: Escorted) -> Ending {
+        loop {
+            match self.ask(&Request::Conclude(id, has_succeeded)).and_then(|mut it| it.read()) {
+                Ok(ending) => return ending,
+                Err(_) if has_succeeded && !escorted.arrives_paused => return Ending::AsReplied,
+                Err(_) => std::thread::sleep(RECONNECT_INTERVAL),
+            }
+        }
+    }
+
+    /// Keeps an agent standing by for a [caller](crate::caller), for as long as that `is_connected`.
+    pub fn keep_standing_by(&self, descriptors: &[OwnedFd; 2], is_connected: impl Fn() -> bool) {
+        const INTERVAL: Duration = Duration::from_millis(500);
+        let stand_by = || {
+            let mut socket = self.ask(&Request::StandBy)?.0.into_inner();
+            socket.read_exact(&mut [0])?;
+            let channel = Channel::new(socket.try_clone()?);
+            descriptors.iter().try_for_each(|it| channel.send_descriptor(it))?;
+            socket.set_read_timeout(Some(INTERVAL))?;
+            // The agent says no more, so only its death ends a read.
+            let is_alive = |it: io::Error| it.kind() != io::ErrorKind::ConnectionReset;
+            while is_connected() && socket.read(&mut [0]).is_err_and(is_alive) {}
+            io::Result::Ok(())
+        };
+        while is_connected() {
+            if stand_by().is_err() {
+                std::thread::sleep(INTERVAL);
+            }
+        }
     }
 
     fn ask_briefly(&self, request: &Request) -> io::Result<Result<(), String>> {

@@ -2,12 +2,13 @@
 //!
 //! The bytes come from anyone who can open the socket, before libvirtd has judged them.
 
-use decant_api::proxy::{Order, Steer};
+use decant_api::proxy::{Copies, Order, Steer, Unserved};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Malformed};
 use decant_libvirt::{Domain, Parameter, Uuid, flags};
 
-/// A kind of message.
+/// Two kinds of message.
+pub(crate) const CALL_WITH_FDS: u32 = 4;
 pub(crate) const REPLY_WITH_FDS: u32 = 5;
 /// libvirt's `VIR_NET_MESSAGE_NUM_FDS_MAX`.
 const MAX_DESCRIPTORS: u32 = 32;
@@ -39,8 +40,9 @@ const SCHEMES: [&str; 6] =
 /// A call that the proxy looks into.
 #[derive(Debug, PartialEq)]
 pub enum Call {
-    /// `MigratePerform3Params`: an order, or why the engine cannot serve it.
-    Perform(Handle, Result<Order, String>),
+    /// `MigratePerform3Params` or `MigratePerform3`: an order, or why the engine cannot serve it; and
+    /// what the agent must check if libvirt is to serve it.
+    Perform(Handle, Result<Order, String>, Option<Box<Unserved>>),
     /// `GetJobStats`, of the job under way.
     JobStats(Uuid),
     /// `GetJobInfo`.
@@ -96,6 +98,7 @@ impl Call {
                 let (handle, limit) = (Handle::decode(from)?, bandwidth(from.u64()?));
                 unless_flags(Self::Steer(handle, Steer::Bandwidth(limit)), from)
             }
+            216 => Self::decode_old_perform(from).map(Some),
             298 => unless_flags(Self::JobStats(Domain::decode(from)?.uuid), from),
             305 => Self::decode_perform(from).map(Some),
             316 => {
@@ -116,10 +119,25 @@ impl Call {
         if from.clone().u32()? > MAX_PARAMETERS {
             return Err(Malformed("it has too many parameters"));
         }
-        let (parameters, _cookie, flags) =
+        let (parameters, cookie, flags) =
             (Parameter::decode_all(from)?, from.bytes()?, from.u32()?);
+        let unserved = unserved(handle.domain.uuid, uri.as_deref(), &parameters, cookie, flags);
         let order = order(handle.domain.uuid, uri, parameters, flags);
-        Ok(Self::Perform(handle, order))
+        Ok(Self::Perform(handle, order, unserved))
+    }
+
+    /// libvirt's client makes this call for `virDomainMigrate`, unless that is peer to peer.
+    fn decode_old_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
+        let optional =
+            |from: &mut Decoder<'_>| (from.u32()? != 0).then(|| from.string()).transpose();
+        let (handle, xml, cookie) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
+        let (_peer, uri, flags) = (optional(from)?, optional(from)?, from.u64()? as u32);
+        let named = [("destination_xml", xml), ("migrate_uri", uri)].into_iter();
+        let parameters = Vec::from_iter(
+            named.filter_map(|(name, it)| Some((name.into(), Parameter::Text(it?)))),
+        );
+        let unserved = unserved(handle.domain.uuid, None, &parameters, cookie, flags);
+        Ok(Self::Perform(handle, Err("it is of an older protocol".into()), unserved))
     }
 }
 
@@ -134,7 +152,6 @@ impl Handle {
 
 /// How many descriptors follow a message.
 pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
-    const CALL_WITH_FDS: u32 = 4;
     if !matches!(message.kind, CALL_WITH_FDS | REPLY_WITH_FDS) {
         return Ok(0);
     }
@@ -186,6 +203,57 @@ fn order(
         }
     }
     Ok(order)
+}
+
+/// `None` if the call starts no guest: it moves only a definition, or goes on with a postcopy.
+fn unserved(
+    uuid: Uuid,
+    uri: Option<&str>,
+    parameters: &[(String, Parameter)],
+    cookie: &[u8],
+    flags: u32,
+) -> Option<Box<Unserved>> {
+    let has = |flag| flags & flag != 0;
+    let texts = |wanted| {
+        parameters.iter().filter_map(move |(name, value)| match value {
+            Parameter::Text(text) if name == wanted => Some(text.clone()),
+            _ => None,
+        })
+    };
+    let uri = uri.filter(|it| has(flags::PEER2PEER) && host_of(it, &SCHEMES).is_some());
+    let host = texts("migrate_uri").next().and_then(|it| host_of(&it, &["tcp", "rdma"]));
+    let cookie = String::from_utf8_lossy(cookie);
+    let name = cookie.split_once("<hostname>").and_then(|it| it.1.split(['<', '.']).next());
+    let copied = texts("migrate_disks").collect();
+    let unserved = Unserved {
+        uuid: uuid.to_string(),
+        uri: uri.map(String::from),
+        host: host.or_else(|| host_of(uri?, &SCHEMES)),
+        destination: name.map(String::from),
+        destination_xml: texts("destination_xml").next(),
+        copies: match (has(flags::NON_SHARED_INC), has(flags::NON_SHARED_DISK)) {
+            (true, _) => Copies::Top(copied),
+            (false, true) => Copies::Whole(copied),
+            (false, false) => Copies::None,
+        },
+        undefines_source: has(flags::UNDEFINE_SOURCE),
+        persists: has(flags::PERSIST_DEST),
+        stays_paused: has(flags::PAUSED),
+    };
+    (!has(flags::OFFLINE | flags::POSTCOPY_RESUME)).then(|| unserved.into())
+}
+
+/// Adds `VIR_MIGRATE_PAUSED` to a `MigratePerform3Params` that has been parsed.
+pub(crate) fn leave_paused(call: &mut Message) -> Result<(), Malformed> {
+    let mut from = Decoder::new(&call.body);
+    Handle::decode(&mut from)?;
+    (from.u32()? != 0).then(|| from.string()).transpose()?;
+    Parameter::decode_all(&mut from)?;
+    from.bytes()?;
+    let at = call.body.len() - from.rest().len();
+    let flags = Decoder::new(&call.body[at..]).u32()? | flags::PAUSED;
+    call.body[at..at + 4].copy_from_slice(&flags.to_be_bytes());
+    Ok(())
 }
 
 /// The host in `SCHEME://[USER@]HOST[:PORT][/...]`. libvirt also takes `tcp:HOST`.

@@ -64,8 +64,12 @@ impl Channel {
         _ = self.socket.shutdown(Shutdown::Both);
     }
 
+    pub fn duplicate(&self) -> io::Result<OwnedFd> {
+        self.socket.try_clone().map(Into::into)
+    }
+
     /// Each descriptor comes with one byte of its own.
-    fn receive_descriptor(&self) -> io::Result<OwnedFd> {
+    pub fn receive_descriptor(&self) -> io::Result<OwnedFd> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let (mut control, mut byte) = (RecvAncillaryBuffer::new(&mut space), [0]);
         let into = &mut [IoSliceMut::new(&mut byte)];
@@ -77,7 +81,7 @@ impl Channel {
         descriptor.ok_or_else(|| io::Error::other("a descriptor was announced and did not come"))
     }
 
-    fn send_descriptor(&self, descriptor: &OwnedFd) -> io::Result<()> {
+    pub fn send_descriptor(&self, descriptor: &OwnedFd) -> io::Result<()> {
         let descriptors = [descriptor.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);

@@ -9,9 +9,7 @@ use decant_api::proxy::{Order, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::Uuid;
 use parking_lot::{Condvar, Mutex};
 
-use crate::agent::Agent;
-
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+use crate::agent::{Agent, Answers, RECONNECT_INTERVAL};
 
 /// At most one job for each domain.
 pub struct Jobs {
@@ -61,14 +59,26 @@ impl Jobs {
 
     /// `None` if the domain has a job already.
     pub fn open(&self, domain: Uuid, allows_postcopy: bool) -> Option<Arc<Job>> {
-        let job = Arc::new(Job {
-            id: MigrationId(rand::random()),
-            allows_postcopy,
-            agent: self.agent.clone(),
-            started: Instant::now(),
-            state: Mutex::default(),
-            changed: Condvar::new(),
-        });
+        self.add(domain, MigrationId(rand::random()), allows_postcopy, State::default())
+    }
+
+    /// Opens a job that a proxy has died in the middle of.
+    pub fn reopen(&self, domain: Uuid, id: MigrationId) -> Option<Arc<Job>> {
+        let state =
+            State { progress: Some(Progress::default()), is_polled: true, ..State::default() };
+        self.add(domain, id, false, state)
+    }
+
+    fn add(
+        &self,
+        domain: Uuid,
+        id: MigrationId,
+        allows_postcopy: bool,
+        state: State,
+    ) -> Option<Arc<Job>> {
+        let (agent, started) = (self.agent.clone(), Instant::now());
+        let (state, changed) = (state.into(), Condvar::new());
+        let job = Arc::new(Job { id, allows_postcopy, agent, started, state, changed });
         let mut open = self.open.lock();
         (!open.contains_key(&domain)).then(|| open.entry(domain).or_insert(job).clone())
     }
@@ -80,11 +90,19 @@ impl Jobs {
 
 impl Job {
     /// Has the agent make the move, and follows it to its end.
-    pub fn run(&self, order: Order, mut on_progress: impl FnMut(&Progress)) -> Outcome {
-        let mut answers = match self.agent.ask(&Request::Start(self.id, order)) {
-            Ok(answers) => Some(answers),
-            Err(error) => return self.end(Outcome::Declined(format!("no agent answers: {error}"))),
-        };
+    pub fn run(&self, order: Order, on_progress: impl FnMut(&Progress)) -> Outcome {
+        match self.agent.ask(&Request::Start(self.id, order)) {
+            Ok(answers) => self.follow(Some(answers), on_progress),
+            Err(error) => self.end(Outcome::Declined(format!("no agent answers: {error}"))),
+        }
+    }
+
+    /// Follows the move to its end.
+    pub fn follow(
+        &self,
+        mut answers: Option<Answers>,
+        mut on_progress: impl FnMut(&Progress),
+    ) -> Outcome {
         loop {
             match answers.as_mut().map(|it| it.read()) {
                 Some(Ok(Update::Ended(outcome))) => return self.end(outcome),

@@ -12,6 +12,7 @@
 
 mod agent;
 pub mod call;
+mod caller;
 mod channel;
 mod job;
 mod limits;
@@ -23,7 +24,7 @@ mod upstream;
 
 use std::convert::Infallible;
 use std::fs;
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
@@ -35,6 +36,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::Agent;
 pub use crate::agent::resolve;
+use crate::caller::Notes;
+use crate::channel::Channel;
 use crate::job::Jobs;
 use crate::limits::Callers;
 use crate::session::Session;
@@ -90,6 +93,16 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
             std::thread::sleep(RETRY_INTERVAL);
         }
     }
+}
+
+/// The agent's side of [`decant_api::proxy::Request::StandBy`]. `agent` is its own socket. Returns
+/// when the caller has gone, or has outlived the proxy and heard how its moves ended.
+pub fn stand_by(mut proxy: &UnixStream, agent: PathBuf) -> io::Result<()> {
+    proxy.write_all(&[0])?;
+    let channel = Channel::new(proxy.try_clone()?);
+    let (caller, notes) = (channel.receive_descriptor()?, channel.receive_descriptor()?);
+    _ = proxy.read_to_end(&mut Vec::new());
+    Session::take_over(caller.into(), Notes::read(notes)?, Jobs::new(Agent::new(agent)).into())
 }
 
 /// Gives the socket the owner and mode of libvirtd's, so that whoever cannot open that one gets the

@@ -11,7 +11,8 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Order, Outcome, Progress, Steer};
+use decant_api::MigrationId;
+use decant_api::proxy::{Ending, Order, Outcome, Progress, Steer, Unserved};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
@@ -19,6 +20,7 @@ use decant_threads::Reserved;
 use parking_lot::{Condvar, Mutex};
 
 use crate::call::{self, Call, Handle};
+use crate::caller::{Caller, Notes, OpenMove};
 use crate::channel::Channel;
 use crate::job::{Job, Jobs, Status};
 use crate::limits::{Admission, Slot, Slots};
@@ -45,7 +47,7 @@ const GONE: &str = "libvirtd has closed the connection; connect again";
 type OnReply = Box<dyn FnOnce(&Arc<Session>, Message) + Send>;
 
 pub struct Session {
-    caller: Channel,
+    caller: Caller,
     libvirtd: Channel,
     jobs: Arc<Jobs>,
     probes: Arc<Slots>,
@@ -60,13 +62,44 @@ pub struct Session {
     /// `None` once the caller has gone.
     own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
     own_job_removed: Condvar,
+    /// The caller's peer-to-peer moves that libvirtd has yet to answer.
+    escorted: Mutex<BTreeMap<MigrationId, OpenMove>>,
 }
 
 impl Session {
     /// Returns when the caller's connection has ended.
     pub fn run(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>, admission: Admission) {
-        let this = Arc::new(Self {
-            caller: Channel::new(caller),
+        Self::new(caller, libvirtd, jobs).relay(&admission.large_messages)
+    }
+
+    /// Serves a dead proxy's caller as if libvirtd had gone, until it has heard the end of its moves.
+    pub fn take_over(caller: UnixStream, notes: Notes, jobs: Arc<Jobs>) -> std::io::Result<()> {
+        let this = Self::new(caller, UnixStream::pair()?.0, jobs);
+        this.awaited.lock().take();
+        let (moves, calls) = notes.split();
+        moves.into_iter().for_each(|it| this.adopt(it));
+        calls.into_iter().for_each(|call| this.on_message(call, &[], None));
+        this.relay(&Slots::new(1));
+        Ok(())
+    }
+
+    /// Has the agent say how a move ends, since whoever was to answer its call has died.
+    fn adopt(self: &Arc<Self>, (domain, id, call): OpenMove) {
+        let Ok(thread) = Reserved::new("adopted") else { return self.caller.close() };
+        let Some(job) = self.jobs.reopen(domain, id) else { return self.caller.close() };
+        self.own_jobs.lock().iter_mut().for_each(|own| _ = own.insert(domain, job.clone()));
+        self.run_on(thread, move |this| {
+            let outcome = job.follow(None, |_| {});
+            this.jobs.close(domain);
+            call.iter().for_each(|call| this.answer(&outcome, call));
+            job.on_answered();
+            tracing::info!(%id, ?outcome, "a migration ended that had outlived its call's server");
+        });
+    }
+
+    fn new(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>) -> Arc<Self> {
+        Arc::new(Self {
+            caller: Caller::new(caller),
             libvirtd: Channel::new(libvirtd),
             jobs,
             probes: Slots::new(MAX_PROBES),
@@ -75,13 +108,17 @@ impl Session {
             callbacks: Mutex::default(),
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
-        });
+            escorted: Mutex::default(),
+        })
+    }
+
+    fn relay(self: &Arc<Self>, large_messages: &Arc<Slots>) {
         let relay = Reserved::new("libvirtd");
         let Ok(relay) = relay.inspect_err(|error| tracing::warn!(%error, "cannot serve a caller"))
         else {
             return;
         };
-        this.run_on(relay, |this| {
+        self.run_on(relay, |this| {
             while let Ok((message, descriptors)) = this.libvirtd.receive() {
                 if let Some(message) = this.on_libvirtd(message) {
                     this.caller.send(&message, &descriptors);
@@ -90,25 +127,48 @@ impl Session {
             this.outlive_libvirtd();
             this.caller.close();
         });
-        while let Ok((message, descriptors, slot)) =
-            this.caller.receive_within(&admission.large_messages)
-        {
-            match Call::parse(&message) {
-                Some(call) => this.on_call(call, message, slot),
-                None => this.pass_on(&message, &descriptors),
-            }
+        while let Ok((message, descriptors, slot)) = self.caller.receive(large_messages) {
+            self.on_message(message, &descriptors, slot);
         }
-        let orphans = this.own_jobs.lock().take();
-        this.own_job_removed.notify_all();
-        this.libvirtd.close();
+        let orphans = self.own_jobs.lock().take();
+        self.own_job_removed.notify_all();
+        self.libvirtd.close();
         // Nobody is left to record where these guests went. After the commit they go all the same.
-        orphans.into_iter().flatten().for_each(|(_, job)| _ = job.abandon());
+        for (_, job) in orphans.into_iter().flatten() {
+            self.caller.forget_move(job.id);
+            job.abandon();
+        }
+    }
+
+    fn on_message(self: &Arc<Self>, message: Message, descriptors: &[OwnedFd], slot: Option<Slot>) {
+        match Call::parse(&message) {
+            Some(call) => self.on_call(call, message, slot),
+            None => self.pass_on(&message, descriptors),
+        }
+    }
+
+    /// Sees to it that the caller hears how the move ends, even if the proxy dies.
+    fn insure(self: &Arc<Self>, domain: Uuid, id: MigrationId, call: &Message) {
+        let insured = Reserved::new("stand-by").map_err(std::io::Error::other).and_then(|thread| {
+            let Some(descriptors) = self.caller.on_move(domain, id, call.serial)? else {
+                return Ok(());
+            };
+            self.run_on(thread, move |this| {
+                this.jobs.agent.keep_standing_by(&descriptors, || this.own_jobs.lock().is_some())
+            });
+            Ok(())
+        });
+        if let Err(error) = insured {
+            tracing::warn!(%error, "this caller would not outlive the proxy");
+        }
     }
 
     /// Cancels the caller's moves. If it is too late for one, the caller keeps its connection until
     /// it has heard the end of them all, or it would record the guest on the wrong host.
     fn outlive_libvirtd(self: &Arc<Self>) {
         let awaited = self.awaited.lock().take();
+        let escorted = std::mem::take(&mut *self.escorted.lock());
+        escorted.into_values().for_each(|it| self.adopt(it));
         let own = Vec::from_iter(self.own_jobs.lock().iter().flat_map(BTreeMap::values).cloned());
         if own.iter().filter(|job| !job.abandon()).count() == 0 {
             return;
@@ -175,26 +235,26 @@ impl Session {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
                 self.own_job(*uuid).or(self.jobs.find(*uuid))
             }
-            Call::Perform(it, _) | Call::Steer(it, _) | Call::Resume(it) => {
+            Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
             }
             Call::Subscribe { .. } | Call::Unsubscribe(_) => None,
         };
         match (call, job) {
-            (Call::Perform(handle, order), None) => {
+            (Call::Perform(handle, order, unserved), None) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
                     match order {
                         Ok(order) => {
                             let bandwidth = order.bandwidth.or(bandwidth);
-                            this.perform(&handle, Order { bandwidth, ..order }, &call)
+                            this.perform(&handle, Order { bandwidth, ..order }, unserved, &call)
                         }
-                        Err(why) => this.decline(&handle, &why, &call),
+                        Err(why) => this.decline(&handle, &why, unserved, &call),
                     }
                 })
             }
             // While the agent is away, libvirt has no job that would keep these from a guest that
             // has been handed over.
-            (Call::Perform(handle, _) | Call::Resume(handle), Some(_)) => {
+            (Call::Perform(handle, ..) | Call::Resume(handle), Some(_)) => {
                 self.probe(&handle, (message, slot), |this, call, _| {
                     this.refuse(&call, Refusal::Invalid, BUSY)
                 })
@@ -247,7 +307,13 @@ impl Session {
         }
     }
 
-    fn perform(&self, handle: &Handle, order: Order, call: &Message) {
+    fn perform(
+        self: &Arc<Self>,
+        handle: &Handle,
+        order: Order,
+        unserved: Option<Box<Unserved>>,
+        call: &Message,
+    ) {
         let (uuid, vm) = (handle.domain.uuid, &handle.domain.name);
         let Some(job) = self.jobs.open(uuid, order.allows_postcopy) else {
             return self.refuse(call, Refusal::Invalid, BUSY);
@@ -259,6 +325,7 @@ impl Session {
         if self.awaited.lock().is_none() {
             job.abandon();
         }
+        self.insure(uuid, job.id, call);
         let mut told = Progress::default();
         let outcome = job.run(order, |progress| self.announce(handle, &mut told, progress));
         self.jobs.close(uuid);
@@ -266,17 +333,25 @@ impl Session {
             self.forget(uuid, &job);
         }
         match &outcome {
-            Outcome::Declined(why) => self.decline(handle, why, call),
+            Outcome::Declined(why) => self.decline(handle, why, unserved, call),
+            outcome => {
+                self.answer(outcome, call);
+                tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
+            }
+        }
+        job.on_answered();
+    }
+
+    fn answer(&self, outcome: &Outcome, call: &Message) {
+        match outcome {
             // The reply is a cookie, which a caller that migrates peer to peer ignores.
             Outcome::Completed => self.reply(call, 0, Encoder::default().bytes([])),
             Outcome::Cancelled => {
                 self.refuse(call, Refusal::Aborted, "migration out: canceled by client")
             }
-            Outcome::Failed(why) => self.refuse(call, Refusal::Failed, why),
-        }
-        job.on_answered();
-        if !matches!(outcome, Outcome::Declined(_)) {
-            tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
+            Outcome::Failed(why) | Outcome::Declined(why) => {
+                self.refuse(call, Refusal::Failed, why)
+            }
         }
     }
 
@@ -285,16 +360,68 @@ impl Session {
     }
 
     fn forget(&self, domain: Uuid, job: &Job) {
+        self.caller.forget_move(job.id);
         let mut own = self.own_jobs.lock();
         own.iter_mut().for_each(|own| own.retain(|uuid, it| (*uuid, it.id) != (domain, job.id)));
         self.own_job_removed.notify_all();
     }
 
-    fn decline(&self, handle: &Handle, why: &str, call: &Message) {
+    fn decline(
+        self: &Arc<Self>,
+        handle: &Handle,
+        why: &str,
+        unserved: Option<Box<Unserved>>,
+        call: &Message,
+    ) {
         tracing::warn!(vm = handle.domain.name, why, "leaving a migration to libvirt");
         // Polls are of this migration from now on, and not of an earlier one.
         self.own_job(handle.domain.uuid).iter().for_each(|it| self.forget(handle.domain.uuid, it));
-        self.pass_on(call, &[]);
+        match unserved {
+            Some(unserved) => self.escort(handle, *unserved, call.clone()),
+            None => self.pass_on(call, &[]),
+        }
+    }
+
+    /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
+    fn escort(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
+        let (id, is_followed) = (MigrationId(rand::random()), unserved.uri.is_some());
+        let consent = self.jobs.agent.escort(id, unserved).and_then(|(escorted, connection)| {
+            let paused = escorted.arrives_paused.then(|| call::leave_paused(&mut call));
+            paused.transpose().map(|_| (escorted, connection)).map_err(|it| it.to_string())
+        });
+        let (escorted, connection) = match consent {
+            Ok(consent) => consent,
+            Err(why) => {
+                tracing::warn!(vm = handle.domain.name, why, "refusing a migration");
+                return self.refuse(&call, Refusal::Failed, &why);
+            }
+        };
+        let Ok(thread) = Reserved::new("escort") else {
+            return self.refuse(&call, Refusal::Failed, "decant's proxy cannot start a thread");
+        };
+        let domain = handle.domain.uuid;
+        if is_followed {
+            self.insure(domain, id, &call);
+            let call = Message { body: Vec::new(), ..call };
+            self.escorted.lock().insert(id, (domain, id, Some(call)));
+        }
+        self.ask(call, move |this, reply| {
+            if is_followed && this.escorted.lock().remove(&id).is_none() {
+                return;
+            }
+            this.run_on(thread, move |this| {
+                let has_succeeded = reply.status == 0;
+                match this.jobs.agent.conclude(id, has_succeeded, escorted) {
+                    Ending::Moved if !has_succeeded => {
+                        this.reply(&reply, 0, Encoder::default().bytes([]))
+                    }
+                    Ending::Moved | Ending::AsReplied => this.caller.send(&reply, &[]),
+                    Ending::Failed(why) => this.refuse(&reply, Refusal::Failed, &why),
+                }
+                this.caller.forget_move(id);
+                drop(connection);
+            })
+        });
     }
 
     fn steer(&self, job: &Job, steer: Steer, call: &Message) {
@@ -354,7 +481,7 @@ impl Session {
         self: &Arc<Self>,
         handle: &Handle,
         (call, slot): (Message, Option<Slot>),
-        serve: impl FnOnce(&Self, Message, Option<u64>) + Send + 'static,
+        serve: impl FnOnce(&Arc<Self>, Message, Option<u64>) + Send + 'static,
     ) {
         let slots = (self.probes.take(), slot);
         let body = handle.domain.encode().u32(0).finish();

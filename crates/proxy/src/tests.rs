@@ -78,7 +78,10 @@ impl Rig {
         let (socket, mut line) =
             (self.agent.accept().expect("the agent is asked").0, String::new());
         BufReader::new(&socket).read_line(&mut line).unwrap();
-        (serde_json::from_str(&line).unwrap(), socket)
+        match serde_json::from_str(&line).unwrap() {
+            Request::StandBy => self.request(),
+            request => (request, socket),
+        }
     }
 
     /// Gives the agent's end of a move that is being set up.

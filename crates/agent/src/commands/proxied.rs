@@ -1,27 +1,35 @@
 //! Moves that libvirt's callers order through the proxy. The source does what a controller would.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing, Resolve};
-use decant_api::disks::REFUSAL;
+use decant_api::agent::{
+    Accepted, Arrival, Attempt, DomainState, GrantedArrival, GrantedDisks, IncomingDomain, Offer,
+    Outgoing, Resolve,
+};
+use decant_api::disks::{Finding, REFUSAL};
 use decant_api::proxy::{Order, Steer};
-use decant_api::{Migration, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
+use decant_api::{
+    Migration, MigrationId, Parameters, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
+};
 use decant_engine::{DestinationStep, Guest};
 use decant_http::AgentClient;
-use decant_libvirt::{Connection, Domain, DomainXml};
+use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State};
 use decant_trust::{Identity, Principal};
-use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, End, Mover};
+use decant_vmm::libvirt::definition::{self, Stamp};
+use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover};
 
 use super::Agent;
 use super::disks::refusal;
-use crate::domains::handle_of;
+use crate::domains::{escort, handle_of, leftover};
 use crate::epochs::now_ms;
-use crate::grant;
+use crate::grant::{self, Virsh, VirshError};
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::{from_engine, internal};
+use crate::peers::{self, Peers};
 
 /// How long the inventory may lag behind a domain that has just started, or whose move has just ended.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,6 +42,9 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
 const SOURCE_GRACE_MS: u64 = 10_000;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// How often a destination is asked about a move that has left a definition here.
+const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a move did not start. Either way the domain is as it was.
 pub enum StartError {
@@ -55,8 +66,9 @@ impl Agent {
         &self,
         id: MigrationId,
         order: &Order,
-        identity: Option<&Identity>,
+        peers: &Peers,
     ) -> Result<(), StartError> {
+        let identity = peers.identity.as_ref();
         self.check_not_stopping()?;
         if order.needs_tls && identity.is_none() {
             return Err(
@@ -73,7 +85,7 @@ impl Agent {
         let timeout_ms = u64::from(libvirt.proxy_timeout_s.get()) * 1000;
         let mut attempt = Attempt {
             id,
-            ticket: format!("{:032x}", rand::random::<u128>()),
+            ticket: grant::new_ticket(),
             vm: spec,
             epoch: now_ms().max(epoch + 1),
             source: self.config.name.clone(),
@@ -90,6 +102,8 @@ impl Agent {
         // at the destination if it has to make the move instead.
         let own = Departure::offer(libvirt, &domain).map_err(internal)?;
         let offer = amend(own.clone(), order, &mut connection, &domain).map_err(internal)?;
+        // Before Begin compares the definition with the one that was offered.
+        let stamp = Stamp::of(&domain).map_err(internal)?;
         let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;
         let start = || {
             if !order.undefines_source {
@@ -103,10 +117,23 @@ impl Agent {
             let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
             let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;
             let grant = grant::of(&attempt);
-            attempt.destination = grant::leave(&order.uri, &grant).map_err(invalid)?;
+            attempt.destination = peers.virsh.leave(&order.uri, &grant).map_err(|it| match it {
+                // libvirt would only wait for it once more.
+                VirshError::Silent(..) => StartError::Failed(invalid(it)),
+                VirshError::Failed(why) => invalid(why).into(),
+            })?;
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
-            let address = prepare_destination(addresses, &incoming, identity)
-                .inspect_err(|_| grant::withdraw(&order.uri, &grant))?;
+            let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms));
+            let address = check_release(peers, &order.host, &incoming)
+                .and_then(|()| prepare_destination(addresses, &incoming, identity, patience))
+                .inspect_err(|_| peers.virsh.withdraw(&order.uri, &grant))?;
+            let asked = leftover::Asked {
+                destination: attempt.destination.clone(),
+                host: order.host.clone(),
+                keeps_definition: !order.undefines_source,
+            };
+            leftover::save_asking(id, &domain, (stamp, own.autostart), Some(asked))
+                .map_err(|it| StartError::Failed(internal(it)))?;
             attempt.parameters.postcopy_timeout_ms = Some(timeout_ms + SOURCE_GRACE_MS);
             self.send_proxied(Outgoing { attempt, address }, departure.clone(), file)
                 .map_err(StartError::Failed)
@@ -138,13 +165,7 @@ impl Agent {
 
     /// Prepares for a domain whose source has left a [grant] in this host's libvirtd.
     pub fn incoming_granted(&self, incoming: &IncomingDomain) -> Result<Accepted, Problem> {
-        let (attempt, libvirt) = (&incoming.attempt, self.libvirt()?);
-        let forbidden = |why| Problem::new(ProblemKind::Forbidden, why);
-        if libvirt.proxy_socket.is_none() {
-            return Err(forbidden(
-                "this host has no `proxy_socket`, so it obeys only a controller",
-            ));
-        }
+        let (attempt, libvirt) = (&incoming.attempt, self.proxied_libvirt()?);
         let take = |mut connection: Connection| grant::take(&mut connection, &grant::of(attempt));
         if libvirt.connect().and_then(take).map_err(internal)? {
             let uuid = handle_of(&attempt.vm)?.uuid.to_string();
@@ -154,9 +175,115 @@ impl Agent {
             // A retry waits here for the request that took the grant.
             let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
             let known = self.repeated(attempt).ok().flatten();
-            known.ok_or_else(|| forbidden("this host's libvirtd has no grant for the move"))?;
+            known.ok_or_else(no_grant)?;
         }
         Ok(Accepted { stream_port: self.engine.port() })
+    }
+
+    /// Says what this host has at the paths of a domain that libvirt itself will bring.
+    pub fn granted_disks(&self, request: &GrantedDisks) -> Result<Vec<Finding>, Problem> {
+        let libvirt = self.proxied_libvirt()?;
+        let mut connection = libvirt.connect().map_err(internal)?;
+        let arriving = match &request.ticket {
+            Some(ticket) => take_grant(&mut connection, ticket).map(|()| None)?,
+            // A caller that is not peer to peer gives no URI, but has had libvirt prepare.
+            None => {
+                let domain = find_active(&mut connection, &request.uuid)?.ok_or_else(no_grant)?;
+                match connection.state(&domain).map_err(internal)? {
+                    State::Paused(PauseReason::Migration | PauseReason::StartingUp) => Some(domain),
+                    _ => return Err(no_grant()),
+                }
+            }
+        };
+        libvirt.examine_disks(&request.images, arriving.as_ref()).map_err(internal)
+    }
+
+    /// Finishes the arrival of that domain. It may be repeated.
+    pub fn granted_arrival(&self, request: &GrantedArrival) -> Result<(), Problem> {
+        let mut connection = self.proxied_libvirt()?.connect().map_err(internal)?;
+        take_grant(&mut connection, &request.ticket)?;
+        let Some(domain) = find_active(&mut connection, &request.uuid)? else { return Ok(()) };
+        let _vm_lock = self.vm_locks.lock(&domain.name);
+        let is_waiting = request.arrives_paused
+            && connection.state(&domain).map_err(internal)? == State::Paused(PauseReason::User);
+        if request.discards {
+            return if is_waiting {
+                escort::discard(self.libvirt()?, domain.clone(), request.unlocked_files.clone())
+                    .map_err(internal)
+            } else {
+                Ok(())
+            };
+        }
+        if is_waiting && let Some(qemu) = DomainQemu::find(&domain).map_err(internal)? {
+            qemu.refresh_disk_sizes(&mut connection, &domain).map_err(internal)?;
+            if request.resumes {
+                connection.resume(&domain).map_err(internal)?;
+            }
+        }
+        definition::restore_checkpoints(&mut connection, &domain, &request.checkpoints)
+            .map_err(internal)
+    }
+
+    /// For a source that has no URI by which to ask this host's libvirtd itself.
+    pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
+        let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?.to_string();
+        let (libvirt, peers) = self.peers(None)?;
+        // One at a time, since any host may ask.
+        let _turn = self.vm_locks.lock("");
+        let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
+        Ok(DomainState { state: peers.virsh.state(&uri, &uuid).map_err(internal)? })
+    }
+
+    /// What became of a move to this host. Only its source is told.
+    pub fn arrival(&self, id: MigrationId, is_source: impl Fn(&str) -> bool) -> Arrival {
+        let migration = self.find(id).map(|it| it.migration());
+        let is_known = |it: &Migration| it.destination == self.config.name && is_source(&it.source);
+        let Some(Migration { phase, failure, .. }) = migration.filter(is_known) else {
+            return Arrival::Unknown;
+        };
+        match failure.map(|it| it.vm_outcome) {
+            None if phase == Phase::Completed => Arrival::Completed,
+            None => Arrival::Pending,
+            Some(VmOutcome::Stayed) => Arrival::NeverRan,
+            Some(_) => Arrival::Unknown,
+        }
+    }
+
+    /// Does for [leftovers](leftover) what a controller would, for as long as the agent exists.
+    pub fn keep_tidying(this: &Weak<Self>, peers: &Peers) {
+        let mut unknown = BTreeSet::new();
+        while let Some(agent) = this.upgrade() {
+            let Ok(libvirt) = agent.libvirt().cloned() else { return };
+            let untidy = agent.untidy(&agent.host.lock().inventory);
+            drop(agent);
+            unknown.retain(|id| untidy.contains(id));
+            for id in untidy {
+                let Some(it) = leftover::asked(id).filter(|_| !unknown.contains(&id)) else {
+                    continue;
+                };
+                match peers.arrival(&it.destination, &it.host, id) {
+                    Ok(Arrival::Completed) => leftover::tidy(libvirt.clone(), id, true),
+                    Ok(Arrival::NeverRan) => leftover::tidy(libvirt.clone(), id, false),
+                    Ok(Arrival::Unknown) => _ = unknown.insert(id),
+                    Ok(Arrival::Pending) | Err(_) => {}
+                }
+            }
+            std::thread::sleep(TIDY_INTERVAL);
+        }
+    }
+
+    /// How this host reaches the destinations of its proxy's callers.
+    pub fn peers(&self, identity: Option<Identity>) -> Result<(Libvirt, Peers), Problem> {
+        let libvirt = self.proxied_libvirt()?;
+        let virsh = Virsh::new(Duration::from_secs(libvirt.proxy_timeout_s.get().into()));
+        let (port, runtime) = (self.config.listen.port(), tokio::runtime::Handle::current());
+        Ok((libvirt.clone(), Peers { identity, port, virsh, runtime }))
+    }
+
+    fn proxied_libvirt(&self) -> Result<&Libvirt, Problem> {
+        let why = "this host has no `proxy_socket`, so it obeys only a controller";
+        let libvirt = Some(self.libvirt()?).filter(|it| it.proxy_socket.is_some());
+        libvirt.ok_or_else(|| Problem::new(ProblemKind::Forbidden, why))
     }
 
     /// A migration's status, and whether libvirt has its domain back.
@@ -267,15 +394,30 @@ fn amend(
     Ok(Offer { xml, definition: order.persists.then_some(definition), autostart: false, ..offer })
 }
 
+/// An earlier release would ignore the disks' proof and the checkpoints, and say nothing.
+fn check_release(peers: &Peers, host: &str, incoming: &IncomingDomain) -> Result<(), StartError> {
+    let IncomingDomain { attempt: Attempt { id, destination, .. }, offer, images } = incoming;
+    let at_stake = match (offer.checkpoints.is_empty(), images.is_empty()) {
+        (true, true) => return Ok(()),
+        (false, _) => "its checkpoints would be lost",
+        (true, false) => "its disks would go unproven",
+    };
+    peers.arrival(destination, host, *id).map(drop).map_err(|error| {
+        let problem = invalid(format!("{at_stake}: {}", peers::explain(destination, &error)));
+        if peers::is_too_old(&error) { StartError::Failed(problem) } else { problem.into() }
+    })
+}
+
 /// Asks the agent at each address in turn until one answers. Gives the address for the streams.
 fn prepare_destination(
     addresses: impl Iterator<Item = SocketAddr>,
     incoming: &IncomingDomain,
     identity: Option<&Identity>,
+    patience: Duration,
 ) -> Result<SocketAddr, StartError> {
     let destination = &incoming.attempt.destination;
     Principal::Host(destination.clone()).check().map_err(invalid)?;
-    let deadline = Instant::now() + PREPARE_TIMEOUT;
+    let deadline = Instant::now() + patience;
     let mut last = invalid("the destination has no address");
     for address in addresses {
         let peer = AgentClient::new(destination, address, identity)
@@ -307,6 +449,20 @@ fn prepare_destination(
         };
     }
     Err(last.into())
+}
+
+fn take_grant(connection: &mut Connection, ticket: &str) -> Result<(), Problem> {
+    let was_there = grant::take(connection, &grant::of_ticket(ticket)).map_err(internal)?;
+    was_there.then_some(()).ok_or_else(no_grant)
+}
+
+fn find_active(connection: &mut Connection, uuid: &str) -> Result<Option<Domain>, Problem> {
+    let mut active = connection.active_domains().map_err(internal)?.into_iter();
+    Ok(active.find(|it| it.uuid.to_string() == uuid))
+}
+
+fn no_grant() -> Problem {
+    Problem::new(ProblemKind::Forbidden, "this host's libvirtd has no grant for the move")
 }
 
 fn invalid(cause: impl ToString) -> Problem {

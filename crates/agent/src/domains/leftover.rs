@@ -1,7 +1,8 @@
 //! What a source must still do to a definition if its QEMU ends in mid-move, as in a power cut.
 //!
-//! Only the destination knows whether the VM has left, so the controller passes its word on. Until
-//! then the definition stays, with its autostart off. Unlike the move's record, this outlives a reboot.
+//! Only the destination knows whether the VM has left, so the controller passes its word on, or the
+//! source of a proxy's move asks. Until then the definition stays, with its autostart off.
+//! Unlike the move's record, this outlives a reboot.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -27,6 +28,17 @@ struct Leftover {
     uuid: String,
     stamp: Stamp,
     autostart: bool,
+    #[serde(default)]
+    asked: Option<Asked>,
+}
+
+/// The destination of a move that no controller ordered.
+#[derive(Serialize, Deserialize)]
+pub struct Asked {
+    pub destination: String,
+    pub host: String,
+    /// Whether the caller wants the definition to stay, wherever the VM is.
+    pub keeps_definition: bool,
 }
 
 fn path(domain: &Domain) -> PathBuf {
@@ -35,11 +47,21 @@ fn path(domain: &Domain) -> PathBuf {
 
 /// Call it before the definition is touched, and whenever its stamp has changed.
 pub fn save(id: MigrationId, domain: &Domain, stamp: Stamp, autostart: bool) -> io::Result<()> {
+    save_asking(id, domain, (stamp, autostart), None)
+}
+
+/// As [`save`], for a move of the proxy's.
+pub fn save_asking(
+    id: MigrationId,
+    domain: &Domain,
+    (stamp, autostart): (Stamp, bool),
+    asked: Option<Asked>,
+) -> io::Result<()> {
     if stamp == Stamp::Absent {
         return Ok(());
     }
     let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
-    let leftover = Leftover { id, name, uuid, stamp, autostart };
+    let leftover = Leftover { id, name, uuid, stamp, autostart, asked };
     let (path, directory) = (path(domain), Path::new(DIRECTORY));
     let draft = path.with_extension("new");
     fs::create_dir_all(directory)?;
@@ -68,10 +90,17 @@ pub fn list() -> Vec<(MigrationId, String)> {
     all().map(|it| (it.id, it.name)).collect()
 }
 
+/// Whom to ask about such a move, if no controller ordered it.
+pub fn asked(id: MigrationId) -> Option<Asked> {
+    find(id)?.asked
+}
+
 /// In the background: removes the definition if the VM `is_elsewhere`, or gives it its autostart back.
 pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
     let tidy = move || {
-        let Some(Leftover { name, uuid, stamp, autostart, .. }) = find(id) else { return Ok(()) };
+        let Some(Leftover { name, uuid, stamp, autostart, asked, .. }) = find(id) else {
+            return Ok(());
+        };
         let (domain, mut connection) = (Domain { name, uuid: uuid.parse()? }, libvirt.connect()?);
         if is_elsewhere {
             // Its old QEMU may be ending, or a later move's starting. The controller will ask again.
@@ -80,7 +109,9 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
             {
                 return Ok(());
             }
-            definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+            if !asked.is_some_and(|it| it.keeps_definition) {
+                definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+            }
         } else if autostart {
             definition::set_autostart(&mut connection, &domain, true)?;
         }

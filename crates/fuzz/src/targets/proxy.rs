@@ -44,7 +44,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
     let descriptors = descriptors_after(&message).ok()?;
     let call = Call::parse(&message)?;
     assert_eq!(descriptors, 0, "a call that is served would lose its descriptors");
-    if let Call::Perform(_, Ok(order)) = call {
+    if let Call::Perform(_, Ok(order), _) = call {
         assert!(order.uri.starts_with("qemu") && !order.uri.starts_with("qemu+ext"), "{order:?}");
         assert!(order.host.bytes().all(|byte| byte.is_ascii_graphic()), "{order:?}");
         assert!(order.bandwidth != Some(0));

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Attempt, Delta, FallbackOffer, FallbackOrder, FencingToken, IncomingDisks,
-    IncomingDomain, Offer, Outgoing, Report, Resolve, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Delta, DomainState, FallbackOffer, FallbackOrder, FencingToken,
+    GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Offer, Outgoing, Report, Resolve,
+    Tidy, Watermark,
 };
-use decant_api::disks::Image;
+use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 
@@ -74,6 +75,15 @@ routes! {
     /// The same, from its source, which must first leave a grant in this host's libvirtd
     INCOMING_GRANTED = POST "/v2/incoming-granted",
         fn incoming_granted(; takes IncomingDomain) gives Accepted;
+    /// Say what is at the paths of a domain that the proxy leaves to libvirt, on a grant
+    GRANTED_DISKS = POST "/v2/granted-disks", fn granted_disks(; takes GrantedDisks) lists Finding;
+    /// Give that domain what libvirt did not bring, on a grant
+    GRANTED_ARRIVAL = POST "/v2/granted-arrival",
+        fn granted_arrival(; takes GrantedArrival) gives_nothing;
+    /// Show that domain's state, as `virsh domstate --reason` does, or nothing if it is unknown here
+    DOMAIN_STATE = GET "/v2/domains/{uuid}/state", fn domain_state(uuid: &str) gives DomainState;
+    /// Tell the source of a move what became of it here
+    ARRIVAL = GET "/v2/migrations/{id}/arrival", fn arrival(id: MigrationId) gives Arrival;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
     /// List the verified qcow2 files whose locks do not reach this host

@@ -98,8 +98,6 @@ impl<'a> Node<'a> {
         self.start("ovsdb", &format!("ovsdb-server /run/openvswitch/db {listen}"))?;
         self.until("ovs-vsctl --no-wait init")?;
         self.start("vswitchd", "ovs-vswitchd")?;
-        self.write("raise-taps", include_str!("etc/raise-taps"))?;
-        self.start("raise-taps", "sh /etc/raise-taps")?;
         self.sh(&format!(
             "sysctl -qw net.ipv4.conf.all.arp_ignore=1
              ip link add tunnels-peer up master {BRIDGE} type veth peer name tunnels

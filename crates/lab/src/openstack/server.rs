@@ -75,6 +75,8 @@ impl<'a> Server<'a> {
             Ok(server)
         })?;
         ensure!(server["status"] == "ACTIVE", "{name} did not start: {}", server["fault"]);
+        // Open vSwitch can take a new tap down (K43). decant has no part in a boot, and mends no such tap.
+        cloud.node(host).sh(&format!("ip link set tap{} up", &port[..11]))?;
         let linux = cloud.node(CONTROLLER).host.enter(|| {
             let (place, timeout) = ((address, REPORT_PORT).into(), Duration::from_secs(1));
             let connect = || Ok(TcpStream::connect_timeout(&place, timeout)?);

@@ -294,17 +294,14 @@ fn a_guest_outlives_the_proxy_and_either_agent_in_postcopy() {
 
         site.complete(&manner, |it| it.in_postcopy(|| it.restart_libvirtd()))?;
 
-        // The caller loses its connection, and the move goes on.
-        let it = site.next_move();
-        let (said, migration) = site.migrate(&manner, |_| {
+        // The agent answers the dead proxy's caller.
+        site.complete(&manner, |it| {
             it.in_postcopy(|| {
                 it.restart_proxy()
                     .map(|()| assert_refused(it.order("domjobabort", ""), "not valid"))
             })
-        })?;
-        assert!(said.is_err() && migration.phase == Phase::Completed, "{said:?}, {migration:?}");
-        site.guest.expect_on(it.to)?;
-        Ok(())
+        })
+        .map(drop)
     });
 }
 

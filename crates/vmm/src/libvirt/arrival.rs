@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Offer;
-use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, flags};
+use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
 use parking_lot::Mutex;
 
 use super::belongings::Belongings;
@@ -25,7 +25,7 @@ use super::disk_owners::DiskOwner;
 use super::offer::Accepted;
 use super::protection::Protection;
 use super::record::{Record, Side};
-use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream};
+use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream, taps};
 use crate::disks::handover::load_with_fresh_sizes;
 use crate::socket::Socket;
 use crate::{Attachment, Error, Process, Throttle, Vmm};
@@ -40,6 +40,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Arrival {
     copy: Arc<DomainCopy>,
     belongings: Belongings,
+    /// A later agent loads nothing, and so needs none.
+    taps: OnceLock<Vec<String>>,
     protection: Arc<Mutex<Protection>>,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
@@ -94,6 +96,9 @@ impl Arrival {
         let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         accepted.check_started(libvirt, job, (domain, &process))?;
+        let live = job.xml(domain, XmlView::Live).map_err(|it| failed(&it))?;
+        let live = DomainXml::parse(&live).map_err(|it| failed(&it))?;
+        let taps = live.raised_taps().map(String::from).collect();
         let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid()));
         let maps = maps.map_err(|_| Error::Exited)?;
         let find = |name: &String| {
@@ -118,6 +123,7 @@ impl Arrival {
         let copy = DomainCopy::create(libvirt, file, record)?;
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
         let this = Self::start(copy, belongings, Some(stream))?;
+        this.taps.get_or_init(|| taps);
         *this.job.lock() = prepared.job.take();
         Ok(this)
     }
@@ -140,6 +146,7 @@ impl Arrival {
             protection: Protection::start(&copy).map_err(|it| Error::failed("be guarded", it))?,
             copy,
             belongings,
+            taps: OnceLock::new(),
             job: None.into(),
             stream: stream.into(),
             refused_since: OnceLock::new(),
@@ -244,6 +251,10 @@ impl Vmm for Arrival {
             // Or the guest would stay paused until after the commit, and only then find out.
             if self.job.lock().as_ref().is_none_or(Connection::is_closed) {
                 return Err(io::Error::other("libvirtd has exited"));
+            }
+            // Before QEMU announces the guest's addresses.
+            for tap in self.taps.get().into_iter().flatten() {
+                taps::raise(tap).map_err(|error| io::Error::other(format!("`{tap}`: {error}")))?;
             }
             let mut socket = self.stream.lock().take().ok_or(io::ErrorKind::NotConnected)?;
             socket.allow(LOAD_TIMEOUT);

@@ -31,6 +31,8 @@ mod saver;
 mod steps;
 mod stream;
 mod survey;
+mod taps;
+mod uncopied;
 mod unlocked;
 mod veto;
 

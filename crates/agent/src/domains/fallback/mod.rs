@@ -4,6 +4,7 @@
 //! watches its own libvirtd, and [`handover`] decides which copy may run.
 
 mod domain_log;
+pub mod escort;
 mod handover;
 mod perform;
 mod progress;

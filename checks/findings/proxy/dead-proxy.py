@@ -1,0 +1,40 @@
+#!/usr/bin/env -S python3 -B
+"""The proxy dies for good after the commit, and Nova must record the destination all the same.
+
+First with a poll under way, and an agent that was restarted during the move. Then in a move that is left to libvirt.
+In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies."""
+from rig import *
+
+def test():
+    a, b, wrong = Host("a", mbit=100), Host("b"), []
+    for vm, disk_more in ("one", ""), ("two", "<shareable/>"), ("three", "<shareable/>"):
+        if vm != "one" and "both" in sys.argv:
+            break
+        a.boot_guest(vm, mib=64, disk_more=disk_more)
+        nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"))
+        if vm != "one":
+            nova.await_precopy()
+            b.signal("libvirtd", signal.SIGSTOP)
+            wait(lambda: "postmigrate" in a.virsh(f"qemu-monitor-command {vm} query-status"), 25, "Finish")
+        else:
+            nova.await_postcopy(b, vm)
+            a.slow(10)
+            a.kill("agent")
+            "both" in sys.argv and a.kill("proxy")
+            a.start("agent")
+            has_notes = lambda: "decant-caller" in sh(f"ls -l /proc/{a.daemons['agent'].pid}/fd", check=False)
+            "both" in sys.argv or wait(has_notes, 10)
+            a.signal("libvirtd", signal.SIGSTOP)
+            time.sleep(3 * nova.interval)
+        assert nova.said != "success", "the move is over already"
+        a.kill(part := "libvirtd" if vm == "three" else "proxy")
+        part == "libvirtd" and a.start(part)
+        [it.signal("libvirtd", signal.SIGCONT) for it in (a, b)]
+        a.slow(100)
+        wait(lambda: nova.said and nova.record and a.state(vm) == "undefined", 90)
+        say(vm, nova, "| on b:", b.state(vm))
+        wrong += [f"{vm} has moved, and Nova records the source"] * ((nova.said, nova.record, a.state(vm)) != ("success", "completed", "undefined"))
+        part == "proxy" and a.start(part)
+    return wrong
+
+main(test)

@@ -1,0 +1,87 @@
+#!/usr/bin/env -S python3 -B
+"""lost-finish.py CASE: in a move that the proxy leaves to libvirt, the connection breaks at Finish. No lock guards the disk.
+
+`reply` loses Finish's reply, and `call` the call. `cut` loses the call, and b stays out of reach. `agent` is `reply` with a's agent dead.
+`direct` is `reply` for a caller that is not peer to peer. `old` is `reply` where a's agent is told that QEMU is too old for the bar."""
+from rig import *
+
+FINISH = 306
+
+def relay(listener):
+    def pump(source, sink, is_reply):
+        try:
+            while len(header := source.recv(16, socket.MSG_WAITALL)) == 16:
+                length, _, _, procedure = struct.unpack(">4I", header)
+                message = header + source.recv(length - 16, socket.MSG_WAITALL)
+                if procedure == FINISH and is_reply == (CASE not in ("call", "cut")):
+                    broken.append(CASE == "agent" and hosts["a"].kill("agent"))
+                    break
+                sink.sendall(message)
+            [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
+        except OSError:
+            pass
+    while True:
+        client = listener.accept()[0]
+        if broken and CASE == "cut":
+            client.close()
+            continue
+        server = socket.create_connection((hosts["b"].ip, 16509))
+        for ends in (client, server, False), (server, client, True):
+            threading.Thread(target=pump, args=ends, daemon=True).start()
+
+def age_qemu(listener, upstream):
+    def pump(source, sink):
+        try:
+            while data := source.recv(1 << 20):
+                sink.sendall(data.replace(b'"major":10', b'"major": 9'))
+            sink.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            pass
+    while True:
+        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
+        ends[1].connect(upstream)
+        for it in ends, ends[::-1]:
+            threading.Thread(target=pump, args=it, daemon=True).start()
+
+def test():
+    a, b, said = Host("a", agent=False), Host("b"), []
+    if CASE == "old":
+        open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+        ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
+        threading.Thread(target=age_qemu, args=ends, daemon=True).start()
+    a.start("agent")
+    threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
+    a.boot_guest(mib=32, disk_more="<shareable/>")
+    a.virsh("autostart web")
+    manner = "" if CASE == "direct" else "--p2p"
+    command = f"migrate --live {manner} --persistent --undefinesource --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
+    threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
+    wait(lambda: broken, 60, "Finish")
+    runs = lambda host: host.state().startswith("running")
+    if CASE == "agent":
+        if wait(lambda: runs(a) and runs(b), 2):
+            return ["two copies run"]
+        a.start("agent")
+    wait(lambda: said, 100, "the answer")
+    say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
+    if runs(a) and runs(b):
+        return ["two copies run"]
+    if CASE == "old":
+        if not runs(a) or b.qemu():
+            return ["the source does not have the only copy"]
+        a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True)
+        return [] if runs(b) and not Mailbox(b).wrong_pages() else ["the next move does not end with the guest running"]
+    if CASE == "direct":
+        # Its own Finish has failed, so no answer of the proxy's can tell it better.
+        return [] if runs(b) and wait(lambda: a.state() == "undefined", 30) else ["the source keeps its copy"]
+    if CASE == "cut":
+        if runs(a) or "kept paused" not in said[0] or not a.virsh("resume web", check=False):
+            return ["a runs a guest that may have run on b"]
+        a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
+    if CASE in ("call", "cut"):
+        is_as_before = said[0] and runs(a) and "web" in a.virsh("list --autostart") and not Mailbox(a).wrong_pages()
+        return [] if is_as_before and not a.virsh("suspend web") + a.virsh("resume web", check=False) else ["the guest is not back as it was"]
+    return [] if not said[0] and runs(b) and a.state() == "undefined" else ["the guest has moved, and the answer or the source says otherwise"]
+
+CASE, broken = sys.argv[1], []
+main(test)

@@ -1,0 +1,604 @@
+//! Watches over a migration that the proxy has left to libvirt, and that its caller steers.
+//!
+//! libvirt resumes the source if Finish seems to have failed, though only the reply may be lost. So
+//! the source raises the [bar] first. If the guest was sent whole and the migration failed, the
+//! destination's libvirtd is asked whether it has the guest, and [`next`] says what follows.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_api::MigrationId;
+use decant_api::agent::{GrantedArrival, GrantedDisks};
+use decant_api::disks::REFUSAL;
+use decant_api::proxy::{Ending, Outcome, Unserved};
+use decant_http::AgentClient;
+use decant_libvirt::PauseReason::{ApiError, Migration, Other};
+use decant_libvirt::{Domain, JobStats, State};
+use decant_vmm::libvirt::definition::{self, Stamp};
+use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+
+use super::watcher::{Local, Trouble};
+use crate::domains::leftover;
+use crate::grant;
+use crate::peers::Peers;
+
+/// Has a record for each domain. They outlive a reboot, as the definitions do.
+const DIRECTORY: &str = "/var/lib/libvirt/decant-escorted";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval while a copy is held, or its destination is away.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long libvirtd gets to take up a call that was sent as the proxy or the agent died.
+const QUEUED_CALL: Duration = Duration::from_secs(1);
+/// How long a caller waits for a destination that is still arriving. libvirt's keepalive takes 30 s.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(40);
+
+const NO_HOST: &str = "the call names no host that decant could ask; use TCP, TLS or ssh";
+const HELD: &str = "the guest may have run on the destination, so it is kept paused here until \
+                    that host shows the guest, or until `decant vm resolve --local`";
+
+/// This host's escorted migrations: the latest of each domain, by its name.
+pub struct Escorts {
+    libvirt: Libvirt,
+    peers: Peers,
+    all: Mutex<BTreeMap<String, Arc<Escort>>>,
+}
+
+pub struct Escort {
+    record: Record,
+    status: Mutex<Status>,
+    changed: Condvar,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    id: MigrationId,
+    name: String,
+    uuid: String,
+    qemu: String,
+    /// `None` if the migration is not peer to peer.
+    uri: Option<String>,
+    host: String,
+    destination: String,
+    is_barred: bool,
+    persists: bool,
+    undefines: bool,
+    stamp: Stamp,
+    autostart: bool,
+    checkpoints: Vec<String>,
+    unlocked_files: Vec<PathBuf>,
+    arrives_paused: bool,
+    was_running: bool,
+    stays_paused: bool,
+}
+
+#[derive(Clone, Default)]
+struct Status {
+    /// Whether the proxy has yet to send the call, or to get its reply.
+    is_call_open: bool,
+    /// Whether libvirt's reply was a success, if that is known.
+    has_succeeded: Option<bool>,
+    /// What an operator has said of a held copy: whether to resume it.
+    order: Option<bool>,
+    is_held: bool,
+    ending: Option<Ending>,
+    is_done: bool,
+}
+
+/// The source's copy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Here {
+    /// libvirt is at work on it, or may go on with its postcopy.
+    Migrating,
+    /// It was never sent whole.
+    Intact,
+    Sent,
+    Ended,
+    /// The domain has been started anew.
+    Replaced,
+}
+
+/// The destination's copy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum There {
+    Whole,
+    Absent,
+    Unclear,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Wait,
+    Keep,
+    End,
+    HandOver,
+    Forget,
+}
+
+/// An absent guest may have run and ended. So absence counts only if `is_prompt`: nothing has kept this
+/// host from asking since the migration failed.
+fn next(here: Here, there: There, is_prompt: bool, order: Option<bool>) -> Action {
+    match (here, there, order) {
+        (Here::Migrating, ..) => Action::Wait,
+        (Here::Intact, ..) => Action::Keep,
+        (Here::Replaced, ..) => Action::Forget,
+        (Here::Sent, There::Whole, _) | (Here::Sent, _, Some(false)) => Action::End,
+        (Here::Sent, _, Some(true)) => Action::Keep,
+        (Here::Sent | Here::Ended, There::Absent, _) if is_prompt => Action::Keep,
+        (Here::Ended, There::Whole, _) => Action::HandOver,
+        (Here::Ended, There::Absent, _) | (Here::Ended, _, Some(_)) => Action::Forget,
+        (Here::Sent | Here::Ended, ..) => Action::Wait,
+    }
+}
+
+/// Reads `virsh domstate --reason`.
+fn there(state: Option<&str>) -> There {
+    match state {
+        None | Some("shut off (failed)") => There::Absent,
+        Some(state) if state.contains("post-copy") => There::Unclear,
+        Some("paused (user)" | "paused (I/O error)") => There::Whole,
+        Some(state) if state.starts_with("running") => There::Whole,
+        Some(_) => There::Unclear,
+    }
+}
+
+impl Escorts {
+    /// Goes on with what an earlier agent recorded.
+    pub fn recover(libvirt: Libvirt, peers: Peers) -> Arc<Self> {
+        let this = Arc::new(Self { libvirt, peers, all: Mutex::default() });
+        let files = fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path());
+        for path in files.filter(|it| it.extension().is_some_and(|it| it == "json")) {
+            match fs::read(&path).and_then(|it| Ok(serde_json::from_slice(&it)?)) {
+                Ok(record) => drop(this.watch(&mut this.all.lock(), record, false)),
+                Err(error) => tracing::error!(%error, ?path, "cannot read a migration's record"),
+            }
+        }
+        this
+    }
+
+    /// Fails unless libvirt can make the migration safely. [`Escort::on_hang_up`] must follow.
+    pub fn begin(
+        self: &Arc<Self>,
+        id: MigrationId,
+        call: &Unserved,
+    ) -> Result<Arc<Escort>, Trouble> {
+        let mut connection = self.libvirt.connect()?;
+        let mut active = connection.active_domains()?.into_iter();
+        let domain = active.find(|it| it.uuid.to_string() == call.uuid);
+        let domain = domain.ok_or("the domain is not running")?;
+        let qemu = DomainQemu::find(&domain)?.ok_or("its QEMU cannot be found")?.identity;
+        let is_busy = |all: &BTreeMap<String, Arc<Escort>>| {
+            let last = all.get(&domain.name).filter(|it| !it.status.lock().is_done);
+            last.is_some_and(|it| it.record.qemu == qemu)
+        };
+        let last = self.all.lock().get(&domain.name).cloned();
+        if let Some(last) = last {
+            // It ends a moment after its caller's Confirm.
+            last.changed.wait_while_for(&mut last.status.lock(), |it| !it.is_done, QUEUED_CALL);
+        }
+        let busy = "another migration of the domain has not ended";
+        if is_busy(&self.all.lock())
+            || call.uri.is_some() && connection.job(&domain, false)?.is_some()
+        {
+            return Err(busy.into());
+        }
+        let checkpoints = connection.checkpoints(&domain)?;
+        let destination = match &call.uri {
+            Some(uri) => Some(self.peers.virsh.hostname(uri)?),
+            None => call.destination.clone(),
+        };
+        let examine = |images| {
+            let (Some(host), Some(destination)) = (&call.host, &destination) else {
+                return Err(NO_HOST.into());
+            };
+            let ticket = call.uri.as_ref().map(|_| grant::new_ticket());
+            let request = GrantedDisks { ticket, uuid: call.uuid.clone(), images };
+            let grant = call.uri.as_deref().zip(request.ticket.as_deref());
+            let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
+            self.peers.ask(destination, host, grant, ask)
+        };
+        let disks = (&call.copies, call.destination_xml.as_deref());
+        let proof = self.libvirt.prove_uncopied(&domain, disks, examine);
+        let (may_miss_growth, unlocked_files) = proof.map_err(|why| format!("{REFUSAL}: {why}"))?;
+        let (Some(host), Some(destination)) = (&call.host, &destination) else {
+            return Err(NO_HOST.into());
+        };
+        let is_barred = bar::why_not(&mut connection, &domain)?.is_none();
+        // Without the bar, only a destination that waits for this copy's end is safe.
+        let arrives_paused = may_miss_growth || !is_barred;
+        let needs_agent = [
+            (may_miss_growth, "the destination could miss the growth of a qcow2 image on FUSE"),
+            (!is_barred, "under a QEMU before 10.0, it could end up running twice"),
+            (!checkpoints.is_empty(), "its checkpoints would be lost"),
+        ];
+        if let Some((_, risk)) = needs_agent.iter().find(|it| it.0) {
+            // Any other caller calls Finish itself, and gives no URI for a grant.
+            let uri = call.uri.as_ref();
+            let uri = uri.ok_or(format!("{risk}; migrate it with `--p2p`, by TCP, TLS or ssh"))?;
+            self.peers
+                .check_release(destination, host, id)
+                .map_err(|it| format!("{risk}: {it}"))?;
+            // So a paused copy that a failure leaves there is this migration's.
+            if self
+                .peers
+                .virsh
+                .state(uri, &call.uuid)?
+                .is_some_and(|it| !it.starts_with("shut off"))
+            {
+                return Err(format!("the domain is active on `{destination}` already").into());
+            }
+        }
+        if may_miss_growth {
+            let plan = self.libvirt.plan_disks(&mut connection, &domain)?;
+            // Finish reads them before anyone can refresh a size.
+            if !plan.with_bitmaps(&mut connection, &domain)?.is_empty() {
+                let why = "it has checkpoints or their bitmaps, and a qcow2 image on FUSE, where libvirt's \
+                           own migration can then leave the guest without its disk; delete them";
+                return Err(why.into());
+            }
+        }
+        self.libvirt.check_no_lazy_refcounts(&mut connection, &domain)??;
+        let record = Record {
+            id,
+            name: domain.name.clone(),
+            uuid: call.uuid.clone(),
+            qemu: qemu.clone(),
+            uri: call.uri.clone(),
+            host: host.clone(),
+            destination: destination.clone(),
+            is_barred,
+            persists: call.persists,
+            undefines: call.undefines_source,
+            stamp: Stamp::of(&domain)?,
+            autostart: connection.is_persistent(&domain)? && connection.autostart(&domain)?,
+            checkpoints,
+            unlocked_files,
+            arrives_paused,
+            was_running: connection.state(&domain)? == State::Running,
+            stays_paused: call.stays_paused,
+        };
+        let mut all = self.all.lock();
+        if is_busy(&all) {
+            return Err(busy.into());
+        }
+        record.save()?;
+        let escort = self.watch(&mut all, record, true);
+        drop(all);
+        leftover::forget(&domain);
+        let mut guard = || {
+            // Or a reboot of this host could start a second copy.
+            definition::put_aside_autostart_once(&domain)?;
+            if escort.record.autostart {
+                definition::remove_autostart_link(&domain)?;
+            }
+            if escort.record.is_barred {
+                bar::raise(&mut connection, &domain)?;
+            }
+            Ok(escort.clone())
+        };
+        guard().inspect_err(|_| drop(escort.conclude(false)))
+    }
+
+    /// Takes libvirt's reply, and waits until it is clear what the caller is to be told.
+    pub fn conclude(&self, id: MigrationId, has_succeeded: bool) -> Ending {
+        self.find(id).map_or(Ending::AsReplied, |it| it.conclude(has_succeeded))
+    }
+
+    pub fn find(&self, id: MigrationId) -> Option<Arc<Escort>> {
+        self.all.lock().values().find(|it| it.record.id == id).cloned()
+    }
+
+    /// Tries to cancel a migration whose caller can no longer steer it.
+    pub fn abort(&self, escort: &Escort) {
+        let Record { name, uuid, .. } = escort.record.clone();
+        let is_done = escort.status.lock().is_done;
+        if !is_done && let Ok(uuid) = uuid.parse() {
+            _ = self.libvirt.connect().and_then(|mut it| it.abort_job(&Domain { name, uuid }));
+        }
+    }
+
+    /// Resumes or ends a held copy, on an operator's word. `None` if it is none of these.
+    pub fn resolve(&self, name: &str, resume: bool) -> Option<Result<(), String>> {
+        let escort = self.all.lock().get(name).cloned()?;
+        let mut status = escort.status.lock();
+        if !status.is_held || status.is_done {
+            return None;
+        }
+        status.order = Some(resume);
+        escort.changed.notify_all();
+        escort.changed.wait_while_for(&mut status, |it| !it.is_done, 2 * ANSWER_TIMEOUT);
+        Some(match &status.ending {
+            _ if !status.is_done => Err("it has not been done yet; see the agent's log".into()),
+            Some(Ending::Moved) if resume => Err(format!(
+                "`{}` has taken the guest over, so this copy was stale, and is gone",
+                escort.record.destination
+            )),
+            _ => Ok(()),
+        })
+    }
+
+    fn watch(
+        self: &Arc<Self>,
+        all: &mut BTreeMap<String, Arc<Escort>>,
+        record: Record,
+        is_call_open: bool,
+    ) -> Arc<Escort> {
+        let status = Status { is_call_open, ..Status::default() }.into();
+        let escort = Arc::new(Escort { record, status, changed: Condvar::new() });
+        all.insert(escort.record.name.clone(), escort.clone());
+        let (this, watched) = (self.clone(), escort.clone());
+        decant_threads::BACKGROUND.run("escort", move || this.see_to_end(&watched, is_call_open));
+        escort
+    }
+
+    fn see_to_end(&self, escort: &Arc<Escort>, mut is_prompt: bool) {
+        let mut status = escort.status.lock();
+        escort.changed.wait_while(&mut status, |it| it.is_call_open);
+        escort.changed.wait_while_for(&mut status, |it| it.has_succeeded.is_none(), QUEUED_CALL);
+        drop(status);
+        let (mut since, mut logged) = (Instant::now(), None);
+        loop {
+            let outcome = self.step(escort, &mut is_prompt);
+            let mut status = escort.status.lock();
+            let is_late = since.elapsed() > ANSWER_TIMEOUT;
+            is_prompt &= !is_late;
+            match &outcome {
+                Ok((Here::Migrating, _)) => {
+                    (since, is_prompt) = (Instant::now(), true);
+                    // The caller has yet to call Finish, or to recover a postcopy that has failed.
+                    status.ending = status.has_succeeded.map(|_| Ending::AsReplied);
+                }
+                Ok((_, Action::End)) => continue,
+                Ok((Here::Sent, Action::Wait)) if !is_prompt => {
+                    (status.is_held, status.ending) = (true, Some(Ending::Failed(HELD.into())));
+                }
+                Ok((_, Action::Wait)) if !is_prompt => status.ending = Some(Ending::AsReplied),
+                Ok((_, Action::Wait)) => {}
+                Ok((_, action)) => {
+                    let has_moved = *action == Action::HandOver;
+                    status.ending = Some(if has_moved { Ending::Moved } else { Ending::AsReplied });
+                    status.is_done = true;
+                }
+                Err(trouble) => {
+                    if logged.replace(trouble.to_string()) != logged {
+                        tracing::warn!(vm = escort.record.name, %trouble, "libvirt's migration waits");
+                    }
+                    // A failure may yet turn out to be a success.
+                    if is_late && status.has_succeeded == Some(true) {
+                        status.ending.get_or_insert(Ending::AsReplied);
+                    }
+                }
+            }
+            escort.changed.notify_all();
+            if status.is_done {
+                return;
+            }
+            let interval =
+                if status.ending.is_some() && !is_prompt { IDLE_INTERVAL } else { POLL_INTERVAL };
+            escort.changed.wait_for(&mut status, interval);
+        }
+    }
+
+    fn step(&self, escort: &Arc<Escort>, is_prompt: &mut bool) -> Result<(Here, Action), Trouble> {
+        let (record, status) = (&escort.record, escort.status.lock().clone());
+        let is_latest = |all: &BTreeMap<_, _>| Arc::ptr_eq(&all[&record.name], escort);
+        if !is_latest(&self.all.lock()) {
+            return Ok((Here::Replaced, Action::Forget));
+        }
+        let domain = Domain { name: record.name.clone(), uuid: record.uuid.parse()? };
+        let mut local = Local::open(&self.libvirt, domain.clone(), record.unlocked_files.clone())?;
+        let mut here = look(&mut local, record)?;
+        let there = match here {
+            Here::Ended if status.has_succeeded == Some(true) && record.uri.is_some() => {
+                There::Whole
+            }
+            Here::Sent | Here::Ended => {
+                let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
+                let state = match &record.uri {
+                    Some(uri) => self.peers.virsh.state(uri, &record.uuid).map_err(String::from),
+                    None => self
+                        .peers
+                        .ask(&record.destination, &record.host, None, ask)
+                        .map(|it| it.state),
+                };
+                *is_prompt &= state.is_ok();
+                // That may have taken long.
+                here = look(&mut local, record)?;
+                state.map_or(There::Unclear, |it| there(it.as_deref()))
+            }
+            _ => There::Unclear,
+        };
+        // Only a definition would show that a guest has run there and ended.
+        *is_prompt &= record.persists || (here, there) != (Here::Sent, There::Absent);
+        let action = next(here, there, *is_prompt, status.order);
+        let undefines = record.undefines && there == There::Whole;
+        match action {
+            Action::Wait | Action::Forget => {}
+            Action::Keep => {
+                keep(&mut local, record, here)?;
+                if !record.is_barred
+                    && here == Here::Intact
+                    && let Err(error) = self.hand_over(record, true)
+                {
+                    tracing::warn!(
+                        vm = record.name,
+                        error,
+                        "a paused copy may be left on the destination; destroy it"
+                    );
+                }
+            }
+            Action::End => local
+                .end_copy(undefines && definition::is_unchanged(&domain, Some(record.stamp))?)?,
+            Action::HandOver => {
+                self.hand_over(record, false)?;
+                if record.autostart && definition::is_unchanged(&domain, Some(record.stamp))? {
+                    definition::set_autostart(&mut local.connection, &domain, false)?;
+                }
+                if undefines {
+                    definition::undefine_inactive(
+                        &mut local.connection,
+                        &domain,
+                        Some(record.stamp),
+                    )?;
+                }
+            }
+        }
+        let all = self.all.lock();
+        if !matches!(action, Action::Wait | Action::End) && is_latest(&all) {
+            _ = fs::remove_file(record.path());
+        }
+        Ok((here, action))
+    }
+
+    /// Gives the destination what libvirt does not, or has it discard a copy that has lost.
+    fn hand_over(&self, record: &Record, discards: bool) -> Result<(), String> {
+        let Record { uuid, checkpoints, unlocked_files, arrives_paused, .. } = record.clone();
+        if checkpoints.is_empty() && !arrives_paused {
+            return Ok(());
+        }
+        let resumes = arrives_paused && record.was_running && !record.stays_paused;
+        let ticket = grant::new_ticket();
+        let request = GrantedArrival {
+            ticket,
+            uuid,
+            checkpoints,
+            arrives_paused,
+            resumes,
+            discards,
+            unlocked_files,
+        };
+        let ask = async |peer: AgentClient| peer.granted_arrival(&request).await;
+        let grant = record.uri.as_deref().zip(Some(request.ticket.as_str()));
+        self.peers.ask(&record.destination, &record.host, grant, ask)
+    }
+}
+
+impl Escort {
+    /// Whether the caller's call is to gain `VIR_MIGRATE_PAUSED`.
+    pub fn arrives_paused(&self) -> bool {
+        self.record.arrives_paused
+    }
+
+    /// The proxy has passed on libvirt's reply, or never will.
+    pub fn on_hang_up(&self) {
+        self.status.lock().is_call_open = false;
+        self.changed.notify_all();
+    }
+
+    /// For a caller whose proxy or libvirtd has died with libvirt's reply to come.
+    pub fn await_outcome(&self) -> Outcome {
+        let mut status = self.status.lock();
+        self.changed.wait_while(&mut status, |it| it.ending.is_none());
+        match status.ending.clone().expect("it was awaited") {
+            Ending::Moved => Outcome::Completed,
+            Ending::Failed(why) => Outcome::Failed(why),
+            Ending::AsReplied => Outcome::Failed(
+                "libvirtd or the proxy has exited, and the migration did not complete".into(),
+            ),
+        }
+    }
+
+    fn conclude(&self, has_succeeded: bool) -> Ending {
+        let mut status = self.status.lock();
+        (status.is_call_open, status.has_succeeded) = (false, Some(has_succeeded));
+        self.changed.notify_all();
+        self.changed.wait_while(&mut status, |it| it.ending.is_none());
+        status.ending.clone().expect("it was awaited")
+    }
+}
+
+impl Record {
+    fn path(&self) -> PathBuf {
+        Path::new(DIRECTORY).join(format!("{}.json", self.name))
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let (path, directory) = (self.path(), Path::new(DIRECTORY));
+        let draft = path.with_extension("new");
+        fs::create_dir_all(directory)?;
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec(self)?).and_then(|()| file.sync_all())?;
+        fs::rename(draft, path)?;
+        directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
+    }
+}
+
+fn look(local: &mut Local, record: &Record) -> Result<Here, Trouble> {
+    const IN_POSTCOPY: i32 = 12;
+    const POSTCOPY_FAILED: i32 = 13;
+    let (state, qemu) = (local.state()?, DomainQemu::find(&local.domain)?);
+    match (state, qemu) {
+        (_, Some(qemu)) if qemu.identity != record.qemu => return Ok(Here::Replaced),
+        (None | Some(State::ShutOff { .. }), _) => return Ok(Here::Ended),
+        (Some(State::Paused(Other(IN_POSTCOPY | POSTCOPY_FAILED))), _) => {
+            return Ok(Here::Migrating);
+        }
+        _ => {}
+    }
+    if local
+        .connection
+        .job(&local.domain, false)?
+        .as_ref()
+        .is_some_and(JobStats::is_outgoing_migration)
+    {
+        return Ok(Here::Migrating);
+    }
+    match &*local.run_state()? {
+        "finish-migrate" => Err("QEMU has yet to find that its migration has ended".into()),
+        // A reset turns the first into the second.
+        "postmigrate" | "prelaunch" => Ok(Here::Sent),
+        _ => Ok(Here::Intact),
+    }
+}
+
+/// On the destination: ends a paused copy whose source has resumed.
+pub fn discard(
+    libvirt: &Libvirt,
+    domain: Domain,
+    unlocked_files: Vec<PathBuf>,
+) -> Result<(), Trouble> {
+    Local::open(libvirt, domain, unlocked_files)?.end_copy(false)
+}
+
+/// Makes this host's copy the VM again.
+fn keep(local: &mut Local, record: &Record, here: Here) -> Result<(), Trouble> {
+    let (domain, connection) = (&local.domain, &mut local.connection);
+    definition::put_back_autostart_once(domain)?;
+    if record.autostart {
+        definition::set_autostart(connection, domain, true)?;
+    }
+    if here == Here::Ended || !record.is_barred {
+        return Ok(());
+    }
+    bar::lower(connection, domain)?;
+    let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
+    if matches!(connection.state(domain)?, State::Paused(reason) if is_ours(reason) && record.was_running)
+    {
+        connection.resume(domain)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l1_a_sent_guest_runs_here_again_only_if_it_cannot_have_run_there() {
+        let after = |state, is_prompt| next(Here::Sent, there(state), is_prompt, None);
+        assert_eq!(after(None, true), Action::Keep);
+        assert_eq!(after(Some("shut off (failed)"), true), Action::Keep);
+        assert_eq!(after(None, false), Action::Wait);
+        assert_eq!(after(Some("running (migrated)"), false), Action::End);
+        for unclear in ["paused (migrating)", "running (post-copy failed)", "shut off (shutdown)"] {
+            assert_eq!(after(Some(unclear), true), Action::Wait, "{unclear}");
+        }
+        assert_eq!(next(Here::Sent, There::Whole, false, Some(true)), Action::End);
+    }
+}
