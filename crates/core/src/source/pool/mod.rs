@@ -428,6 +428,9 @@ impl Pool {
         if !member.is_stalled && std::mem::take(&mut member.is_on_probation) {
             self.end_probation(stream, now);
         }
+        // An urgent connection replaces no stream, so a late batch proves it too. On probation it would
+        // yield to any control connection, even to one that fails after another.
+        self.open.entry(stream).and_modify(|it| it.is_on_probation &= it.lane != Lane::Urgent);
         Some(bytes)
     }
 

@@ -244,3 +244,15 @@ fn sixty_four_dead_streams_are_tried_as_quickly_as_sixteen() {
         assert!(stream == 65 || actions.any(|it| it == Action::Retransmit(StreamId(stream))));
     }
 }
+
+#[test]
+fn a_new_urgent_connection_that_has_delivered_late_outranks_the_control_connection() {
+    let mut rig = Rig::new();
+    rig.pool.close(URGENT, rig.now);
+    rig.run(10);
+    let urgent = rig.pool.urgent.unwrap();
+    rig.pool.close(STREAM, rig.now);
+    rig.deliver(urgent, 400);
+    rig.pool.on_pong(urgent, rig.now);
+    assert_eq!(rig.carriers(true), [urgent]);
+}
