@@ -15,3 +15,5 @@ The simulator now demands that a move with such a peer ends too.
 **Still open.** With an old peer a VM can be lost when only some connections fail, and no new one can be made: `known_issue_k23_…`. No fix is possible in the new agent. The old one has no failover, resends lost answers only in a new session,
 and as a destination kills by its own timeout. Forbidding postcopy does not work either: in an upgrade the old agent is the source, and decides on postcopy by itself, so the destination could only refuse the move,
 and the old host could never be drained. Move VMs off such hosts with `--postcopy never` where the path is in doubt.
+
+In about one simulated run in a million (seed 950583965) a move with such a peer still does not end, while its control and urgent connections drop large packets for good: each new session sends the same frames, which count as progress again. No fix was tried.

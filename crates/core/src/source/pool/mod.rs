@@ -672,10 +672,12 @@ impl Pool {
             && !self.is_searching
             && self.bulk_redial.interval > MIN_REDIAL
             && self.bulk_streams().any(|(_, it)| it.is_on_probation && !it.batches.is_empty());
-        if (!is_retransmission || carriers.is_empty()) && self.is_control_up() && !is_rationed {
+        // A control connection that is on probation itself is no better than they are.
+        let has_proven = best().any(|(_, it)| it.is_trusted());
+        let is_needed = !is_retransmission || carriers.is_empty() || !has_proven;
+        if is_needed && self.is_control_up() && !is_rationed {
             let untried = self.open.iter().filter(|&(&id, it)| {
-                let is_wanted =
-                    rank(id, it) == Some(0) || rank(id, it) == Some(1) && best().count() == 0;
+                let is_wanted = rank(id, it) == Some(0) || rank(id, it) == Some(1) && !has_proven;
                 is_wanted && it.is_on_probation && !it.is_stalled && it.batches.is_empty()
             });
             carriers.splice(..0, untried.map(|(&id, _)| id));

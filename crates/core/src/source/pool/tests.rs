@@ -256,3 +256,16 @@ fn a_new_urgent_connection_that_has_delivered_late_outranks_the_control_connecti
     rig.pool.on_pong(urgent, rig.now);
     assert_eq!(rig.carriers(true), [urgent]);
 }
+
+#[test]
+fn a_control_connection_on_probation_does_not_keep_retransmissions_from_other_new_connections() {
+    let mut rig = Rig::new();
+    [URGENT, STREAM].into_iter().for_each(|id| rig.pool.close(id, rig.now));
+    rig.run(10);
+    let urgent = rig.pool.urgent.unwrap();
+    rig.answering = Vec::from_iter(rig.pool.bulk_streams().map(|(id, _)| id));
+    rig.pool.close(CONTROL, rig.now);
+    rig.run(10);
+    assert_eq!(rig.pool.control(), rig.answering[0]);
+    assert!(rig.carriers(true).contains(&urgent));
+}
