@@ -16,4 +16,5 @@ The simulator now demands that a move with such a peer ends too.
 and as a destination kills by its own timeout. Forbidding postcopy does not work either: in an upgrade the old agent is the source, and decides on postcopy by itself, so the destination could only refuse the move,
 and the old host could never be drained. Move VMs off such hosts with `--postcopy never` where the path is in doubt.
 
-In about one simulated run in a million (seed 950583965) a move with such a peer still does not end, while its control and urgent connections drop large packets for good: each new session sends the same frames, which count as progress again. No fix was tried.
+That stricter simulator found one more move that never ended (seed 950583965): a source in doubt sent the same frames in session after session, and each kept a loaded destination waiting. There they now count once:
+`a_loaded_guest_does_not_wait_for_a_source_that_sends_the_same_frame_in_each_new_session`.

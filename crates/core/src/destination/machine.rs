@@ -177,7 +177,10 @@ impl Destination {
         let age = self.session.as_ref().and_then(|current| current.id.checked_sub(session));
         // A greeting that was stuck in the network must not end the session that has replaced it.
         if lane == Lane::Control && !age.is_some_and(|age| (1..SAME_AGENT).contains(&age)) {
-            self.repeated.clear();
+            // A source in doubt would otherwise keep a loaded guest waiting with one session after another.
+            if self.handover.step() != Step::Loaded {
+                self.repeated.clear();
+            }
             self.close_session();
             self.session = Some(Session::new(session, self.parameters.streams, can_fail_over));
         }

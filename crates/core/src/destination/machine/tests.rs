@@ -233,3 +233,18 @@ fn an_agent_that_is_back_at_once_goes_on_with_the_silence_but_not_with_its_own_a
 fn known_issue_k25_a_slow_restart_forgets_for_how_long_the_source_was_silent() {
     assert!(Rig::new(30).lifetime_with_a_restart(5000) < 38.0, "the timeout began afresh");
 }
+
+#[test]
+fn a_loaded_guest_does_not_wait_for_a_source_that_sends_the_same_frame_in_each_new_session() {
+    let (mut rig, mut session) = (Rig::new(30), 1);
+    rig.destination = Destination::new(Parameters::default(), rig.now);
+    for input in [Input::State(Vec::new()), Input::Loaded] {
+        rig.destination.handle(input, rig.now);
+    }
+    let lifetime = rig.lifetime(|rig| {
+        session += 1;
+        rig.destination.on_hello(session, Lane::Control, false).unwrap();
+        rig.destination.on_pages(0, 1, rig.now);
+    });
+    assert_eq!(lifetime.round(), 10.0);
+}
