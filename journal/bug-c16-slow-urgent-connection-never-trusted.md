@@ -11,3 +11,5 @@ And while no carrier has proved itself, those on probation get retransmissions t
 **Cost.** None.
 
 **Test.** `core/src/source/pool/tests.rs`: `a_new_urgent_connection_that_has_delivered_late_outranks_the_control_connection`, `a_control_connection_on_probation_does_not_keep_retransmissions_from_other_new_connections`.
+
+**Still open.** In one of the next million runs (seed 970976482) a postcopy with no timeout stopped sending after a failover in its pause, though its control connection passed pages. It has not been traced, and passes at 64dcabd.

@@ -16,3 +16,6 @@ Hearing anything clears both, and time with no agent never counts. Each agent st
 while no agent ran, and is then cut off for less than the timeout again. Both agents see exactly the same in either case, so a kill that is on time in the first loses a VM in the second.
 
 **Second reader.** Found a wrong kill: the 2.2 s ran while the new agent was still recovering its other VMs, with its port not yet open. No timeout runs until then now. The engine's `k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_source` shows that, and that the record is saved and read.
+
+**A flaw of the fix.** Hearing the source clears the record only at the next tick, up to 20 ms later. An agent that dies in between leaves the old silence to the next, so two silences with that moment between them count as one.
+The simulator showed such a kill once in a million runs (seed 970290138). Left to try: clear the record before the greeting is answered.
