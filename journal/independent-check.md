@@ -539,6 +539,78 @@ The other failures were traced as follows.
 
 Not covered: KVM, older releases, attackers, and the fixes that came after `bb3715c`, but for the runs that are named above.
 
+## While the known issues were fixed
+
+A reader who wrote none of the product repeated the check on release builds and fresh seeds. The outsider had ten cores, shared only with QEMUs that libvirt had unpinned; the whole machine's load was up to 400.
+**No run showed a wrong page, a wrong block, a second copy, or a VM that died without an excuse. Seven bugs were found, and the outsider's judge failed 8 of 82 runs.**
+No failed run was repeated, but for one whose set-up failed. [Each promise has a verdict](../checks/verdicts.md).
+
+### The outsider's check
+
+The self-test gave 30 of 30, and 33 of 33 with its new cases. Each run had 100 s of faults, and seeds 9301 to 9309 had 300 s. In all there were 14,532 moves, 4,096 faults and 73,637 calls.
+
+| commit | result | profile and seed |
+| --- | --- | --- |
+| `64dcabd` | held | `all` 9101, 9215, 9307; `calm` 9117; `crawl` 9111; `disks` 9107, 9201, 9206, 9302; `disks --etcd` 9202, 9217, 9301; `drains` 9114, 9214, 9309; `flows` 9104, 9207, 9308; `hosts` 9105, 9205, 9216, 9305; `mixed` 9109; `narrow --sizes 128,192 --vms 5` 9204; `never` 9108, 9213; `races` 9116; `races-faults` 9112, 9211, 9303; `rollouts` 9115, 9208, 9306; `short` 9210; `silences` 9106; `storm` 9113, 9212; `trickle` 9110, 9218 |
+| `64dcabd` | **failed** | `all` 9203 (c); `narrow` 9102 (C15); `short` 9103 (a); `silences` 9209 (a); `storm` 9304 (I8) |
+| `6417d22` | held | `all` 9401; `calm` 9413; `disks` 9404; `drains` 9407; `flows` 9411; `hosts` 9402; `mixed` 9414; `narrow` 9415; `never` 9408; `races` 9410; `races-faults` 9406; `rollouts` 9405; `short` 9412; `silences` 9409; `storm` 9403; `trickle` 9417 |
+| `6417d22` | **failed** | `crawl` 9416 (I9) |
+| `53ad556` | held | `all` 9507; `calm` 9519; `disks` 9513; `drains` 9514; `hosts` 9505; `mixed` 9517; `narrow` 9501, 9512; `never` 9510; `races` 9518; `races-faults` 9511; `rollouts` 9515; `short` 9502, 9516; `silences` 9503; `storm` 9509; `trickle` 9506 |
+| `53ad556` | **failed** | `crawl` 9508 (b); `flows` 9504 (a) |
+| `2057613` | held | `flows` 9602; `narrow` 9601 |
+
+- **(a)** A cut of one way only, from the destination to the source. The destination still hears the source, and so waits past the timeout, as [C2](bug-c2-timeout-charged-with-recovery.md) chose; two of the three moves then completed.
+  The judge takes such a cut for silence, and was left as it is. So such runs will go on failing now and then.
+- **(b)** The checker itself held a guest at a step for 3.4 s, while it set up a fault. Why that was slow was not traced.
+- **(c)** A move of one stream sent almost nothing for 3.4 s: 1.1 s in its set-up, and the rest while other moves used both its hosts' links. It was not traced further.
+
+### The soaks
+
+| commit | soak | seed | seconds | result |
+| --- | --- | --- | --- | --- |
+| `64dcabd` | domains, `POWER_CUTS` with `LONG_FAULTS`; with `WRITES OTHER_STORAGE`; with `WRITES QEMU9` | 92101; 92112; 92158 | 1,200; 1,200; 800 | No violation |
+| | domains, `POWER_CUTS LONG_FAULTS WRITES` | 92123 | 1,500 | **`definition-left`** (I6) |
+| | domains, those and `OTHER_STORAGE QEMU9` | 92134 | 600 | **`no-rest`** twice (I7) |
+| | domains, the same without `QEMU9` | 92146 | 330 | Void: one host's power cut killed another that was booting |
+| | `proxy/soak.py` | 5201; 5203 | 400; 600 | **A QEMU was left** (I4); OK |
+| | `pages/soak.sh` with `REGIONS`; `proxy/soak-lost.py`; `fleet/soak-rollouts.sh`; `soak-status.sh` | 8201; 5202; 6201; 6202 | 300 each | Held |
+| | `host/upgrade-soak.sh` from c4d8218; from 1d217ea | 7201; 7202 | 5 rounds | Held. The second first failed its set-up twice, through `hosts_answer` |
+| | `make try-package` | | | Passed |
+| `6417d22` | domains, `POWER_CUTS WRITES` with `LONG_FAULTS`; with `OTHER_STORAGE` | 92201; 92212 | 800 each | No violation; **`definition-left`** (I6) |
+| | The proxy's two, the fleet's two, and both upgrades | 5301, 5302, 6301, 6302, 7301, 7302 | 130 to 300 | Held |
+| `53ad556` | domains, `POWER_CUTS WRITES`, alone and with `LONG_FAULTS OTHER_STORAGE` | 92312, 92301 | 600 each | No violation |
+| | The proxy's two, both upgrades, and `pages/soak.sh` without regions | 5401, 5402, 7401, 7402, 8401 | 130 to 300 | Held |
+| `2057613` | The proxy's two | 5501, 5502 | 180, 120 | Held |
+
+That is two and a quarter hours of the domains' soak, but not two hours without a violation.
+
+### Findings
+
+| | what | since |
+| --- | --- | --- |
+| C15 | With only a bulk stream left, a guest got the page that it waited for last of all. | [Fixed](bug-c15-fetched-page-comes-last.md) |
+| E10 | By hand: a move that ended while nobody led gave no event. | [Narrowed](bug-e10-end-without-an-event.md); by hand it now gives one |
+| I4 | The destination's libvirtd is killed in decant's Prepare, just after it has started QEMU. The next one keeps that QEMU as `paused (starting up)`, and nothing ends it. The guest runs on, but cannot come to that host. A loop that kills it 0.1 to 0.8 s into a call showed it at the 14th try. | Open |
+| I6 | A destination loses power after it has defined the domain, and before the guest runs. It keeps that definition, without autostart, though the source's copy is resumed. Seen by the engine and by the fallback. | Open |
+| I7 | With no bar, a source rebooted just after its copy had ended. The move never ended, and nothing said to resolve it. | [Fixed](bug-i7-held-copy-waits-for-a-rebooted-source.md) |
+| I8 | A VM whose boot was answered by a host that counted as unreachable was missing from `vm list`. | [Fixed](bug-i8-booted-vm-not-listed.md) |
+| I9 | With postcopy forbidden, bulk streams fell to 1 Mbit/s in the pause. Two guests stood for 3.1 and 3.8 s, though the control connection had the whole link. The cause was not traced. | Seen at `6417d22`; nothing shows that it is gone |
+
+### Changes to the checks
+
+These have had no second reader yet. With `PLANT=1`, each of the soak's checks still fired, and three new cases that are no bug raised no alarm.
+
+| change | as strict? |
+| --- | --- |
+| The soak: a `stayed` move with no timeline (f) | It is judged from the last poll that lacked it. Each QEMU that then ticks on its destination needs a move of its own that did not stay. Other moves are judged as before. |
+| The soak waits for the old libvirtd to end (g) | Yes. Agents are still restarted at once. |
+| The soak resolves a `held` copy | Only after 40 s, and only if the move's other host lost power. It must then come to rest. Any other held copy is still `no-rest`. A destination's copy, with `QEMU9`, has no planted case. |
+| `power_off` keeps the host's namespace open | Yes. Its number could be given to a host that was booting. |
+| `hosts_answer` in `host/lib.sh` | Stricter: it also passed for `open, unreachable`. |
+| The outsider says `host confirm` only on demand, from seed 9201 on | Stricter. A demand needs a lost or old store, and a host may demand it once for each. There was no false alarm. |
+
+Not covered: KVM, attackers, and the commits after `2057613`.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
