@@ -127,7 +127,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
 - [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
-- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection.
+- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.
 - [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*

@@ -11,3 +11,5 @@ The lab no longer raises taps after a move. It does so once after a boot, which 
 **Cost.** One read of sysfs for each card, in the downtime.
 
 **Test.** `checks/findings/proxy/tap-down.py`. In the next `make openstack` the agent raised one tap in 20 moves, and no connection broke.
+
+**Second reader.** Read the change and ran `tap-down.py`, and found nothing. The OpenStack lab was not run again.

@@ -2,7 +2,10 @@
 """lost-finish.py CASE: in a move that the proxy leaves to libvirt, the connection breaks at Finish. No lock guards the disk.
 
 `reply` loses Finish's reply, and `call` the call. `cut` loses the call, and b stays out of reach. `agent` is `reply` with a's agent dead.
-`direct` is `reply` for a caller that is not peer to peer. `old` is `reply` where a's agent is told that QEMU is too old for the bar."""
+`direct` is `reply` for a caller that is not peer to peer. `old` is `reply` where a's agent is told that QEMU is too old for the bar.
+`stale` is `old` and `agent`, and the resumed source is destroyed before its agent is back. In `restart`, an `old` a's libvirtd dies at the call.
+`answer` is `direct`, and asks that the caller be told the truth. `postcopy` is `reply` after libvirt's own postcopy.
+In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that."""
 from rig import *
 
 FINISH = 306
@@ -13,8 +16,13 @@ def relay(listener):
             while len(header := source.recv(16, socket.MSG_WAITALL)) == 16:
                 length, _, _, procedure = struct.unpack(">4I", header)
                 message = header + source.recv(length - 16, socket.MSG_WAITALL)
-                if procedure == FINISH and is_reply == (CASE not in ("call", "cut")):
-                    broken.append(CASE == "agent" and hosts["a"].kill("agent"))
+                if procedure == FINISH and is_reply == (CASE not in ("call", "cut", "restart")):
+                    if CASE in ("late", "soon"):
+                        broken.append(hosts["b"].virsh("'destroy web; undefine web'"))
+                        threading.Timer(41 * (CASE == "late"), lambda: [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]).start()
+                        continue
+                    part = {"agent": "agent", "stale": "agent", "restart": "libvirtd"}.get(CASE)
+                    broken.append(part and hosts["a"].kill(part))
                     break
                 sink.sendall(message)
             [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
@@ -39,33 +47,55 @@ def age_qemu(listener, upstream):
             pass
     while True:
         ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
-        ends[1].connect(upstream)
+        if ends[1].connect_ex(upstream):
+            ends[0].close()
+            continue
         for it in ends, ends[::-1]:
             threading.Thread(target=pump, args=it, daemon=True).start()
 
 def test():
     a, b, said = Host("a", agent=False), Host("b"), []
-    if CASE == "old":
+    if CASE in ("old", "stale", "restart"):
         open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
         ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
         threading.Thread(target=age_qemu, args=ends, daemon=True).start()
     a.start("agent")
     threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
+    CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
-    manner = "" if CASE == "direct" else "--p2p"
+    manner = {"direct": "", "answer": "", "postcopy": "--p2p --postcopy"}.get(CASE, "--p2p")
     command = f"migrate --live {manner} --persistent --undefinesource --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
+    if CASE == "postcopy":
+        wait(lambda: '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
+        a.virsh("migrate-postcopy web", proxied=True)
+        wait(lambda: "(post-copy)" in a.state(), 60, "postcopy")
+        a.slow(None)
     wait(lambda: broken, 60, "Finish")
     runs = lambda host: host.state().startswith("running")
     if CASE == "agent":
         if wait(lambda: runs(a) and runs(b), 2):
             return ["two copies run"]
         a.start("agent")
+    if CASE == "stale":
+        wait(lambda: runs(a), 60, "libvirt to resume the source")
+        a.virsh("destroy web")
+        a.start("agent")
+    CASE == "restart" and a.start("libvirtd")
     wait(lambda: said, 100, "the answer")
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
     if runs(a) and runs(b):
         return ["two copies run"]
+    if CASE == "stale":
+        return ["b runs a copy that is older than its disk"] * runs(b)
+    if CASE in ("late", "soon"):
+        return ["a runs a copy that is older than its disk"] * runs(a)
+    if CASE == "restart":
+        runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
+        return [] if runs(a) else ["the only copy is left paused"]
+    if CASE == "answer":
+        return ["the guest has moved, and its caller hears of a failure"] * bool(said[0] and runs(b))
     if CASE == "old":
         if not runs(a) or b.qemu():
             return ["the source does not have the only copy"]

@@ -21,6 +21,7 @@ use decant_http::{
 };
 use decant_trust::{Identity, Principal};
 use futures_util::{Stream, StreamExt};
+use tokio::sync::Semaphore;
 
 use crate::commands::Agent;
 use crate::metrics;
@@ -107,6 +108,21 @@ impl CommandAccess {
         let outcome = (decant_http::blocking("command", run).await)
             .unwrap_or_else(|error| Err(Problem::new(decant_api::ProblemKind::Unavailable, error)));
         Ok(Json(outcome.inspect_err(|problem| tracing::warn!(%problem, "a command was refused"))?))
+    }
+
+    /// For slow work that any host may ask for. It waits without a thread, since the controller's
+    /// commands need those too, and leaves the queue if its caller hangs up.
+    async fn run_in_turn<T: Send + 'static>(
+        self,
+        turns: &'static Semaphore,
+        command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
+    ) -> Reply<T> {
+        let turn = turns.acquire().await.expect("it is never closed");
+        self.run(move |agent| {
+            let _turn = turn;
+            command(agent)
+        })
+        .await
     }
 }
 
@@ -254,8 +270,11 @@ async fn granted_disks(
     request: Request,
 ) -> Reply<Vec<Finding>> {
     caller.require(|who| matches!(who, Principal::Host(_)))?;
+    static TURNS: Semaphore = Semaphore::const_new(16);
     let Json::<GrantedDisks>(it) = Json::from_request(request, &()).await?;
-    CommandAccess(agent).run(move |agent| agent.granted_disks(&it)).await
+    let (access, has_ticket) = (CommandAccess(agent), it.ticket.is_some());
+    let examine = move |agent: &Agent| agent.granted_disks(&it);
+    if has_ticket { access.run(examine).await } else { access.run_in_turn(&TURNS, examine).await }
 }
 
 async fn granted_arrival(
@@ -273,8 +292,9 @@ async fn domain_state(
     State(agent): State<Arc<Agent>>,
     Path(uuid): Path<String>,
 ) -> Reply<DomainState> {
+    static TURNS: Semaphore = Semaphore::const_new(4);
     caller.require(|who| matches!(who, Principal::Host(_)))?;
-    CommandAccess(agent).run(move |agent| agent.domain_state(&uuid)).await
+    CommandAccess(agent).run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid)).await
 }
 
 async fn arrival(

@@ -228,8 +228,6 @@ impl Agent {
     pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
         let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?.to_string();
         let (libvirt, peers) = self.peers(None)?;
-        // One at a time, since any host may ask.
-        let _turn = self.vm_locks.lock("");
         let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
         Ok(DomainState { state: peers.virsh.state(&uri, &uuid).map_err(internal)? })
     }

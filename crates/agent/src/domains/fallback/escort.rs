@@ -20,8 +20,9 @@ use decant_libvirt::PauseReason::{ApiError, Migration, Other};
 use decant_libvirt::{Domain, JobStats, State};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::watcher::{Local, Trouble};
 use crate::domains::leftover;
@@ -39,9 +40,14 @@ const QUEUED_CALL: Duration = Duration::from_secs(1);
 /// How long a caller waits for a destination that is still arriving. libvirt's keepalive takes 30 s.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(40);
 
+/// What `virsh domstate --reason` says of a guest that has arrived paused.
+const WAITING: &str = "paused (user)";
+
 const NO_HOST: &str = "the call names no host that decant could ask; use TCP, TLS or ssh";
 const HELD: &str = "the guest may have run on the destination, so it is kept paused here until \
                     that host shows the guest, or until `decant vm resolve --local`";
+const STALE: &str = "the destination's copy stays paused, since the guest may have run on here after \
+                     it was sent; `virsh destroy` it there, or `virsh resume` it if you know better";
 
 /// This host's escorted migrations: the latest of each domain, by its name.
 pub struct Escorts {
@@ -89,6 +95,18 @@ struct Status {
     is_held: bool,
     ending: Option<Ending>,
     is_done: bool,
+}
+
+/// What this agent has seen for itself. A later one must do without it.
+#[derive(Default)]
+struct Seen {
+    /// See [`next`].
+    is_prompt: bool,
+    /// When the guest was last known not to have been sent.
+    unsent_at: Option<Instant>,
+    /// Whether this copy ended without having run again.
+    has_left: bool,
+    has_warned: bool,
 }
 
 /// The source's copy.
@@ -142,7 +160,7 @@ fn there(state: Option<&str>) -> There {
     match state {
         None | Some("shut off (failed)") => There::Absent,
         Some(state) if state.contains("post-copy") => There::Unclear,
-        Some("paused (user)" | "paused (I/O error)") => There::Whole,
+        Some(WAITING | "paused (I/O error)") => There::Whole,
         Some(state) if state.starts_with("running") => There::Whole,
         Some(_) => There::Unclear,
     }
@@ -219,20 +237,23 @@ impl Escorts {
         ];
         if let Some((_, risk)) = needs_agent.iter().find(|it| it.0) {
             // Any other caller calls Finish itself, and gives no URI for a grant.
-            let uri = call.uri.as_ref();
-            let uri = uri.ok_or(format!("{risk}; migrate it with `--p2p`, by TCP, TLS or ssh"))?;
+            if call.uri.is_none() {
+                return Err(format!("{risk}; migrate it with `--p2p`, by TCP, TLS or ssh").into());
+            }
             self.peers
                 .check_release(destination, host, id)
                 .map_err(|it| format!("{risk}: {it}"))?;
-            // So a paused copy that a failure leaves there is this migration's.
-            if self
+        }
+        // So a copy that is found there later is this migration's, and not, say, this very one.
+        // Any other caller has had libvirt prepare, which makes the same check.
+        if let Some(uri) = &call.uri
+            && self
                 .peers
                 .virsh
                 .state(uri, &call.uuid)?
                 .is_some_and(|it| !it.starts_with("shut off"))
-            {
-                return Err(format!("the domain is active on `{destination}` already").into());
-            }
+        {
+            return Err(format!("the domain is active on `{destination}` already").into());
         }
         if may_miss_growth {
             let plan = self.libvirt.plan_disks(&mut connection, &domain)?;
@@ -337,28 +358,41 @@ impl Escorts {
         escort
     }
 
-    fn see_to_end(&self, escort: &Arc<Escort>, mut is_prompt: bool) {
+    fn see_to_end(&self, escort: &Arc<Escort>, is_new: bool) {
+        let mut seen =
+            Seen { is_prompt: is_new, unsent_at: is_new.then(Instant::now), ..Seen::default() };
         let mut status = escort.status.lock();
-        escort.changed.wait_while(&mut status, |it| it.is_call_open);
+        while escort
+            .changed
+            .wait_while_for(&mut status, |it| it.is_call_open, IDLE_INTERVAL)
+            .timed_out()
+        {
+            MutexGuard::unlocked(&mut status, || {
+                _ = self.open(&escort.record).and_then(|mut it| seen.note_if_unsent(&mut it));
+            });
+        }
         escort.changed.wait_while_for(&mut status, |it| it.has_succeeded.is_none(), QUEUED_CALL);
         drop(status);
         let (mut since, mut logged) = (Instant::now(), None);
         loop {
-            let outcome = self.step(escort, &mut is_prompt);
+            let outcome = self.step(escort, &mut seen);
             let mut status = escort.status.lock();
             let is_late = since.elapsed() > ANSWER_TIMEOUT;
-            is_prompt &= !is_late;
+            seen.is_prompt &= !is_late;
             match &outcome {
                 Ok((Here::Migrating, _)) => {
-                    (since, is_prompt) = (Instant::now(), true);
+                    (since, seen.is_prompt) = (Instant::now(), true);
                     // The caller has yet to call Finish, or to recover a postcopy that has failed.
                     status.ending = status.has_succeeded.map(|_| Ending::AsReplied);
                 }
                 Ok((_, Action::End)) => continue,
-                Ok((Here::Sent, Action::Wait)) if !is_prompt => {
+                Ok((Here::Sent, Action::Wait)) if !seen.is_prompt => {
+                    if !status.is_held {
+                        tracing::warn!(vm = escort.record.name, "{HELD}");
+                    }
                     (status.is_held, status.ending) = (true, Some(Ending::Failed(HELD.into())));
                 }
-                Ok((_, Action::Wait)) if !is_prompt => status.ending = Some(Ending::AsReplied),
+                Ok((_, Action::Wait)) if !seen.is_prompt => status.ending = Some(Ending::AsReplied),
                 Ok((_, Action::Wait)) => {}
                 Ok((_, action)) => {
                     let has_moved = *action == Action::HandOver;
@@ -379,21 +413,36 @@ impl Escorts {
             if status.is_done {
                 return;
             }
-            let interval =
-                if status.ending.is_some() && !is_prompt { IDLE_INTERVAL } else { POLL_INTERVAL };
+            let interval = if status.ending.is_some() && !seen.is_prompt {
+                IDLE_INTERVAL
+            } else {
+                POLL_INTERVAL
+            };
             escort.changed.wait_for(&mut status, interval);
         }
     }
 
-    fn step(&self, escort: &Arc<Escort>, is_prompt: &mut bool) -> Result<(Here, Action), Trouble> {
+    fn open(&self, record: &Record) -> Result<Local, Trouble> {
+        let domain = Domain { name: record.name.clone(), uuid: record.uuid.parse()? };
+        Ok(Local::open(&self.libvirt, domain, record.unlocked_files.clone())?)
+    }
+
+    fn step(&self, escort: &Arc<Escort>, seen: &mut Seen) -> Result<(Here, Action), Trouble> {
         let (record, status) = (&escort.record, escort.status.lock().clone());
         let is_latest = |all: &BTreeMap<_, _>| Arc::ptr_eq(&all[&record.name], escort);
         if !is_latest(&self.all.lock()) {
             return Ok((Here::Replaced, Action::Forget));
         }
-        let domain = Domain { name: record.name.clone(), uuid: record.uuid.parse()? };
-        let mut local = Local::open(&self.libvirt, domain.clone(), record.unlocked_files.clone())?;
-        let mut here = look(&mut local, record)?;
+        let mut local = self.open(record)?;
+        let (domain, mut here) = (local.domain.clone(), look(&mut local, record)?);
+        match here {
+            Here::Migrating if status.has_succeeded.is_none() => seen.note_if_unsent(&mut local)?,
+            Here::Ended => {
+                seen.has_left |= seen.is_prompt && status.has_succeeded.is_none()
+                    || local.state()? == Some(State::ShutOff { has_migrated: true })
+            }
+            _ => {}
+        }
         let there = match here {
             Here::Ended if status.has_succeeded == Some(true) && record.uri.is_some() => {
                 There::Whole
@@ -407,16 +456,31 @@ impl Escorts {
                         .ask(&record.destination, &record.host, None, ask)
                         .map(|it| it.state),
                 };
-                *is_prompt &= state.is_ok();
+                seen.is_prompt &= state.is_ok();
                 // That may have taken long.
                 here = look(&mut local, record)?;
-                state.map_or(There::Unclear, |it| there(it.as_deref()))
+                // With no bar, libvirt may have resumed this copy, which then ran on until it ended.
+                let may_be_stale = here == Here::Ended && !record.is_barred && !seen.has_left;
+                match state.as_ref().map(Option::as_deref) {
+                    Ok(Some(WAITING)) if may_be_stale => {
+                        if !std::mem::replace(&mut seen.has_warned, true) {
+                            let Record { name: vm, destination, .. } = record;
+                            tracing::warn!(vm, destination, "{STALE}");
+                        }
+                        seen.is_prompt = false;
+                        There::Unclear
+                    }
+                    state => state.map_or(There::Unclear, there),
+                }
             }
             _ => There::Unclear,
         };
-        // Only a definition would show that a guest has run there and ended.
-        *is_prompt &= record.persists || (here, there) != (Here::Sent, There::Absent);
-        let action = next(here, there, *is_prompt, status.order);
+        // Only a definition would show that a guest has run there and ended, and not for long: the
+        // guest may have moved on while libvirt waited for Finish's reply, or its caller's Confirm.
+        let is_recent = seen.unsent_at.is_some_and(|it| it.elapsed() < ANSWER_TIMEOUT);
+        seen.is_prompt &=
+            record.persists && is_recent || (here, there) != (Here::Sent, There::Absent);
+        let action = next(here, there, seen.is_prompt, status.order);
         let undefines = record.undefines && there == There::Whole;
         match action {
             Action::Wait | Action::Forget => {}
@@ -433,8 +497,14 @@ impl Escorts {
                     );
                 }
             }
-            Action::End => local
-                .end_copy(undefines && definition::is_unchanged(&domain, Some(record.stamp))?)?,
+            Action::End => {
+                seen.has_left = true;
+                let undefines =
+                    undefines && definition::lock_unchanged(&domain, Some(record.stamp))?;
+                let ended = local.end_copy(undefines);
+                definition::unlock(&domain)?;
+                ended?
+            }
             Action::HandOver => {
                 self.hand_over(record, false)?;
                 if record.autostart && definition::is_unchanged(&domain, Some(record.stamp))? {
@@ -513,6 +583,16 @@ impl Escort {
     }
 }
 
+impl Seen {
+    fn note_if_unsent(&mut self, local: &mut Local) -> Result<(), Trouble> {
+        let now = Instant::now();
+        if local.state()? == Some(State::Running) || copy_in_qemu(local)? == Some(Here::Intact) {
+            self.unsent_at = Some(now);
+        }
+        Ok(())
+    }
+}
+
 impl Record {
     fn path(&self) -> PathBuf {
         Path::new(DIRECTORY).join(format!("{}.json", self.name))
@@ -549,12 +629,22 @@ fn look(local: &mut Local, record: &Record) -> Result<Here, Trouble> {
     {
         return Ok(Here::Migrating);
     }
-    match &*local.run_state()? {
-        "finish-migrate" => Err("QEMU has yet to find that its migration has ended".into()),
-        // A reset turns the first into the second.
-        "postmigrate" | "prelaunch" => Ok(Here::Sent),
-        _ => Ok(Here::Intact),
-    }
+    copy_in_qemu(local)?.ok_or("QEMU has yet to find that its migration has ended".into())
+}
+
+/// `None` while QEMU sends the last of the guest.
+fn copy_in_qemu(local: &mut Local) -> Result<Option<Here>, Trouble> {
+    let is_sent = match &*local.run_state()? {
+        "finish-migrate" => return Ok(None),
+        "postmigrate" => true,
+        // A reset turns the last into this, but a domain that was started paused has it too.
+        "prelaunch" => {
+            local.connection.qmp(&local.domain, "query-migrate", json!({}))?["status"]
+                == "completed"
+        }
+        _ => false,
+    };
+    Ok(Some(if is_sent { Here::Sent } else { Here::Intact }))
 }
 
 /// On the destination: ends a paused copy whose source has resumed.
@@ -573,10 +663,12 @@ fn keep(local: &mut Local, record: &Record, here: Here) -> Result<(), Trouble> {
     if record.autostart {
         definition::set_autostart(connection, domain, true)?;
     }
-    if here == Here::Ended || !record.is_barred {
+    if here == Here::Ended {
         return Ok(());
     }
-    bar::lower(connection, domain)?;
+    if record.is_barred {
+        bar::lower(connection, domain)?;
+    }
     let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
     if matches!(connection.state(domain)?, State::Paused(reason) if is_ours(reason) && record.was_running)
     {
