@@ -40,7 +40,7 @@ Under a QEMU before 10.0 the guest arrives paused, and is resumed once the sourc
   And a source that a restarted libvirtd had left paused was never resumed, even by `vm resolve` (`restart`).
 - Any host could take all 512 of the threads for commands by asking for a domain's state (`asking-host.py`). Such requests, and those about disks with no grant, now wait without one.
 
-From the code alone, the escort removed a definition without [L10's lock](bug-l10-definition-lost.md), and logged no held copy; both are mended, with no test. libvirt's own postcopy works under the escort, also with Finish's reply lost (`postcopy` of both scripts).
+The unit tests of the escort, of its disk proof and of an old destination each failed when a line was broken. From the code alone, the escort removed a definition without [L10's lock](bug-l10-definition-lost.md), and logged no held copy; both are mended, with no test. libvirt's own postcopy works under the escort, also with Finish's reply lost (`postcopy` of both scripts).
 
 **Still open.** A guest that has run on the destination and is deleted or moved on, within 40 s of its pause and before the reply is lost, looks like one whose Finish never came (`lost-finish.py soon`). libvirt keeps no trace of it.
 Holding every such source would close that, but would freeze a guest whenever Finish failed or its call was lost, which is far commoner. The 40 s are little more than libvirt's keepalive needs.

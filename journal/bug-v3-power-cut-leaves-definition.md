@@ -21,4 +21,4 @@ The definition stays, on purpose, where it may be the only one: if the VM was lo
 **Under the proxy** the source kept its definition, with its autostart if libvirt made the move. It now writes the same file, and asks the destination's agent itself; for libvirt's move, [its escort's](bug-l1-fallback-runs-two-copies.md) record outlives the reboot.
 That costs the same `fsync`s, and a route. `vm resolve --discard --local` therefore removes the definition if the destination has the whole VM and the caller had asked for that. `proxy/power-cut.py` shows it.
 
-**Second reader, of that.** Ran the three cases of `proxy/power-cut.py`. By the code, `--discard --local` removes only a definition that is unchanged and inactive, and only on the destination's word. `proxy/definition-removed.py` now retries by libvirtd's own socket, and leaves the restarted agent the same record to act on.
+**Second reader, of that.** Ran the three cases of `proxy/power-cut.py`. By the code, `--discard --local` removes only a definition that is unchanged and inactive, and only on the destination's word. `proxy/definition-removed.py` now retries by libvirtd's own socket, and still shows its bug on 1d217ea.

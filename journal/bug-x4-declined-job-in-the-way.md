@@ -14,3 +14,4 @@ The agent ends the job itself before it answers the proxy, because another threa
 **Second reader.** The destination had the same fault: an agent that failed after Prepare only hung up, and libvirt's own migration met its QEMU ("domain is already active").
 It now ends that QEMU with a cancelled Finish (`proxy/declined-after-prepare.py`, which failed before). A Prepare that times out is still left to libvirtd.
 `proxy/declined-job.py` now has a destination that refuses the engine in place of one with no agent, which the proxy no longer sends a disk to. Its assertions are the same, and both moves are still declined after Begin.
+It still shows the bug on 1d217ea. By hand, thirteen other moves passed under the escort: peer to peer or not, live or not, tunnelled, parallel, compressed, paused and with postcopy.
