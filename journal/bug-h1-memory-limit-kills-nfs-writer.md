@@ -21,3 +21,5 @@ So `memory.high` slows the writer, and starts no writeback. It can only win time
 It is set only with a `[cgroup]` table under cgroup v2, and a lower one is kept.
 
 **Test.** `checks/findings/host/h1-nfs-oom.sh` with a real guest, and `h1_a_vmm_is_not_killed_…` in `make test` with `dd` in a VMM's cgroup. Only NFS was run.
+
+**Second reader.** Read, and both tests rerun. The adapted one writes as much as before, and now without an agent. The bound is for each mount, so a VM that writes fast to four mounts at once could still fill its limit; that was not run.

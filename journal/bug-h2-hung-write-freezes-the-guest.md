@@ -12,8 +12,9 @@
 
 **Still open.** With Linux AIO or io_uring, one request that hangs while others on its queue complete is not seen, nor is one on SATA or IDE: QEMU shows no more. Nor is a request that begins to hang after the check (`known_issue_h2_…`). The fallback is checked only as it starts, and only in `/proc`, since QEMU decides when to pause.
 
-No fix is possible from outside a stock QEMU. The pause itself must flush the disks once the vCPUs have stopped, so there is always a request that begins after any check, and holding the guest's own requests back would not help.
+No fix is possible from outside a stock QEMU that opens its images itself, as a domain's does. The pause itself must flush the disks once the vCPUs have stopped, so there is always a request that begins after any check, and holding the guest's own requests back would not help.
 QEMU waits for it with its big lock held, which a vCPU needs in order to start, and so does every monitor command but four: in 10.0, `query-qmp-schema` allows only `migrate-recover`, `migrate-pause`, `yank` and `query-yank` out of band, and none of them ends a request to a file.
 The guest runs again when the storage answers.
+Not tried: to serve the disks of decant's own QEMUs over NBD from another process, whose requests `yank` does end. That process would have to keep an abandoned write from landing after a later one.
 
-**Second reader.** The tests were read and rerun under load, and pass. No new attack was run.
+**Second reader.** The tests were read and rerun under load, and pass. No new attack was run. The argument that no fix is possible was read later: it holds only for images that QEMU opens itself, and now says so.

@@ -10,3 +10,5 @@ A held copy that can serve keeps its flow on the link and its hashes, to serve w
 **Cost.** None.
 
 **Test.** `k28_…` in `engine/src/source/tests.rs`.
+
+**Second reader.** Read, and its test rerun. Giving up ends a guest that still waits for pages, as its timeout would. A shortage of memory or descriptors does not count as RAM that cannot be opened.

@@ -68,3 +68,49 @@ fn has_lock(info: &str, byte: i64) -> bool {
         matches!((ends.next(), ends.next()), (Some(Ok(last)), Some(Ok(first))) if (first..=last).contains(&byte))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+    use std::time::Duration;
+
+    use rustix::fs::OFlags;
+    use serde_json::json;
+
+    use super::*;
+    use crate::Monitor;
+
+    /// With `auto-read-only`, as libvirt has it, QEMU opens an image anew as it gives up its locks.
+    #[test]
+    #[should_panic(expected = "the claim has gone")]
+    fn known_issue_k26_a_domain_loses_its_claim_as_it_is_saved() {
+        let home = tempfile::tempdir().unwrap();
+        let (image, socket) = (home.path().join("image"), home.path().join("qmp"));
+        fs::write(&image, [0; 512]).unwrap();
+        let mut qemu = Command::new("qemu-system-x86_64");
+        qemu.args(["-nodefaults", "-display", "none", "-device", "virtio-blk,drive=disk"]);
+        qemu.args(["-blockdev", "file,filename=image,node-name=disk,auto-read-only=on"]);
+        qemu.args(["-qmp", "unix:qmp,server=on,wait=off"]).current_dir(&home);
+        let mut qemu = qemu.stdin(Stdio::null()).spawn().unwrap();
+        let (pid, storage) = (qemu.id().cast_signed(), Storage::spawn().unwrap());
+        let is_claimed =
+            || storage.has_write_lock(storage.open(storage.find(&image)?, OFlags::RDONLY)?, CLAIMS);
+        let connect = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            Monitor::connect(&socket, Duration::from_secs(60)).ok()
+        };
+        let save = || {
+            let mut monitor = (0..6000).find_map(connect).ok_or(io::ErrorKind::TimedOut)?;
+            check_locks(pid)?;
+            let before = is_claimed()?;
+            monitor.call("stop", json!({}))?;
+            monitor.call("xen-save-devices-state", json!({ "filename": "state", "live": true }))?;
+            io::Result::Ok((before, is_claimed()?))
+        };
+        let claims = save();
+        qemu.kill().and_then(|()| qemu.wait()).unwrap();
+        let (before, after) = claims.unwrap();
+        assert!(before, "it was never claimed");
+        assert!(after, "the claim has gone");
+    }
+}
