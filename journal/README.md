@@ -73,7 +73,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back.
 - [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
 - [C4](bug-c4-source-never-says-its-pages-are-gone.md). A source whose pages were gone never said so.
-- [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stayed paused while the source's agent was down.
+- [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stayed paused while the source's agent was down. *Open.*
 - [C6](bug-c6-trials-overflow.md). About 66 trials of a path overflowed a `Duration`.
 - [C7](bug-c7-round-after-the-last.md). A supervised move could run past its last round (W8).
 - [C8](bug-c8-threads-wait-for-room.md). A destination that waited for room gained 15 threads a second.

@@ -6,10 +6,11 @@ systemd restarts an agent that crashed, but not one that was stopped, is frozen,
 **Cause.** Only an agent resumed a guest, and the limit on the pause was its own timer.
 
 **Fix.** Each outgoing move has a *guard*: a process of the same binary, which gets a heartbeat from the move's runner (`engine/src/guard.rs`). When the agent dies, or misses 2 s of heartbeats in the pause,
-the guard changes the marker on the RAM file to `Stayed`, and resumes the guest as a new agent would. Three things keep that safe:
+the guard changes the marker on the RAM file to `Stayed`, and resumes the guest as a new agent would. Four things keep that safe:
 
 - The guard's change and the commit are each a compare-and-swap on the marker, under an `flock` that nobody waits for. An agent that loses forgets its commit, of which it has told nobody.
 - The guard is killed before its move gives the guest back, and a new agent kills the last one's first. So it cannot act in a later move.
+- It asks for the resume only once the VMM serves it, and if the marker is still its own then. So no request of its outlives it in the VMM's queue.
 - A frozen agent keeps the VMM's one connection, or libvirt's job. The guard takes a copy of that socket and shuts it down, so the VMM still sees one agent after another.
 
 Killing a frozen agent would have been simpler. But without a supervisor that loses every VM that it has in postcopy.
@@ -20,5 +21,16 @@ An agent that stands still for 2 s in the pause now fails the move.
 **Test.** The model check has the guard, a stall at each step, and four deliberate bugs that it must find. `c5_…` in `agent/tests/guard`; `core/dead-agent-in-pause.sh`; and with `KILL` and `STOP`,
 `host/c5-agent-stays-down.sh` for a sandboxed QEMU, and `libvirt/agent-stays-down.sh` at each call that stops or resumes a domain.
 
-**Limits.** It takes one failure, not two: a guard that is killed or frozen with its agent, as by `systemctl kill` or `systemctl freeze`, leaves the guest to the next agent. A later agent has no guard for a move that it recovers, and resumes the guest as it starts.
+**Still open.** It takes one failure, not two: a guard that is killed or frozen with its agent, as by `systemctl kill` or `systemctl freeze`, leaves the guest to the next agent (`known_issue_c5_…`). Any further guard could be killed as well, and QEMU has no timer of its own that ends a pause.
+A later agent has no guard for a move that it recovers, and resumes the guest as it starts.
 libvirt's own migration has no guard, since it goes on without the source's agent.
+
+**Second reader.** Found three faults, each now with a `c5_a_guard_…` test that failed before its mend:
+
+- **A second copy**, with a VMM of `kind = "process"`. If that was busy, the guard sent `resume` on a connection that had not been accepted. An agent that thawed just then got in ahead of it, and kept its own connection. The request outlived the guard, and was served when the agent died after the commit of a later move. Hence the third rule.
+- An agent of an earlier release does not end the guard, which did not look at the marker again after waiting for the VMM.
+- A guard that was stopped while it had the VMM's connection kept a live agent from resuming the guest. The agent now ends it.
+
+A domain's agent was thawed, or restarted, at each of six calls of its guard, with its binary replaced: the guest was whole on the source all 24 times. Once the thawed agent wrote `Saved` over the guard's record, logged that someone had resumed the guest, and paused it again until its own resume.
+`on_commit_refused` and the changes to the model and to `agent_pid` were only read, and nothing was found.
+`make try-package` passes with and without `TRY=libvirt`, and so did one run each of the independent check's `hosts` and `races-faults`, at loads of up to 163.

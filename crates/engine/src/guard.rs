@@ -1,12 +1,14 @@
 //! The guard: a process for each outgoing attempt, which resumes the guest if the agent dies or
 //! stands still before the commit.
 //!
-//! Two rules keep it from running a second copy:
+//! Three rules keep it from running a second copy:
 //!
 //! 1. It resumes the guest only after changing the marker to `Stayed`. That and the
 //!    commit are each a compare-and-swap, so at most one of them happens.
 //! 2. It is killed before its attempt gives the guest back, or by the next agent. So it cannot act
 //!    late, in another attempt.
+//! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
+//!    no request behind, and spares the moves of an earlier release, which does not kill it.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Read, Write};
@@ -15,10 +17,11 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use decant_core::recovery::Absence;
-use decant_vmm::{Process, Whereabouts};
+use decant_vmm::{Process, Vmm, Whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::marker;
@@ -78,6 +81,13 @@ impl Guard {
     /// Tells the guard that the agent goes on. Says whether the guard is still there.
     pub fn heartbeat(&self) -> bool {
         !(&self.socket).write(&[0]).is_err_and(|error| error.kind() == ErrorKind::BrokenPipe)
+    }
+
+    /// A guard that was stopped as it stepped in may have the VMM's one connection, or libvirt's job.
+    pub fn end_if_stopped(&self) {
+        if self.process.is_stopped() {
+            self.process.kill();
+        }
     }
 }
 
@@ -142,13 +152,17 @@ impl Orders {
         {
             self.whereabouts.disconnect(&agent)?;
         }
-        match self.whereabouts.resume(&self.ram) {
-            Ok(()) => {
-                tracing::warn!(agent = ?absence, "the guest stays, and runs without its agent")
+        let resume = |vmm: Arc<dyn Vmm>| {
+            let is_due = marker::has_stayed(&self.ram, self.epoch);
+            if is_due {
+                vmm.resume()?;
+                tracing::warn!(agent = ?absence, "the guest stays, and runs without its agent");
             }
-            Err(decant_vmm::Error::Exited) => {}
-            Err(error) => return Err(io::Error::other(error)),
+            Ok(is_due)
+        };
+        match self.whereabouts.reach(&self.ram).and_then(resume) {
+            Err(decant_vmm::Error::Exited) => Ok(true),
+            outcome => outcome.map_err(io::Error::other),
         }
-        Ok(true)
     }
 }

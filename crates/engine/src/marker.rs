@@ -39,6 +39,11 @@ pub fn take_back(ram: &Path, epoch: u64, absence: Absence) -> io::Result<bool> {
     Ok(is_due && swap(ram, epoch, may_resume, Source::Stayed)?)
 }
 
+/// Whether that attempt is the latest, and has ended with the guest here.
+pub fn has_stayed(ram: &Path, epoch: u64) -> bool {
+    read(ram) == Some(Marker { epoch, step: Step::Source(Source::Stayed) })
+}
+
 /// A compare-and-swap, under `flock`. It never waits, since whoever has the lock may be frozen.
 fn swap(ram: &Path, epoch: u64, allows: impl Fn(Step) -> bool, to: Source) -> io::Result<bool> {
     let file = File::open(ram)?;

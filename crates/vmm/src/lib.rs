@@ -105,6 +105,12 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// Waits until the VMM serves this process, and so no other. A request that is left in its queue
+    /// instead could take effect at any later time, even once this process is dead.
+    fn await_turn(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Whether the guest has ever run in this process.
     fn has_run(&self) -> Result<bool, Error>;
 

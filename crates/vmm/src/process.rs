@@ -128,7 +128,7 @@ impl Process {
     }
 
     /// Whether a signal such as `SIGSTOP` has stopped the process.
-    pub(crate) fn is_stopped(&self) -> bool {
+    pub fn is_stopped(&self) -> bool {
         let status = fs::read(format!("/proc/{}/status", self.pid)).unwrap_or_default();
         String::from_utf8_lossy(&status).lines().any(|line| line.starts_with("State:\tT"))
     }

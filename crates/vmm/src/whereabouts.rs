@@ -7,12 +7,13 @@ use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
 use crate::libvirt::{Libvirt, job_label};
-use crate::{Error, Kind, Process};
+use crate::{Error, Kind, Process, Vmm};
 
 /// Where a VMM takes its orders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,15 +30,17 @@ pub enum Whereabouts {
 }
 
 impl Whereabouts {
-    /// Resumes the guest whose RAM file is `ram`, as a new agent would.
-    pub fn resume(&self, ram: &Path) -> Result<(), Error> {
-        match self {
-            Self::Launched(kind, directory) => kind.reattach(directory, ram)?.resume(),
+    /// Finds the VMM whose RAM file is `ram`, as a new agent would, and [waits for a turn](Vmm::await_turn).
+    pub fn reach(&self, ram: &Path) -> Result<Arc<dyn Vmm>, Error> {
+        let vmm: Arc<dyn Vmm> = match self {
+            Self::Launched(kind, directory) => kind.reattach(directory, ram)?,
             Self::Domain { socket, .. } => {
                 let libvirt = Libvirt { socket: socket.clone(), ..Libvirt::default() };
-                libvirt.recover(ram)?.ok_or(Error::Exited)?.resume()
+                libvirt.recover(ram)?.ok_or(Error::Exited)?
             }
-        }
+        };
+        vmm.await_turn()?;
+        Ok(vmm)
     }
 
     /// Ends the connections by which `agent` keeps all others from the VMM: a VMM serves one at a time,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use decant_api::agent::Outgoing;
 use decant_api::{Failure, VmOutcome, VmState};
-use rustix::process::{Signal, kill_process};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{Host, until};
 use crate::{hosts, plan, ram, spec, states};
@@ -40,16 +41,34 @@ async fn failure(host: &Host, id: u64) -> Failure {
     until(find).await
 }
 
-fn guards(host: &Host) -> usize {
-    let is_its_guard = |environment: &String| {
+fn guard_pids(host: &Host) -> Vec<Pid> {
+    let is_its_guard = |environment: String| {
         environment.contains("DECANT_GUARD=")
             && environment.contains(host.path("memory").to_str().unwrap())
     };
     let processes = fs::read_dir("/proc").unwrap().flatten();
     processes
-        .filter_map(|it| fs::read_to_string(it.path().join("environ")).ok())
-        .filter(is_its_guard)
-        .count()
+        .filter(|it| fs::read_to_string(it.path().join("environ")).is_ok_and(is_its_guard))
+        .filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?))
+        .collect()
+}
+
+fn guards(host: &Host) -> usize {
+    guard_pids(host).len()
+}
+
+const MARKER: &str = "trusted.decant.step";
+const COMMITTED: u8 = 2;
+const STAYED: u8 = 4;
+
+/// Returns the epoch of the attempt.
+async fn until_taken_back(host: &Host) -> u64 {
+    let (file, read) = (ram(host), |file| {
+        let mut marker = [0; 9];
+        fgetxattr(file, MARKER, &mut marker).unwrap();
+        (marker[8] == STAYED).then(|| u64::from_le_bytes(*marker.first_chunk().unwrap()))
+    });
+    until(async || read(&file)).await
 }
 
 #[tokio::test]
@@ -119,4 +138,72 @@ async fn c5_a_commit_that_the_marker_refuses_is_not_told() {
     assert!(failure.message.contains("cannot mark the commit"), "{failure:?}");
     until_call(&a, "resume").await;
     b.until_bare().await;
+}
+
+/// The VMM is busy, so the guard's connections wait in its queue, and the thawed agent's comes between
+/// them. The agent keeps that one, and what is behind it is served only when the agent dies.
+#[tokio::test]
+async fn c5_a_guard_leaves_no_request_behind_that_would_resume_a_later_move() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "pause", 1).await;
+    kill_process(a.agent_pid(), Signal::STOP).unwrap();
+    until_taken_back(&a).await;
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    kill_process(a.agent_pid(), Signal::CONT).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    go_on();
+    assert_eq!(failure(&a, 1).await.vm_outcome, VmOutcome::Stayed);
+    b.until_bare().await;
+
+    let _go_on = move_until(&a, &b, "resume", 2).await;
+    a.kill_agent();
+    until(async || (guards(&a) == 0).then_some(())).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(last_call(&a), "save", "the guest runs on both hosts");
+}
+
+/// An agent of an earlier release does not end the guard. The marker stands for its next move.
+#[tokio::test]
+async fn c5_a_guard_that_has_waited_for_the_vmm_spares_a_later_move() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "pause", 1).await;
+    a.kill_agent();
+    let later = [&(until_taken_back(&a).await + 1).to_le_bytes()[..], &[COMMITTED]].concat();
+    fsetxattr(ram(&a), MARKER, &later, XattrFlags::empty()).unwrap();
+    go_on();
+    until(async || (guards(&a) == 0).then_some(())).await;
+    assert_eq!(last_call(&a), "pause");
+}
+
+#[tokio::test]
+async fn c5_a_guard_that_is_frozen_as_it_steps_in_does_not_keep_its_agent_from_the_vmm() {
+    let ([a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "pause", 1).await;
+    kill_process(a.agent_pid(), Signal::STOP).unwrap();
+    until_taken_back(&a).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    kill_process(guard_pids(&a)[0], Signal::STOP).unwrap();
+    kill_process(a.agent_pid(), Signal::CONT).unwrap();
+    go_on();
+    until_call(&a, "resume").await;
+    until(async || (guards(&a) == 0).then_some(())).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the guest stays paused")]
+async fn known_issue_c5_a_guard_that_is_killed_with_its_agent_resumes_nothing() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "save", 1).await;
+    let [guard] = guard_pids(&a)[..] else { panic!("not one guard") };
+    for signal in [Signal::STOP, Signal::KILL] {
+        kill_process(guard, signal).unwrap();
+        a.kill_agent();
+    }
+    go_on();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(last_call(&a), "resume", "the guest stays paused");
 }

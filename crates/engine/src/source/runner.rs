@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use decant_api::Milestone;
 use decant_core::Cause;
-use decant_core::recovery::{Marker, Step};
+use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
 use decant_protocol::handover::source::Step as Source;
@@ -138,10 +138,10 @@ impl Runner {
             return;
         };
         self.last_heartbeat = Instant::now();
-        let (epoch, step) = (self.dialer.this.attempt().epoch, Step::Source(Source::Stayed));
         let cause = if !guard.heartbeat() {
             Cause::Host("the process that guards the guest's pause has exited".into())
-        } else if marker::read(&guest.ram) == Some(Marker { epoch, step }) {
+        } else if marker::has_stayed(&guest.ram, self.dialer.this.attempt().epoch) {
+            guard.end_if_stopped();
             Cause::AgentStalled
         } else {
             return;

@@ -108,6 +108,10 @@ impl Vmm for Client {
         Some(Whereabouts::Launched(Kind::Process, self.line.path.parent()?.into()))
     }
 
+    fn await_turn(&self) -> Result<(), Error> {
+        self.line.attach(CALL_TIME).map(drop)
+    }
+
     fn has_run(&self) -> Result<bool, Error> {
         self.line.call("answer", Message::HasRun, CALL_TIME, |reply, _| match reply {
             Message::Answer(has_run) => Some(has_run),

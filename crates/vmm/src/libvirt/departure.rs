@@ -366,6 +366,14 @@ impl Vmm for Departure {
         Some(Whereabouts::Domain { socket, uuid })
     }
 
+    /// A guest that was never asked to pause needs no job, as a rule.
+    fn await_turn(&self) -> Result<(), Error> {
+        match self.pause_reached() {
+            Pause::None => Ok(()),
+            _ => self.ensure_job(&mut self.job.lock()).map(drop),
+        }
+    }
+
     fn has_run(&self) -> Result<bool, Error> {
         Ok(true)
     }

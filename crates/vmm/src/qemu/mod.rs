@@ -328,6 +328,10 @@ impl Vmm for Qemu {
         Some(Whereabouts::Launched(Kind::Qemu, self.directory.clone()))
     }
 
+    fn await_turn(&self) -> Result<(), Error> {
+        self.talk("resume", |_| Ok(()))
+    }
+
     /// QEMU cannot say, so this errs towards yes: it is true from just before the first `cont`.
     fn has_run(&self) -> Result<bool, Error> {
         self.directory.join(RESUMED).try_exists().map_err(|error| Error::failed("answer", error))
