@@ -15,3 +15,4 @@ A controller that died round a hook still left its host to time out, unpatched (
 **Still open.** If the controller's machine is lost or reboots between the handover and the hook's end, or its controller stays down, that host times out, closed and perhaps unpatched (`known_issue_k29_…`). No fix is possible while a hook must not run twice: a machine that stops just before the hook's first act leaves the same records as one that stops just after, wherever they are kept. A hook that was running has died with it.
 
 **Second reader.** Read the fix and ran its reproduction again, in both modes. Found nothing new, and added the test of what is open with `--no-reboot`.
+The records broke an upgrade: under an old unit, or the old command line of docs/install.md, a controller with a hook did not start. It now warns and uses a directory of its own (`a_controller_that_was_given_no_directory_…`). A store and its records were put back together, to just before a hook that had since begun; an agent told, and the hook ran once.

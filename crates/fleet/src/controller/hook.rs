@@ -52,8 +52,27 @@ struct Record {
 }
 
 impl Hook {
+    /// Earlier releases needed no directory, so an old unit or command line may give none that can
+    /// be written. Then the records are kept where no later controller will find them.
     pub fn new(command: Vec<String>, directory: PathBuf) -> io::Result<Self> {
+        Self::open(command.clone(), directory.clone()).or_else(|error| {
+            let scratch = format!("/dev/shm/decant-hooks-{:016x}", rand::random::<u64>());
+            if DirBuilder::new().mode(0o700).create(&scratch).is_err() {
+                return Err(error);
+            }
+            tracing::warn!(
+                %error,
+                ?directory,
+                "cannot keep the patch hook's records, so if this controller dies round a hook, that \
+                 host may time out; give `--hook-dir` a directory that this user may write to"
+            );
+            Self::open(command, scratch.into())
+        })
+    }
+
+    fn open(command: Vec<String>, directory: PathBuf) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        rustix::fs::access(&directory, rustix::fs::Access::WRITE_OK)?;
         let kernel_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let hook = Self { command, directory: std::path::absolute(directory)?, kernel_boot };
         // Nothing is synced, so after a loss of power a run that has started may look due.
@@ -217,5 +236,14 @@ mod tests {
         let next = hook(directory.path(), "");
         next.withdraw_all();
         assert_eq!(ends(&next), []);
+    }
+
+    #[test]
+    fn a_controller_that_was_given_no_directory_still_runs_its_hook() {
+        let hook = Hook::new(vec!["true".into()], "/dev/null/hooks".into()).unwrap();
+        hook.note_due(&run(1)).unwrap();
+        start_and_die(&hook, 1, 60);
+        until("it never ends", || ends(&hook) == [(1, HookEnd::Exited(0))]);
+        fs::remove_dir_all(&hook.directory).unwrap();
     }
 }
