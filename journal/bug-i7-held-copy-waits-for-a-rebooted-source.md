@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `fleet/src/state/domain_tests.rs`: `libvirts_migration_ends_in_doubt_if_its_destination_waits_…`.
+
+**Second reader.** A source that was silent, or whose QEMU had ended `in-doubt`, still left the move in `handover`. That now ends `in-doubt` after 10 s, so that an agent's restart does not cause it, and still completes if the word comes (`and_after_ten_seconds_if_that_source_is_silent_…`).

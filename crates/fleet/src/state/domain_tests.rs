@@ -257,6 +257,48 @@ fn libvirts_migration_ends_in_doubt_if_its_destination_waits_for_a_source_that_h
 }
 
 #[test]
+fn and_after_ten_seconds_if_that_source_is_silent_or_itself_in_doubt() {
+    for (is_silent, advice) in [(true, "host remove"), (false, "vm resolve web --resume")] {
+        let engine = Some(MigrationEngine::Libvirt);
+        let mut script = with_a_domain(engine);
+        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+        let attempt = outgoing.attempt.clone();
+        let says = |script: &mut Script, host, state: Option<VmState>, view| {
+            let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
+            let vms = state.map(copy).into_iter().collect();
+            script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
+        };
+        let going = |phase| Some(super::script::going(&attempt, phase));
+        says(&mut script, "a", Some(VmState::Leaving), going(Phase::Active));
+        says(&mut script, "b", Some(VmState::Held), going(Phase::Handover));
+        script.fleet.finished(&Order::Move(outgoing.into()), None);
+        if is_silent {
+            script.fleet.handle_unreachable("a", "cut off");
+        } else {
+            says(&mut script, "a", None, super::script::failed(&attempt, VmOutcome::InDoubt));
+        }
+        for wait_ms in [0, 9_000, 1_000] {
+            assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Handover);
+            script.now_ms += wait_ms;
+            assert_eq!(script.step(), []);
+        }
+        let failure = script.fleet.migration(attempt.id).unwrap().failure.expect("it never ends");
+        assert_eq!(failure.vm_outcome, VmOutcome::InDoubt);
+        assert!(failure.message.contains(advice), "{}", failure.message);
+
+        if is_silent {
+            says(&mut script, "a", None, going(Phase::Completed));
+            let resumes = |it: &Order| matches!(it, Order::Repair { repair: Repair::Resolve(_, it), .. } if it.resume);
+            assert!(script.step().iter().any(resumes));
+        } else {
+            script.fleet.resolve_vm("web", ResolveVm { resume: true }).unwrap();
+        }
+        says(&mut script, "b", Some(VmState::Running), going(Phase::Completed));
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Completed);
+    }
+}
+
+#[test]
 fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
     let copying = (Some(VmState::Leaving), Phase::Active, None);
     let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);

@@ -258,6 +258,13 @@ impl Fleet {
             self.needs_step = false;
             return Vec::new();
         }
+        self.moves.for_each_open(|record| {
+            let host = |name: &str| self.hosts.get(name).filter(|host| host.reachable);
+            let Migration { vm, destination, .. } = &record.attempt;
+            let copy = host(destination).and_then(|host| host.live_copy(vm));
+            let is_held = copy.is_some_and(|copy| copy.state == VmState::Held);
+            record.note_time(now_ms, is_held, |name| host(name).is_some());
+        });
         self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);

@@ -14,6 +14,9 @@ use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
+/// How long a held copy waits for word from its source before its move is in doubt. An agent that
+/// restarts is back sooner.
+const WORD_TIMEOUT_MS: u64 = 10_000;
 
 /// What the controller knows of one migration.
 #[derive(Debug)]
@@ -44,6 +47,10 @@ pub(super) struct MoveRecord {
     pub refusal: Option<Failure>,
     /// The source lost both its records and its copy during the move.
     source_lost: bool,
+    /// Since when libvirt's destination has held its copy for a source that can give no word.
+    stranded_since_ms: Option<u64>,
+    /// That has lasted for [`WORD_TIMEOUT_MS`].
+    is_word_overdue: bool,
     /// An operator has vouched that the destination is off for good.
     destination_removed: bool,
     /// The final outcome. Once it is set, no report changes it.
@@ -156,14 +163,27 @@ impl MoveRecord {
         };
         let (exited, ended) =
             (FailureKind::GuestExited, "the domain's QEMU has ended on both hosts");
-        let is_waiting = self.destination.as_ref().is_some_and(|it| it.phase == Phase::Handover);
         let is_unlisted = self.source.is_none() && !self.ordering && is_reachable(source);
-        if is_waiting && (self.source_lost || is_unlisted) {
+        if self.awaits_word() && (self.source_lost || is_unlisted) {
             let vm = &self.attempt.vm;
             let why = format!(
                 "`{destination}` holds it, and `{source}` has lost its records, so nobody can say \
                  whether it ran on there. If it did not, `decant vm resolve {vm} --resume`"
             );
+            return fail(FailureKind::PeerLost, InDoubt, why);
+        }
+        if self.is_word_overdue && self.is_stranded(&is_reachable) {
+            let vm = &self.attempt.vm;
+            let why = match is_reachable(source) {
+                true => format!(
+                    "`{destination}` holds it, and `{source}` cannot say whether it ran on there. \
+                     If it did not, `decant vm resolve {vm} --resume`"
+                ),
+                false => format!(
+                    "`{destination}` holds it, and `{source}` is silent. Bring that host back; or \
+                     switch it off, `decant host remove` it, and see `decant vm resolve`"
+                ),
+            };
             return fail(FailureKind::PeerLost, InDoubt, why);
         }
         match (end(&self.source)?, end(&self.destination)) {
@@ -185,6 +205,31 @@ impl MoveRecord {
             }
             _ => None,
         }
+    }
+
+    /// Whether the destination of libvirt's own migration has the whole guest, and has not resumed it.
+    fn awaits_word(&self) -> bool {
+        self.attempt.engine == MigrationEngine::Libvirt
+            && self.destination.as_ref().is_some_and(|it| it.phase == Phase::Handover)
+    }
+
+    /// Whether the destination waits for a source that is silent, or itself in doubt.
+    fn is_stranded(&self, is_reachable: impl Fn(&str) -> bool) -> bool {
+        let is_mute = match self.source.as_ref().filter(|view| view.phase.is_over()) {
+            Some(view) => {
+                view.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::InDoubt)
+            }
+            None => !is_reachable(&self.attempt.source),
+        };
+        self.awaits_word() && is_mute
+    }
+
+    /// Times the wait of a destination whose copy `is_held`.
+    pub fn note_time(&mut self, now_ms: u64, is_held: bool, is_reachable: impl Fn(&str) -> bool) {
+        let is_stranded = is_held && self.is_stranded(is_reachable);
+        self.stranded_since_ms = is_stranded.then(|| self.stranded_since_ms.unwrap_or(now_ms));
+        self.is_word_overdue =
+            self.stranded_since_ms.is_some_and(|since_ms| now_ms >= since_ms + WORD_TIMEOUT_MS);
     }
 
     /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
@@ -441,6 +486,8 @@ impl MoveRecords {
                 ordering: false,
                 refusal: None,
                 source_lost: false,
+                stranded_since_ms: None,
+                is_word_overdue: false,
                 destination_removed: false,
                 settled,
                 outcome_pending: !attempt.phase.is_over(),
