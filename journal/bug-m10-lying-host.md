@@ -20,3 +20,4 @@ A `lost` move rules out a host that has never been heard only if [the store has 
 - The true destination of a move calls it `lost` while its source is silent. An honest one does that when the source dies in postcopy, and the VM must then be `failed`. The source's next report puts it right.
 
 **Second reader.** Read the changes to lists, repairs and witnesses, and ran all seven reproductions again. Found nothing new, and added the tests of what a liar can still claim. A liar has gained [one thing](bug-m7-empty-store-believed.md).
+A raised `capacity_mib` was ignored in silence until a boot or a drain was refused. `host list`, `doctor` and a blocked rollout now say what to do, and a host has the field `claimed_mib` (`the_list_and_the_doctor_tell_of_a_capacity_…`, in the command's tests).

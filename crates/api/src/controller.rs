@@ -28,6 +28,9 @@ pub struct Host {
     pub cordoned: bool,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
+    /// A higher capacity that the host reports. It counts once the host is added again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimed_mib: Option<u64>,
     /// The memory of the host's VMs, and of those on their way to it.
     pub used_mib: u64,
     /// How many VMs the host holds a copy of.

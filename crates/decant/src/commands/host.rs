@@ -203,7 +203,7 @@ fn list(hosts: &[Host]) -> String {
             units::mib(host.capacity_mib),
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
-            host.unreachable_reason.clone().unwrap_or_default(),
+            host.unreachable_reason.clone().or(show::unbelieved_room(host)).unwrap_or_default(),
         ]
     };
     let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "NOTE"];

@@ -152,7 +152,10 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     probe_port(streams).await.map_err(|error| {
         failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
     })?;
-    if certificate.severity == Severity::Ok { Ok(report) } else { Err(certificate) }
+    if certificate.severity != Severity::Ok {
+        return Err(certificate);
+    }
+    crate::show::unbelieved_room(host).map_or(Ok(report), |advice| Err(warning(advice)))
 }
 
 async fn check_connection(

@@ -91,3 +91,11 @@ pub fn unreachable_reason(Host { name, unreachable_reason, .. }: &Host) -> Strin
     let cause = unreachable_reason.as_deref().unwrap_or("its agent does not answer");
     format!("{cause}; `sudo decant doctor` on {name} checks its agent")
 }
+
+/// What to do about a host whose `capacity_mib` has been raised.
+pub fn unbelieved_room(Host { name, address, claimed_mib, .. }: &Host) -> Option<String> {
+    let claimed = crate::units::mib((*claimed_mib)?);
+    Some(format!(
+        "it now claims {claimed}; if that is true, say `decant host add {name} {address}`"
+    ))
+}

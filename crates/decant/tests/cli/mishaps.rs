@@ -26,6 +26,20 @@ fn a_log_that_cannot_be_written_stops_no_daemon() {
     serves_with_log(full());
 }
 
+/// To refuse the command would keep a host with a full disk from being drained.
+#[test]
+#[should_panic(expected = "a command was carried out with no record")]
+fn known_issue_n2_no_command_is_carried_out_while_the_audit_trail_cannot_be_written() {
+    let mut site = Site::start();
+    site.kill("controller");
+    site.launch_with_log("controller", full());
+    site.expect_soon("host list --json", "[]");
+    site.run("host add a IP:7401");
+    let (code, hosts) = site.run("host list --json");
+    assert_eq!(code, 0, "{hosts}");
+    assert!(!hosts.contains(r#""name": "a""#), "a command was carried out with no record");
+}
+
 #[test]
 fn a_log_that_blocks_stops_no_daemon() {
     let (_unread, mut log) = std::io::pipe().unwrap();
@@ -87,4 +101,19 @@ fn the_doctor_fails_a_host_that_others_would_look_for_on_loopback() {
     site.expect("host add a IP:7401", 0, "open");
     site.expect("host add b 0.0.0.0:1", 4, "was added");
     site.expect("doctor", 1, "other hosts cannot reach it");
+}
+
+#[test]
+fn the_list_and_the_doctor_tell_of_a_capacity_that_is_not_yet_believed() {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    site.kill("agent");
+    site.mistype("agent.toml", "capacity_mib = 64", "capacity_mib = 72");
+    site.launch("agent");
+    for command in ["host list", "doctor"] {
+        site.expect_soon(command, "if that is true, say `decant host add a ");
+    }
+    site.expect("host add a IP:7401", 0, "open");
+    site.expect("host list --json", 0, r#""capacity_mib": 72"#);
 }

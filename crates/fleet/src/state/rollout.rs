@@ -11,6 +11,7 @@
 use std::collections::HashMap;
 
 use decant_api::Migration;
+use decant_api::controller::Blocker;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -236,7 +237,11 @@ impl Fleet {
     pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
         match &host.intent.rollout_step {
             None => {
-                let blockers = self.plan.held_back.get(name).cloned().unwrap_or_default();
+                let mut blockers = self.plan.held_back.get(name).cloned().unwrap_or_default();
+                if !blockers.is_empty() {
+                    blockers
+                        .extend(self.unbelieved_room().map(|reason| Blocker { vm: None, reason }));
+                }
                 Stage::Waiting { blockers }
             }
             Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,

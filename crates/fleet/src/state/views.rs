@@ -162,6 +162,7 @@ impl Fleet {
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             capacity_mib: host.capacity_mib(),
+            claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
             vms: host.live_copies().count(),
             drain: (host.service() == Service::Draining).then(|| self.drain_progress(name, host)),
