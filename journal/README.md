@@ -158,6 +158,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` can start a domain on a drained host. *Open.*
+- [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
 - [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
@@ -166,7 +168,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
-- [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
+- [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
 - [N4](bug-n4-package-from-tmp.md). install.md gave root to any local user.
 - [N5](bug-n5-host-added-as-loopback.md). `enroll`, run on one of the hosts, added it as 127.0.1.1.

@@ -11,3 +11,5 @@
 **Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`.
 
 **Still open.** There is no event if the proxy ordered that move, if it is `in-doubt`, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
+
+**Second reader.** Read it, and saw its test fail without the fix. Found nothing new.

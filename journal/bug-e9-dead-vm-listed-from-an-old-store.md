@@ -9,3 +9,5 @@
 **Cost.** A new field in a host's record. Three more requests to agents for such a save, which waits for the first answer.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_that_only_an_old_store_tells_of_is_unknown_…`.
+
+**Second reader.** Read it, and saw its test fail without the fix. Found nothing new.

@@ -11,6 +11,6 @@ A damaged record of libvirt's own migration is named and counts as lost, as the 
 
 **Test.** `life::a_vm_outlives_the_damage_or_loss_of_the_hosts_own_records`, `an_entry_that_is_damaged_or_lost_is_named_and_restored`, `a_damaged_entry_is_named`, `a_damaged_record_does_not_keep_…`, `a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_later`, and `checks/findings/newcomer/offline.sh h13`.
 
-**Still open.** If a live VM's `entry` and its copy are both damaged, or the last agent was of a release that kept no copy, the agent does not start. Nothing else has the VM's name and settings, so it cannot be listed, and a report without it would invite a second copy. One copy outranks availability. `known_issue_h13_…` shows it.
+**Still open.** If a live VM's `entry` and its copy are both damaged, or the last agent was of a release that kept no copy, or `state_dir` is put back to before the VM came, the agent does not start. Nothing else has the VM's name and settings, so it cannot be listed, and a report without it would invite a second copy. One copy outranks availability. Two `known_issue_h13_…` show it.
 
 **Second reader.** A live VMM with a damaged `entry` and no RAM file was killed. The agent now refuses to start: `life::a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed`. `preinst` let [Linux 6.9](bug-k40-userfaultfd-can-block.md) pass, and no longer does; `make try-package` upgraded through it.

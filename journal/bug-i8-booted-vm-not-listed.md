@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_that_has_booted_is_listed_though_its_host_has_not_reported_since`.
+
+**Second reader.** Read it, and saw its test fail without the fix. Found nothing new.

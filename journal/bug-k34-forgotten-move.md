@@ -9,3 +9,5 @@
 **Cost.** One more write for each move, under `orders/`, which earlier releases ignore. With etcd a move waits for it. A lone controller's move does not, but the answer to `vm migrate` does.
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_move_gets_an_outcome_though_its_controller_and_both_hosts_forget_it`, and the two after it.
+
+**Second reader.** Put back both `state_dir`s after a move had completed, and the store too after the VM had come home. The move was `in-doubt`, never `stayed`. Epochs come from the clock and are caught up from the RAM file, so only the very copy that was to move can match. A controller of the first release led on an etcd that had an order, and the next upgrade settled it.

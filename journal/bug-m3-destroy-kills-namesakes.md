@@ -15,3 +15,4 @@ At first that alarm was false as a move ended that decant had not ordered: the d
 **Test.** `fleet/src/state/domain_tests.rs`: `two_domains_of_one_name_are_both_listed_…`, `a_domain_that_dies_beside_its_namesake_…`, `namesakes_on_two_draining_hosts_…`, `a_domain_that_runs_on_two_hosts_raises_an_alarm_…` and `a_move_that_decant_did_not_order_raises_no_alarm_…`.
 
 **Second reader.** `NAME@HOST` failed in two ways, both mended. With a held copy on each of two hosts, `vm resolve web@a --discard` discarded the one on `b`; it now takes the named host's, and a bare name is refused (`of_two_held_copies_…`). In mid-move, `vm destroy web@b` also killed a copy on a host outside that move (`a_destroy_that_names_a_host_in_mid_move_…`).
+Read the wait for scans. A silent host or an old agent only delays the alarm.

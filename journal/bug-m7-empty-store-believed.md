@@ -13,3 +13,4 @@
 **Limits.** An empty store with only hosts that no controller has ever commanded is a new fleet in every respect. Outcomes that only the lost store had are gone with it.
 
 **Second reader.** A store that was put back a second time before `host confirm`, with the same sole witness, left a host open that had been called drained. Such a claim now closes empty hosts and pauses the rollout once in each term, which a liar can do too (`fleet/tests/fake_agents.rs`: `a_store_that_is_old_again_…`).
+Read the term's file, and saw a rebooted agent tell of a store that was put back. An agent under an old unit keeps it beside its configuration, or warns.

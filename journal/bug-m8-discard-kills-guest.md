@@ -11,5 +11,6 @@
 **Test.** `fleet/src/state/status_tests.rs`: `a_held_copy_whose_pages_a_guest_needs_is_not_discarded_and_its_drain_waits`.
 
 **Second reader.** The reproduction passes. With two held copies, a discard could take [the wrong one](bug-m3-destroy-kills-namesakes.md), which is mended.
+Read that later change too, and found nothing.
 
 **Later.** The refusal looked only at the held copy with the highest epoch. With a second one on another host, `vm resolve NAME@HOST --discard` still took the pages that a guest needed. It now looks at the copy that is meant (`fleet/src/state/status_tests.rs`: `nor_is_it_discarded_because_another_host_…`).

@@ -11,4 +11,7 @@ A request still waits for its line in the audit trail, but not once a write has 
 
 **Test.** `mishaps::a_log_that_cannot_be_written_stops_no_daemon` and `a_log_that_blocks_stops_no_daemon`, in the command's tests. `n2-log-full.sh` and `n2-log-blocks.sh` first showed it.
 
+**Still open.** That cost breaks the promise that every command is recorded first (`known_issue_n2_…`). With nowhere to write, a daemon can only refuse the command or carry it out unrecorded.
+Refusing would block the cancel, the resolve or the drain that saves a guest, just when its host's disk is failing. A second log would only move the fault.
+
 **Second reader.** Read the queue, and ran `n2-log-full.sh` again, which held.

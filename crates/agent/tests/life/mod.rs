@@ -173,6 +173,20 @@ async fn known_issue_h13_an_entry_and_its_copy_both_damaged_keep_the_agent_from_
 }
 
 #[tokio::test]
+#[should_panic(expected = "a VM with no entry stops the whole agent")]
+async fn known_issue_h13_an_agent_starts_though_its_state_dir_is_from_before_a_vms_boot() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    let (home, aside) = (host.home("vm"), host.path("aside"));
+    fs::rename(&home, &aside).unwrap();
+    let has_refused = refusal_to_start(&host).contains("Unrecorded");
+    // The VMM is found there, to be ended with the test.
+    fs::create_dir_all(&home).and_then(|()| fs::rename(aside, home)).unwrap();
+    assert!(!has_refused, "a VM with no entry stops the whole agent");
+}
+
+#[tokio::test]
 async fn a_copy_that_could_not_be_removed_for_lack_of_descriptors_is_removed_later() {
     let ([host], _certs) = hosts(["a"]).await;
     host.api.start_vm(&spec("vm", 2)).await.unwrap();

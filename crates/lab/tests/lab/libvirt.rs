@@ -60,9 +60,17 @@ fn a_domain_moves_to_and_fro_under_the_qemu_of_backports() {
     });
 }
 
-/// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain, but a later pair may.
+/// Whether a suite of Debian has this QEMU now.
+fn has_qemu(suite: &str, version: &str) -> bool {
+    let program = format!("/var/cache/decant-lab/{suite}/usr/bin/qemu-system-x86_64");
+    let banner = format!("QEMU emulator version {version} ");
+    std::fs::read(program).unwrap().windows(banner.len()).any(|it| it == banner.as_bytes())
+}
+
+/// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain, which must stay unharmed. With that pair
+/// the move is expected to fail; a later pair may work.
 #[test]
-fn a_domain_moves_to_a_newer_qemu_unless_that_refuses_its_virtio_state_and_is_unharmed() {
+fn known_issue_e20_a_domain_moves_to_a_newer_qemu() {
     in_sandbox(|options| {
         let debian = ["trixie", "trixie-backports"].map(String::from).into();
         let domains = vec![Domain::new(0, Kind::Plain, MEMORY_MIB, 2)];
@@ -71,7 +79,10 @@ fn a_domain_moves_to_a_newer_qemu_unless_that_refuses_its_virtio_state_and_is_un
         let summary = faults::run(&rig, &[undisturbed], domains);
         assert!(summary.ok, "{summary}");
         match (summary.completed, &summary.failures[..]) {
-            (1, []) => {}
+            (1, []) => assert!(
+                !(has_qemu("trixie", "10.0.13") && has_qemu("trixie-backports", "11.1.4")),
+                "it moved, so this is no known issue"
+            ),
             (0, [why]) if why.contains("Failed to load element of type virtio") => {}
             _ => panic!("{summary:?}"),
         }
