@@ -5,7 +5,7 @@
 **Cause.** Every bad record was fatal; a missing `boot` was taken for a reboot; a removal was tried once; the package had no check.
 
 **Fix.** A damaged `epochs` or `boot` counts as missing, and is logged. Only another kernel's ID proves a reboot. Each save of an `entry` also writes a copy, in the file `listed`, from which one that is damaged or lost is restored. Without the copy it is named, and removed if its VMM and its RAM are gone.
-A damaged record of libvirt's own migration is named and counts as lost, as the engine's does. A removal is repeated until the shortage has passed. `preinst` refuses such an upgrade.
+A damaged record of libvirt's own migration is named, and ignored if that move has ended. A removal is repeated until the shortage has passed. `preinst` refuses such an upgrade.
 
 **Cost.** Without `epochs`, the host no longer remembers which attempts it has seen for VMs that have left. An entry is written twice.
 
@@ -14,3 +14,7 @@ A damaged record of libvirt's own migration is named and counts as lost, as the 
 **Still open.** If a live VM's `entry` and its copy are both damaged, or the last agent was of a release that kept no copy, or `state_dir` is put back to before the VM came, the agent does not start. Nothing else has the VM's name and settings, so it cannot be listed, and a report without it would invite a second copy. One copy outranks availability. Two `known_issue_h13_…` show it.
 
 **Second reader.** A live VMM with a damaged `entry` and no RAM file was killed. The agent now refuses to start: `life::a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed`. `preinst` let [Linux 6.9](bug-k40-userfaultfd-can-block.md) pass, and no longer does; `make try-package` upgraded through it.
+
+A damaged record of libvirt's own migration was ignored in mid-move too. By the code, a leaving domain was then listed as running, and nobody lowered its bar or resumed an arriving one. The agent now names the file and does not start, as before:
+`life::a_damaged_record_of_libvirts_own_migration_…`. A committed source whose engine record cannot be true is held, by its marker: `life::a_committed_source_whose_record_…`.
+From reading: the first releases do not know `listed`, so after a rollback to one its copy can be stale. That matters only if `entry` is also damaged before a new agent has started once.

@@ -9,3 +9,5 @@
 **Cost.** One more key in a record, which earlier releases ignore.
 
 **Test.** `records::the_oldest_moves_are_forgotten_…` in `engine/tests/engine`, and `k35_…` in `agent/src/domains/fallback/mod.rs`.
+
+**Second reader.** Only read. Earlier releases ignore the key. Moves that one of them recorded after a rollback are forgotten before older ones, but never while an entry names them.

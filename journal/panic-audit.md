@@ -47,3 +47,5 @@ Threads and descriptors stayed as they were. The controller stops once it has it
 and 1.21 MB after both 2,400 and 3,000. That is with the 65 moves that an agent remembers. In a dump of the heap after 7,200 moves, the only pointer to our code that occurred thousands of times
 was in lists that had been freed. A move starts dozens of threads, which jemalloc spreads over four arenas for each core, and each arena keeps slabs that are nearly empty.
 So the growth slows as the arenas fill, to about 200 bytes a move after 7,000. `twenty_moves_leak_nothing` guards against leaks of buffers, threads and descriptors. The fallback and the proxy were not measured.
+
+**Second reader.** The fixes were read. One was wrong: see [H13](bug-h13-small-things-in-recovery.md).

@@ -99,6 +99,17 @@ pub enum Error {
         "the domain `{0}` is being moved; put the `[vmm.libvirt]` table back until that has ended"
     )]
     NoLibvirt(String),
+    /// Only that record says whether the domain may run on the other host.
+    #[error(
+        "{path} is damaged, and is the record of a move of `{vm}` that has not ended; \
+         see with `virsh` that one host alone runs that domain, and then remove the file"
+    )]
+    DamagedMove {
+        /// The domain's name.
+        vm: String,
+        /// The record of libvirt's own migration.
+        path: PathBuf,
+    },
     /// The host's certificates cannot be used.
     #[error(transparent)]
     Trust(#[from] decant_trust::Error),

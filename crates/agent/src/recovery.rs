@@ -41,8 +41,8 @@ pub fn recover(
     let mut host = HostState::new(inventory, engine, files, changes.clone());
     let libvirt = config.vmm.libvirt.as_ref();
     host.set_knows_domains(libvirt.is_none());
-    let fallbacks = fallbacks.map(Fallbacks::all).unwrap_or_default();
-    let fallback_of = |entry: &Entry| fallbacks.iter().find(|it| Some(it.id()) == entry.attempt);
+    let loaded = fallbacks.map(Fallbacks::all).unwrap_or_default();
+    let fallback_of = |entry: &Entry| loaded.iter().find(|it| Some(it.id()) == entry.attempt);
     for vm_dir in &vm_dirs {
         vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
         check_accounted_for(vm_dir, libvirt)?;
@@ -58,6 +58,11 @@ pub fn recover(
                 host.remove(vm_dir, None)
             }
             Some(entry) => {
+                let is_settled = matches!(entry.state, CopyState::Running | CopyState::Failed(_));
+                let unsettled = entry.attempt.filter(|_| !is_settled);
+                if let Some(path) = fallbacks.zip(unsettled).and_then(|(all, id)| all.damaged(id)) {
+                    return Err(Error::DamagedMove { vm: entry.spec.name, path });
+                }
                 host.reserve(entry.clone(), vm_dir.clone());
                 vm_dir.mark_listed(&entry);
                 if entry.kind != Kind::Libvirt {

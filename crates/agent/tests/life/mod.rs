@@ -6,6 +6,7 @@ use std::process::Command;
 
 use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
 use rustix::process::{Resource, Rlimit, prlimit};
+use serde_json::json;
 
 use crate::support::{Host, until};
 use crate::{hosts, plan, ram, spec, states};
@@ -133,6 +134,51 @@ async fn an_entry_that_is_damaged_or_lost_is_named_and_restored() {
     b.kill_agent();
     fs::write(b.home("vm").join("entry"), "{").unwrap();
     assert_eq!(b.restart().await.vms, arrived);
+}
+
+/// Only the record says whether the domain is barred, or may already run on the other host.
+#[tokio::test]
+async fn a_damaged_record_of_libvirts_own_migration_is_ignored_only_once_that_has_ended() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.reconfigure("vmm.libvirt = { socket = '/nowhere' }").await;
+    host.kill_agent();
+    let (home, id) = (host.path("state/vms/0123456789abcdef"), decant_api::MigrationId(7));
+    fs::create_dir(&home).unwrap();
+    fs::write(host.path("memory/0123456789abcdef.ram"), "").unwrap();
+    fs::write(host.path(&format!("state/fallback/{id}.json")), "{").unwrap();
+    let enter = |stage: &serde_json::Value| {
+        let entry = json!({
+            "spec": { "name": "web", "memory_mib": 1, "vmm": "libvirt" },
+            "kind": "libvirt", "epoch": 1, "attempt": id, "stage": stage,
+        });
+        fs::write(home.join("entry"), entry.to_string()).unwrap();
+    };
+    for stage in [json!("leaving"), json!("incoming"), json!({ "held": "in doubt" })] {
+        enter(&stage);
+        let said = refusal_to_start(&host);
+        assert!(said.contains("DamagedMove") && said.contains(&id.to_string()), "{stage}: {said}");
+    }
+    enter(&json!("running"));
+    assert_eq!(states(&host.restart().await), [VmState::Running]);
+}
+
+/// Its marker on the RAM file still says that the guest may run elsewhere.
+#[tokio::test]
+async fn a_committed_source_whose_record_cannot_be_true_is_held() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    let vm = a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let outgoing = plan(1, &vm, &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    let home = b.home("vm");
+    fs::write(home.join("hold-resume"), "").unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    until(async || fs::read_to_string(home.join("call")).ok().filter(|it| it == "resume")).await;
+    a.kill_agent();
+    let path = a.path(&format!("state/engine/{}.json", outgoing.attempt.id));
+    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record["address"].take();
+    fs::write(path, record.to_string()).unwrap();
+    assert_eq!(states(&a.restart().await), [VmState::Held]);
 }
 
 #[tokio::test]

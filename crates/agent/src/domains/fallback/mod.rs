@@ -55,7 +55,7 @@ impl Fallbacks {
             if path.extension().is_some_and(|it| it == "json") {
                 let fallback = match Fallback::load(path.clone(), this.changes.clone()) {
                     Ok(fallback) => this.add(fallback),
-                    // As if it were lost. A shortage says nothing of the record, and must not count.
+                    // Recovery stops if an entry needs it. A shortage says nothing of the record.
                     Err(error) if error.raw_os_error().is_none() => {
                         tracing::error!(?path, %error, "ignoring a damaged record");
                         continue;
@@ -76,6 +76,15 @@ impl Fallbacks {
 
     pub fn all(&self) -> Vec<Arc<Fallback>> {
         self.all.lock().values().cloned().collect()
+    }
+
+    /// The record of that migration, if it has one that could not be loaded.
+    pub fn damaged(&self, id: MigrationId) -> Option<PathBuf> {
+        Some(self.path_of(id)).filter(|path| path.exists() && !self.all.lock().contains_key(&id))
+    }
+
+    fn path_of(&self, id: MigrationId) -> PathBuf {
+        self.directory.join(format!("{id}.json"))
     }
 
     /// What the destination must be told of a domain.
@@ -156,8 +165,7 @@ impl Fallbacks {
         stage: Stage,
         notes: Notes,
     ) -> Result<Arc<Fallback>, Problem> {
-        let (domain, path) =
-            (handle_of(&attempt.vm)?, self.directory.join(format!("{}.json", attempt.id)));
+        let (domain, path) = (handle_of(&attempt.vm)?, self.path_of(attempt.id));
         if self.all().iter().any(|it| it.domain.uuid == domain.uuid && !it.is_done()) {
             let why = "this host is still clearing up after the domain's last move; try again";
             return Err(Problem::new(ProblemKind::Unavailable, why));
