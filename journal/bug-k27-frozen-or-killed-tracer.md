@@ -5,6 +5,12 @@ If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a 
 
 **Cause.** The agent itself traces in an injection, with no watchdog. The throttle's watchdog is a `SIGKILL`, which that freezer holds back. Its tracer collects each stop, where an injection only peeks.
 
-**Test.** `known_issue_k27_…` in `memory/tests/process/inject.rs` shows the first. The other two were never seen, and have no test.
+**Fix.** The throttle's tracer only peeks too (`WNOWAIT`), so no signal is lost.
 
-**Still open.** No fix was tried. The throttle's tracer needs `WNOWAIT`, and a place outside the agent's freezer. An injection needs a process of its own.
+**Cost.** None.
+
+**Test.** `a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal` in `vmm/tests/attach/throttle.rs`.
+
+**Still open.** The two freezes, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows the first; the second was never seen, and has no test.
+Only a tracer's death frees its thread, and `SIGKILL` takes the whole process. So an injection would need a process of its own with a watchdog, which on a stalled host fails moves that now succeed.
+The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits. The throttle's tracer would have to leave the agent's freezer, in a cgroup v1 hierarchy that the agent does not manage.

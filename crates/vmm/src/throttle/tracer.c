@@ -41,14 +41,15 @@ static int stop(pid_t pid, pid_t tid)
     return 0;
 }
 
-/* In the order in which they stopped, so that one that is stuck in the kernel holds up no other. */
+/* In the order in which they stopped, so that one that is stuck in the kernel holds up no other.
+ * A stop is only peeked at: the kernel drops its signal if the tracer collects it and then dies. */
 static void release_all(void)
 {
-    int status;
-    for (pid_t tid; (tid = waitpid(-1, &status, __WALL)) > 0;) {
+    for (siginfo_t stop; waitid(P_ALL, 0, &stop, WSTOPPED | WEXITED | WNOWAIT | __WALL) == 0;) {
         /* A thread that was stopped on its way to a signal handler must still get that signal. */
-        long signal = WIFSTOPPED(status) && status >> 16 == 0 ? WSTOPSIG(status) : 0;
-        ptrace(PTRACE_DETACH, tid, 0, signal);
+        long signal = stop.si_status >> 8 == 0 ? stop.si_status : 0;
+        if (stop.si_code != CLD_TRAPPED || ptrace(PTRACE_DETACH, stop.si_pid, 0, signal))
+            waitpid(stop.si_pid, NULL, __WALL | WNOHANG);
     }
 }
 

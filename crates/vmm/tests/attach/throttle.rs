@@ -1,6 +1,7 @@
 //! A throttle never outlives its agent, which is a third process here.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -194,4 +195,32 @@ fn no_end_of_a_throttle_resumes_a_paused_guest() {
     drop(agent);
     // Saving is refused while the guest runs, and the state counts its resumes.
     assert_eq!(vmm.save().unwrap(), [1]);
+}
+
+/// K27. The real tracer, whose thread stops for a `SIGTERM`, and which dies as it lets that thread go.
+#[test]
+fn a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal() {
+    const MISHAPS: &str = "
+        #include <signal.h>
+        long __real_ptrace(int request, int thread, long address, long data);
+        long __wrap_ptrace(int request, int thread, long address, long data) {
+            enum { DETACH = 17, INTERRUPT = 0x4207 };
+            if (request == DETACH)
+                raise(SIGKILL);
+            return request == INTERRUPT ? kill(thread, SIGTERM) : __real_ptrace(request, thread, address, data);
+        }";
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name| directory.path().join(name);
+    fs::write(path("tracer.c"), include_str!("../../src/throttle/tracer.c")).unwrap();
+    fs::write(path("mishaps.c"), MISHAPS).unwrap();
+    fs::write(path("request"), 0_u32.to_ne_bytes()).unwrap();
+    let mut cc = Command::new("cc");
+    cc.current_dir(&directory).args(["tracer.c", "mishaps.c", "-Wl,--wrap=ptrace", "-o", "tracer"]);
+    assert!(cc.status().unwrap().success());
+
+    let mut vcpu = Command::new("sleep").arg("30").spawn().unwrap();
+    let (id, request) = (vcpu.id().to_string(), fs::File::open(path("request")).unwrap());
+    let tracer = Command::new(path("tracer")).args([&id, &id]).stdin(request).status().unwrap();
+    assert_eq!(tracer.signal(), Some(Signal::KILL.as_raw()));
+    assert_eq!(vcpu.wait().unwrap().signal(), Some(Signal::TERM.as_raw()), "the signal was lost");
 }
