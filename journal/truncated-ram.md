@@ -23,3 +23,5 @@ Two things went wrong on the way:
 - The destination closed whichever connection had carried the frame that it could not place. Under load the source had retransmitted on the control connection before the
   destination's driver woke, or so we infer: it reported "it was closed" in place of the cause. A failure of memory now ends the attempt and leaves the connection open.
 - The test of literal mode failed again after a rebase. New code read pages through the mapping, and filled 71 holes.
+
+Since [K41](bug-k41-ram-file-kept-open.md), QEMU has neither the file nor a descriptor during its launch either.

@@ -67,7 +67,7 @@ impl Process {
         let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
             fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
             plan.cgroups.inspect(|cgroups| cgroups.confine(child.id(), plan, vcpus));
-            let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id())).transpose()?;
+            let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id()));
             gate.write_all((wrapper.unwrap_or_default() + "\n").as_bytes())?;
             Ok(process)
         });

@@ -8,7 +8,7 @@ use std::ffi::CString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -25,6 +25,9 @@ pub(crate) const PID_LIMIT: u32 = 1 << 22;
 /// Programs, libraries and firmware. Those that exist are shown read-only.
 const SYSTEM: [&str; 4] = ["/usr", "/bin", "/lib", "/lib64"];
 const DEVICES: [&str; 2] = ["/dev/null", "/dev/urandom"];
+
+/// What the process finds at its RAM file's path too. The preloaded library knows it by this name.
+const DECOY: &str = "/ram";
 
 /// The size of the sandbox's root tmpfs, which bounds what the process can write there.
 const SCRATCH_BYTES: u64 = 80 << 20;
@@ -43,7 +46,7 @@ pub(crate) struct Sandbox {
 }
 
 impl Sandbox {
-    /// The process will find the file `ram` at the same path, and own it until [`reclaim_ram`].
+    /// The process gets the file `ram` only as the descriptor `DECANT_RAM_FD`. A decoy is at its path.
     pub fn new(first_uid: u32, mount_point: &Path, ram: &Path, readable: &[PathBuf]) -> Self {
         let system = SYSTEM.into_iter().map(PathBuf::from).filter(|path| path.exists());
         Self {
@@ -53,7 +56,7 @@ impl Sandbox {
             readable: system.chain(readable.iter().cloned()).collect(),
             copies: Vec::new(),
             copied_bytes: 0,
-            scratch_files: Vec::new(),
+            scratch_files: vec![DECOY.into()],
             descriptors: Vec::new(),
         }
     }
@@ -84,13 +87,14 @@ impl Sandbox {
     pub fn spawn(&mut self, mut command: Command) -> io::Result<Child> {
         self.pass(pin_mount(&self.ram)?);
         command.env_clear().env("PATH", "/usr/local/bin:/usr/bin:/bin");
-        // The preloaded library closes whatever the agent's own parent left open.
-        command.env("DECANT_FIRST_STRAY_FD", self.next_descriptor().to_string());
-        command.fd_mappings(std::mem::take(&mut self.descriptors)).map_err(io::Error::other)?;
         // Namespaces belong to a thread, and pass to its children. This thread then ends.
         let spawn = move || {
             let explain = |error| io::Error::other(format!("cannot make its sandbox: {error}"));
-            self.enter().map_err(explain)?;
+            let ram = self.enter().map_err(explain)?;
+            command.env("DECANT_RAM_FD", self.pass(ram).to_string());
+            // The preloaded library closes whatever the agent's own parent left open.
+            command.env("DECANT_FIRST_STRAY_FD", self.next_descriptor().to_string());
+            command.fd_mappings(std::mem::take(&mut self.descriptors)).map_err(io::Error::other)?;
             command.spawn()
         };
         std::thread::scope(|scope| {
@@ -99,19 +103,18 @@ impl Sandbox {
         })
     }
 
-    /// Gives the RAM file to the user of process `pid`, and returns a command that becomes that
-    /// user. A pid is unique while its process lives, so no record of users is needed.
-    pub fn assign_user(self, pid: u32) -> io::Result<String> {
+    /// A command that becomes the user of process `pid`. A pid is unique while its process lives, so
+    /// no record of users is needed.
+    pub fn assign_user(self, pid: u32) -> String {
         let id = self.first_uid + pid;
-        chown(&self.ram, Some(id), Some(id))?;
-        Ok(format!(
+        format!(
             "setpriv --reuid {id} --regid {id} --clear-groups --no-new-privs \
              --inh-caps -all --bounding-set -all"
-        ))
+        )
     }
 
-    /// Moves the calling thread into new namespaces, under a new root directory.
-    fn enter(&mut self) -> io::Result<()> {
+    /// Moves the calling thread into new namespaces, under a new root directory. Gives the RAM file.
+    fn enter(&mut self) -> io::Result<File> {
         unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWNET | CloneFlags::CLONE_NEWIPC)?;
         mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
         umask(Mode::from_raw_mode(0o022));
@@ -140,6 +143,9 @@ impl Sandbox {
         }
         create(&inside(&self.ram))?;
         mount_bind(ram_name, inside(&self.ram))?;
+        // Opened here, so that the process's map shows its path whatever becomes of the agent's mounts.
+        let ram = File::options().read(true).write(true).open(inside(&self.ram))?;
+        mount_bind(inside(DECOY.as_ref()), inside(&self.ram))?;
         for directory in &self.readable {
             fs::create_dir_all(inside(directory))?;
             mount_bind(directory, inside(directory))?;
@@ -151,15 +157,9 @@ impl Sandbox {
         chdir(root)?;
         pivot_root(".", ".")?;
         unmount(".", UnmountFlags::DETACH)?;
-        Ok(chdir("/")?)
+        chdir("/")?;
+        Ok(ram)
     }
-}
-
-/// Leaves a process that has mapped its RAM file no way to open it for writing, and so to resize it.
-/// Its group may still read the file.
-pub(crate) fn reclaim_ram(ram: &Path) -> io::Result<()> {
-    chown(ram, Some(rustix::process::geteuid().as_raw()), None)?;
-    fs::set_permissions(ram, Permissions::from_mode(0o640))
 }
 
 /// Keeps the host's mount of a file busy, which the sandbox's bind mount does not. Once the tmpfs was

@@ -44,7 +44,7 @@ use crate::console::{self, Output};
 use crate::disks::handover;
 use crate::process::Memory;
 use crate::storage::Storage;
-use crate::{Attachment, Error, Kind, Plan, Process, Throttle, Vmm, Whereabouts, output, sandbox};
+use crate::{Attachment, Error, Kind, Plan, Process, Throttle, Vmm, Whereabouts, output};
 
 // Files in the VMM's directory.
 const MONITOR: &str = "qmp";
@@ -143,7 +143,6 @@ impl Qemu {
             ..Self::new(process, memory, plan.directory)
         };
         qemu.talk("start", configure)?;
-        sandbox::reclaim_ram(plan.ram).map_err(failed)?;
         if !matches!(qemu.disks()?, Disks::None) && !is_tested_qemu(version) && !host.is_on_trial {
             let tested = TESTED_VERSIONS.map(|(major, minor)| format!("{major}.{minor}"));
             return Err(refused(format!(

@@ -5,8 +5,9 @@
  * The system call would give an unprivileged process a userfaultfd that fails on faults in kernel
  * mode, such as KVM's. So the agent passes /dev/userfaultfd, which has no such limit.
  *
- * It also takes the RAM file's descriptor from QEMU as soon as that is mapped. With it, a guest
- * that took QEMU over could shrink the file, or grow it until the tmpfs was full.
+ * It also maps the RAM file and closes it, before QEMU reads any image. With a descriptor, whoever
+ * took QEMU over could shrink the file, or grow it until the tmpfs was full. QEMU opens and maps a
+ * decoy, and gets this mapping instead.
  *
  * And it drops what QEMU would inherit from whoever started the agent, and forbids a few system
  * calls that QEMU's own seccomp filter allows. */
@@ -33,6 +34,7 @@
 
 #define DEVICE_FD 3
 #define IMAGES_FD 4
+#define DECOY "/ram"
 
 #define LOAD(field) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
 #define REFUSE BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM)
@@ -94,10 +96,23 @@ static void receive_images(void)
     close(IMAGES_FD);
 }
 
+static void *ram;
+static size_t ram_bytes;
+
+/* The agent looks for a writable mapping, so a QEMU that never takes this one fails its launch. */
+static void map_ram(int fd)
+{
+    ram_bytes = lseek(fd, 0, SEEK_END);
+    ram = (void *)syscall(SYS_mmap, NULL, ram_bytes, (long)PROT_NONE, (long)MAP_SHARED, (long)fd, 0L);
+    require((long)ram, "cannot map the RAM file");
+    close(fd);
+}
+
 __attribute__((constructor)) static void start(void)
 {
     unsetenv("LD_PRELOAD");
     require(close_range(atoi(getenv("DECANT_FIRST_STRAY_FD")), ~0U, 0), "cannot close descriptors");
+    map_ram(atoi(getenv("DECANT_RAM_FD")));
     receive_images();
     /* This fails only where there are no keyrings, or a container forbids them. */
     syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL);
@@ -112,22 +127,26 @@ __attribute__((constructor)) static void start(void)
             "cannot install a seccomp filter");
 }
 
-/* RAM is the only file with a name that QEMU's user owns and maps shared. */
-static int is_ram(int flags, int fd)
+static int is_decoy(int fd)
 {
-    struct stat file;
-    return (flags & MAP_SHARED) && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) &&
-           file.st_nlink > 0 && file.st_uid == getuid();
+    struct stat file, decoy;
+    return fstat(fd, &file) == 0 && stat(DECOY, &decoy) == 0 && file.st_dev == decoy.st_dev &&
+           file.st_ino == decoy.st_ino;
 }
 
 void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64_t offset)
 {
-    void *mapped = (void *)syscall(SYS_mmap, hint, length, (long)protection, (long)flags, (long)fd, offset);
-    if (mapped != MAP_FAILED && is_ram(flags, fd)) {
-        /* QEMU keeps the number, so that must not go to another file. */
-        int null = open("/dev/null", O_RDONLY | O_CLOEXEC);
-        require(dup3(null, fd, O_CLOEXEC), "cannot close the RAM file");
-        close(null);
-    }
-    return mapped;
+    if (!(flags & MAP_SHARED) || !is_decoy(fd))
+        return (void *)syscall(SYS_mmap, hint, length, (long)protection, (long)flags, (long)fd, offset);
+
+    errno = EINVAL;
+    require(ram && flags & MAP_FIXED && length == ram_bytes && !offset ? 0 : -1, "cannot map the RAM that way");
+    require((long)mremap(ram, length, length, MREMAP_MAYMOVE | MREMAP_FIXED, hint), "cannot move the RAM");
+    require(mprotect(hint, length, protection), "cannot make the RAM writable");
+    ram = NULL;
+    /* QEMU keeps the number, and must not believe that it can punch holes with it. */
+    int null = open("/dev/null", O_RDONLY | O_CLOEXEC);
+    require(dup3(null, fd, O_CLOEXEC), "cannot close the decoy");
+    close(null);
+    return hint;
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -114,23 +114,26 @@ fn a_guest_that_takes_qemu_over_cannot_resize_its_ram_file() {
     }
     assert!(!uid.starts_with(&ram.uid().to_string()), "it could change the file's mode");
     let backend = json!({ "type": "file", "data": { "out": home.ram() } });
-    let opened =
-        take_over(vmm, &home).call("chardev-add", json!({ "id": "c", "backend": backend }));
-    assert!(opened.unwrap_err().to_string().contains("Permission denied"));
+    // This truncates what QEMU finds at that path.
+    take_over(vmm, &home).call("chardev-add", json!({ "id": "c", "backend": backend })).unwrap();
+    assert_eq!(fs::metadata(home.ram()).unwrap().len(), ram.len());
 }
 
-/// The argument stands in for a disk image that takes QEMU over as it is opened.
+/// K41. The argument stands in for a disk image that takes QEMU over as it is opened, and truncates
+/// what it finds at the RAM file's path. A descriptor could be hidden, so QEMU must never get one.
 #[test]
-#[should_panic(expected = "it still has its RAM file open")]
-fn known_issue_k41_a_qemu_that_opens_its_ram_file_during_its_launch_cannot_keep_it() {
+fn a_qemu_cannot_open_its_ram_file_even_during_its_launch() {
     let (guest, home) = (Guest::new("read"), Home::new());
-    let keep = format!("-chardev file,id=kept,append=on,path={}", home.ram().display());
-    let vmm = guest.launch(&home, false, &[&keep]).unwrap();
-    let ram = fs::metadata(home.ram()).unwrap();
+    let keep = format!("-chardev file,id=kept,path={}", home.ram().display());
+    let file = File::options().read(true).write(true).open(home.ram()).unwrap();
+    file.write_all_at(b"kept", 0).unwrap();
+    let vmm = guest.launch(&home, true, &[&keep]).unwrap();
+    let ram = file.metadata().unwrap();
     let descriptors = fs::read_dir(format!("/proc/{}/fd", vmm.attachment().pid)).unwrap();
     let mut files = descriptors.filter_map(|it| fs::metadata(it.unwrap().path()).ok());
     let is_open = files.any(|file| (file.dev(), file.ino()) == (ram.dev(), ram.ino()));
     assert!(!is_open, "it still has its RAM file open");
+    assert!(fs::read(home.ram()).unwrap().starts_with(b"kept"));
 }
 
 #[test]
