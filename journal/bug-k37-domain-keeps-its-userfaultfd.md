@@ -1,9 +1,15 @@
 # K37. A domain's QEMU keeps its userfaultfd for life
 
-**Showed.** From the code. A guest that has taken QEMU over could use it to stall a system call, which helps to exploit races in the kernel. No such attack was run on a domain.
+**Showed.** From the code, and then with a small process that registered a page with the injected descriptor. A guest that has taken QEMU over could so stall a system call, which helps to exploit races in the kernel.
 
 **Cause.** The agent injects the descriptor, and never closes it. libvirt's sandbox lets QEMU use it; decant's own does not.
 
-**Test.** `known_issue_k37_…` in `memory/tests/process/inject.rs` shows that the descriptor stays in a small process after tracking has ended. It makes no whole move.
+**Fix.** The injection first gives all of QEMU's threads a seccomp filter that refuses every `ioctl` on a userfaultfd, as decant's own sandbox does.
+Closing it after the move was rejected. An escaped guest would `dup` it during a move, and a recovery needs it for as long as any record of that move is unfinished.
 
-**Still open.** No fix was tried. A second injection could close it when the move ends.
+**Cost.** One more injected call, and a filter of eight instructions for QEMU's life. QEMU can then take no background snapshot, which libvirt never asks for. Its own postcopy needs a userfaultfd only in a new QEMU.
+
+**Test.** `k37_…` in `memory/tests/process/inject.rs`, and `a_sandboxed_qemu_runs_on_…` there, which finds the filter on each thread of a real QEMU wherever the agent was killed.
+
+**Still open.** The kernel takes a filter only from a process with `no_new_privs`, which libvirt's sandbox sets. With `seccomp_sandbox = 0`, setting it would break QEMU's setuid helpers for good, so such a QEMU gets none: `known_issue_k37_…`.
+Nor does one that an earlier release injected. A QEMU that was taken over before the injection can tamper with the filter, since the call runs in its memory.

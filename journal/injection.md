@@ -11,7 +11,7 @@ and restarting it is what we are here to avoid. Whatever we do to that QEMU, the
 | --- | --- |
 | Write a stub into QEMU, and run it | One stop instead of fifteen, but it changes code pages, which security modules forbid, and nobody would remove it. |
 | Inject `userfaultfd(2)` | Refused to an unprivileged QEMU, unless the host allows it to every user. |
-| **Send it `/dev/userfaultfd`, and inject the `ioctl`** | Six calls, through a `syscall; ret` that glibc has already. |
+| **Send it `/dev/userfaultfd`, and inject the `ioctl`** | Seven calls, one of them for [a filter](bug-k37-domain-keeps-its-userfaultfd.md), through a `syscall; ret` that glibc has already. |
 
 | against the agent's death | |
 | --- | --- |

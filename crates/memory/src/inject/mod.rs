@@ -9,6 +9,8 @@
 //! agent:          pidfd_getfd, sendmsg                           pidfd_getfd, UFFDIO_API
 //! ```
 //!
+//! The VMM keeps the descriptor for life, so it first installs a seccomp filter that forbids its use.
+//!
 //! An agent that dies half way leaves up to four descriptors in the VMM, which nothing uses. Only a
 //! userfaultfd with decant's features counts as injected.
 
@@ -118,6 +120,8 @@ fn create(
     let device = receive(thread, theirs).map_err(refused("have it receive /dev/userfaultfd"))?;
     temporary.push(device);
 
+    // The kernel refuses this to a VMM that has no sandbox. Such a one is moved all the same.
+    _ = forbid_use(thread);
     let flags = (libc::O_CLOEXEC | libc::O_NONBLOCK) as u64;
     let number = thread.call(libc::SYS_ioctl, [device, USERFAULTFD_IOC_NEW, flags]);
     let number = number.map_err(refused("have it create a userfaultfd"))?;
@@ -127,6 +131,39 @@ fn create(
         io::Result::Ok(userfaultfd)
     };
     set_up().inspect_err(|_| temporary.push(number)).map_err(refused("set up its userfaultfd"))
+}
+
+/// With a userfaultfd, a guest that took the VMM over could stall a system call. Once it has started,
+/// QEMU needs none of its own but for a background snapshot, which libvirt never takes.
+fn forbid_use(thread: &mut Tracee) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+    // Offsets in `seccomp_data`.
+    const CALL: u32 = 0;
+    const REQUEST: u32 = 24;
+    const UFFDIO_REGISTER: u64 = 0xc020_aa00;
+    // An agent that died may have got this far, and filters pile up.
+    if !thread.may_call(libc::SYS_ioctl, [0, UFFDIO_REGISTER, 0, 0]) {
+        return Ok(());
+    }
+    let step = |code: u32, k: u32| u64::from(code) | u64::from(k) << 32;
+    let skip =
+        |k: u32, equal: u64, unequal: u64| step(BPF_JMP | BPF_JEQ, k) | equal << 16 | unequal << 24;
+    let create = USERFAULTFD_IOC_NEW as u32;
+    let filter = [
+        step(BPF_LD | BPF_ABS, CALL),
+        skip(libc::SYS_ioctl as u32, 0, 5),
+        step(BPF_LD | BPF_ABS, REQUEST),
+        skip(create, 3, 0),
+        step(BPF_ALU | BPF_AND, 0xff00),
+        skip(create & 0xff00, 0, 1),
+        step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32),
+        step(BPF_RET, libc::SECCOMP_RET_ALLOW),
+    ];
+    // A `sock_fprog`, and then its instructions.
+    let program = [filter.len() as u64, thread.scratch() + 16];
+    thread.write_scratch(&[&program[..], &filter].concat())?;
+    let (mode, all_threads) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_TSYNC);
+    thread.call(libc::SYS_seccomp, [mode.into(), all_threads, thread.scratch()]).map(drop)
 }
 
 fn socketpair(thread: &mut Tracee) -> io::Result<[u64; 2]> {

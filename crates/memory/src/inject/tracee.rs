@@ -120,6 +120,11 @@ impl<'a> Tracee<'a> {
         }
     }
 
+    /// Whether the filters that it had when it was stopped allow that call.
+    pub fn may_call(&self, number: i64, arguments: [u64; 4]) -> bool {
+        self.filters.check(number, arguments, self.gadget).is_ok()
+    }
+
     fn registers_for(&self, number: i64, [rdi, rsi, rdx, r10]: [u64; 4]) -> Registers {
         let (rip, rsp, rax) = (self.gadget, self.frame.start, number as u64);
         Registers { rip, rsp, rax, rdi, rsi, rdx, r10, r8: 0, r9: 0, ..self.saved }

@@ -51,13 +51,28 @@ fn an_unprivileged_process_gains_one_descriptor_which_a_later_agent_finds() {
     assert_tracks(&victim, find_userfaultfd(victim.pidfd()).unwrap().unwrap());
 }
 
-/// Nothing that an agent does at the end of a move closes it.
-#[test]
-#[should_panic(expected = "the process keeps its userfaultfd")]
-fn known_issue_k37_a_process_keeps_no_userfaultfd_once_the_agent_is_done_with_it() {
+/// Has a thread that was not borrowed register a page with the injected userfaultfd, as it would
+/// to stall a system call on that page.
+fn use_userfaultfd(is_sandboxed: bool) -> String {
     let mut victim = Victim::start();
+    victim.ask("uid 64055");
+    if is_sandboxed {
+        victim.ask(&format!("filter {} 0", libc::SYS_reboot));
+    }
     assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
-    assert_eq!(victim.ask("check"), "0", "the process keeps its userfaultfd");
+    victim.ask("register")
+}
+
+#[test]
+fn k37_a_sandboxed_process_cannot_use_the_userfaultfd_that_it_keeps() {
+    assert_eq!(use_userfaultfd(true), "0");
+}
+
+/// It takes a filter only with `no_new_privs`, which would break a helper that is setuid.
+#[test]
+#[should_panic(expected = "the process can use its userfaultfd")]
+fn known_issue_k37_nor_can_one_that_has_no_sandbox() {
+    assert_eq!(use_userfaultfd(false), "0", "the process can use its userfaultfd");
 }
 
 #[test]
@@ -129,6 +144,7 @@ fn a_sandboxed_qemu_runs_on_whenever_the_agent_is_killed() {
         if find_userfaultfd(qemu.pidfd()).unwrap().is_some() {
             assert_tracks(&qemu, inject_userfaultfd(qemu.pidfd()).unwrap());
             assert_calls_rcu(&mut qemu);
+            assert_is_filtered(&qemu);
             qemu = Victim::qemu();
         }
         step += 1;
@@ -136,6 +152,19 @@ fn a_sandboxed_qemu_runs_on_whenever_the_agent_is_killed() {
     assert!(step > MIN_STEPS);
     assert_tracks(&qemu, find_userfaultfd(qemu.pidfd()).unwrap().unwrap());
     assert_calls_rcu(&mut qemu);
+    assert_is_filtered(&qemu);
+    // libvirt's own postcopy can still take it away.
+    let postcopy = r#"{"capabilities": [{"capability": "postcopy-ram", "state": true}]}"#;
+    let ask = format!(r#"{{"execute": "migrate-set-capabilities", "arguments": {postcopy}}}"#);
+    assert_eq!(qemu.ask(&ask), r#"{"return": {}}"#);
+}
+
+/// Each thread has one filter besides QEMU's own.
+fn assert_is_filtered(qemu: &Victim) {
+    let threads = fs::read_dir(format!("/proc/{}/task", qemu.pid())).unwrap();
+    for status in threads.flat_map(|it| fs::read_to_string(it.unwrap().path().join("status"))) {
+        assert!(status.contains("Seccomp_filters:\t2\n"), "{status}");
+    }
 }
 
 /// QEMU answers a `device_add` that fails only once the thread that was borrowed has run a callback.

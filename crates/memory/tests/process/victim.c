@@ -8,6 +8,7 @@
  *
  *   check             nothing else
  *   close             closes those descriptors afterwards
+ *   register          counts only the descriptors with which it can register a page for faults
  *   storm N           1 starts to send the thread signals without rest, and 0 stops
  *   uid N             drops all privileges
  *   files N           leaves room for N more descriptors
@@ -19,12 +20,15 @@
 #include <linux/filter.h>
 #include <linux/futex.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -109,6 +113,13 @@ static void filter(unsigned call, unsigned action)
     assert(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program) == 0);
 }
 
+static int can_register(int file)
+{
+    void *page = mmap(NULL, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    struct uffdio_register range = {{(unsigned long)page, 4096}, UFFDIO_REGISTER_MODE_MISSING};
+    return ioctl(file, UFFDIO_REGISTER, &range) == 0;
+}
+
 int main(void)
 {
     char line[80], command[16];
@@ -142,7 +153,7 @@ int main(void)
 
         int gained = 0;
         for (int file = STANDARD_FILES; file < MAX_FILES; file++)
-            gained += fcntl(file, F_GETFD) >= 0;
+            gained += strcmp(command, "register") ? fcntl(file, F_GETFD) >= 0 : can_register(file);
         if (strcmp(command, "close") == 0)
             close_range(STANDARD_FILES, ~0u, 0);
         printf("%d\n", gained);
