@@ -121,7 +121,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*
 - [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
-- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open. *Open.*
+- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open.
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
 - [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova.
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
@@ -210,4 +210,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
 - [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
-- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent.
+- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent. *Open.*

@@ -4,8 +4,16 @@
 
 **Cause.** Admission counts every hole, and what other files take at that moment. But a tmpfs has no reservations, so a file that comes later can take the room.
 
-**Fix.** None yet. Refusing a tmpfs that holds other files would not stop a later one, and admission counts the earlier ones already. Allocating every hole would work.
-But `cachestat` then counts it as data, so every guest would take its whole size on every host, and each move would read all of it. That was not tried.
+**Fix.** None. Each of these was tried by hand, with a sparse file of 32 MiB and then another of 80 MiB:
+
+| the tmpfs | result |
+| --- | --- |
+| has the package's mode, 0700 | Only root can make the other file. On libvirt's tmpfs, a domain's QEMU can too. |
+| has quotas | The mount was refused, for lack of `CONFIG_TMPFS_QUOTA`. They would not bind root, which has `CAP_SYS_RESOURCE`. |
+| has no size limit | The hole is filled. But the package's limit is 98% of the host's memory, so the same file would then have the guest killed for lack of memory, and nothing would bound an escaped QEMU. |
+| has every hole allocated | The hole is filled, and the other file fails. But each guest takes its whole size on every host, and `cachestat` counts it as data, so each move would read all of it. |
+
+So only the last holds against root, by giving up sparse RAM for every guest. Refusing a tmpfs that holds other files would not stop a later one.
 
 **Cost.** None.
 

@@ -18,4 +18,5 @@ Vetting now refuses `discard='yes'` on a NUMA cell or a DIMM too, so such a doma
 **Second reader.** Went through the order of each read and its check, for pushes, fetches and holes, and found no way past it for a VMM that empties a whole file. The two tests in `source/tests.rs` fail when the note is ignored, or the footprint is taken after the save.
 
 **A fault of the fix.** The paging test once failed with this cause, and its VM stayed. The comparison just after the save went by blocks alone, so a page that the kernel reclaimed during the save passed for a discard.
-The mtime is now cleared before the save too (`w2_a_page_that_is_reclaimed_during_the_save_…`). If the VMM also writes to RAM as it saves, blocks alone still decide, and the VM stays. Nobody else has read this change.
+The mtime is now cleared before the save too (`w2_a_page_that_is_reclaimed_during_the_save_…`). If the VMM also writes to RAM as it saves, blocks alone still decide, and the VM stays.
+A second reader read this change, and found nothing. A punch that ends after the footprint sets the mtime, and one that is under way holds the lock for which the footprint waits.

@@ -16,4 +16,8 @@ The controller aborted likewise at its next write to the store, and the proxy cu
 
 **Test.** `engine/tests/engine/threads.rs`, `life::an_agent_without_threads_…`, `a_controller_without_threads_…` in `fleet/tests/fake_agents.rs`, and `y5_…` in `proxy/src/tests.rs`.
 
-**Limits.** A new connection needs a thread on its destination, and a new session one on its source. So if a committed move loses all its connections during a shortage, the shortage counts as silence, towards the postcopy timeout.
+**Still open.** A new connection needs a thread on its destination, and a new session one on its source. So if a committed move loses all its connections during a shortage, the shortage counts as silence, towards the postcopy timeout.
+`known_issue_y5_…` shows it. No fix was built: it needs standby threads that strangers cannot take, though a connection names its move only after its handshake. The threads of the lost connections do end, which makes room unless another process takes it.
+
+**Second reader.** Read for work that waits behind a blocked call on the spare thread. A resume before the commit has nothing ahead of it. After the commit a resume can wait behind a dial, and a destination's kill behind a resume,
+each until that call's timeout or the next free thread. Neither lets a second copy run. Only the limit above was run.

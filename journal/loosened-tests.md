@@ -18,3 +18,6 @@ The engine's own tests keep their downtime goal of 5 s, since a busy machine can
 
 The lab converted the agents' times to its own clock with one offset, read at its start. A rollout once had 12 true `stayed` outcomes called false, on a machine whose wall clock had stepped by a minute.
 We infer that each retry was blamed on the move before it. The lab now reads the offset at each conversion, and remembers the earlier ones for times from before a step (`lab/src/clock.rs`).
+
+**Second reader.** Each replacement was read against what it replaces, and none asserts less. The four engine tests with short timeouts passed 25 times on an overloaded machine.
+The clock's conversion is right, but a time that fits both sides of a step is put on the later one.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use decant_api::agent::Outgoing;
-use decant_api::{Phase, Postcopy};
+use decant_api::{Phase, Postcopy, VmOutcome};
 use decant_engine::LocalState;
 use decant_protocol::Round;
 use decant_protocol::frame::Kind;
@@ -128,6 +128,29 @@ fn a_committed_move_that_loses_its_connections_waits_for_threads() {
     set_limit(None);
     pair.moved(&moves);
     pair.assert_differs_in(&[]);
+}
+
+/// The network is whole again at once, but each new connection needs a thread on its destination.
+#[test]
+#[should_panic(expected = "a shortage of threads has cost the move")]
+fn known_issue_y5_a_committed_move_that_loses_its_connections_needs_no_new_thread() {
+    let mut pair = pair();
+    pair.attempt.parameters.postcopy_timeout_ms = Some(3000);
+    pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
+    limited(|| pair.destination.open()).unwrap();
+    let (is_cut, old) = (Flag::default(), Mutex::new(Vec::new()));
+    let address = pair.tapped(move |frame| {
+        let mut old = old.lock();
+        if is_commit(frame) && is_cut.raise() {
+            set_limit(Some(0));
+        }
+        old.extend((!is_cut.is_raised()).then_some(frame.connection));
+        if is_cut.is_raised() && old.contains(&frame.connection) { Fate::Reset } else { Fate::Pass }
+    });
+    let moves = Moves { into: pair.receive(), out: pair.send(address) };
+    until("the move ends", || moves.out.migration().phase.is_over());
+    let outcome = moves.out.migration().failure.map(|it| it.vm_outcome);
+    assert_ne!(outcome, Some(VmOutcome::InDoubt), "a shortage of threads has cost the move");
 }
 
 #[test]
