@@ -20,3 +20,7 @@ That replaced the fallback's defining of a late edit again. A hard link in the d
 *Test:* `redefined.sh confirm`, `fallback-late-edit.sh unseen` and `power-cut`. These and `fallback-faults.sh edit` now also accept a refused define, as `definition-lost.sh` always did, and then want one to work after the move.
 
 **Second reader.** Defined the domain just before Confirm, which was then lost. `late-undefine.sh` now waits for the failed move to be cleared up, and does not count on two seconds for that.
+
+**Second reader.** Of the lock, under the fallback with a copied disk: it was gone after a cancel, a restart of libvirtd, an abort while the agent was dead, a destroy, and a move there and back.
+A `desc --config` that had waited for a cancelled move was refused, yet libvirtd showed it unsaved; the docs now say so. The lock came after the move's flags were chosen, so a domain that was first defined between the two would have lost its definition. It now comes first (from the code, with no test).
+The adapted scripts still fail on any define that is accepted and lost.

@@ -19,3 +19,5 @@ A host reports whether it can fall back, and which domains the engine cannot bri
 **Still open.** What a destination learns only from Prepare is no part of a dry run: see [W9](bug-w9-nested-guests.md).
 
 **Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.
+
+**Second reader.** A destination that refuses the engine, and has another file at the disk's path, refuses the fallback too. The survey's Begin was only read: it takes no lasting job, and a refusal lasts 10 s.

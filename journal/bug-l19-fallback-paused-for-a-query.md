@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `checks/findings/libvirt/fallback-disks-unknown.sh`.
+
+**Second reader.** Read the fix, and ran its script. Found nothing.

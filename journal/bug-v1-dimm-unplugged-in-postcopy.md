@@ -16,9 +16,15 @@ The next agent leaves that job alone, and ends it by replacing the descriptors.
 **Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh dimm monitor`. For the job, `changed-in-postcopy.sh` and `unprotected-in-postcopy.sh` in `checks/findings/libvirt`.
 
 **Still open.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down: `unprotected-in-postcopy.sh libvirtd`. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job: `unprotected-in-postcopy.sh resume`.
-QEMU itself refuses devices only during an outgoing migration, which would read the pages that are missing. libvirt before 9.0 cannot hold the connection.
+libvirt before 9.0 cannot hold the connection.
+
+QEMU itself refuses devices only during an outgoing migration. One that never leaves `setup` reads no page, and two were tried by hand, on QEMU 10.0. One whose TLS handshake gets no answer hangs the monitor.
+One that connects to a chardev of QEMU's own, whose backlog three more chardevs have filled, works: devices were refused across a restart of libvirtd, the guest could be resumed, and `migrate_cancel` ended it.
+That could close the first gap, and is left to try. It is not in use, since its connect outlives the cancel and ends in "Illegal migration status", and every move by the engine would take that path.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. That was [C14](bug-c14-pause-on-a-full-link.md).
 
 **Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit, which remains: 1 of 10 such moves timed out on the full link, and the VM stayed.
+
+**Second reader.** Read the inherited job, and found no way to leave one behind but a rollback in mid-move. `unprotected-in-postcopy.sh` now waits until libvirtd has the job's connection, and not for two seconds.

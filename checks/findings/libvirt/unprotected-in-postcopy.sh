@@ -18,7 +18,8 @@ if [ "$1" = resume ]; then
     fine "no change got in"
 fi
 # The agent hands its job over just after it has opened it.
-sleep 2; end "${AGENT[b]}"
+is_handed_over() { nsenter -t "${INIT[b]}" -n ss -xpH | awk '$5 ~ /^@decant-job/' | grep -q '"libvirtd"'; }
+await 30 is_handed_over; end "${AGENT[b]}"
 [ "$1" != libvirtd ] || { end "${LIBVIRTD[b]}"; start_libvirtd b; }
 ! await 4 job_is None || bug "no job protects the domain while its agent is down"
 v b desc web --live changed 2>/dev/null &

@@ -53,13 +53,13 @@ pub fn perform(
     {
         return Err("it was changed while its destination was being prepared".into());
     }
+    // libvirt sends the definition as it is at the start, and removes whichever is there at the end.
+    definition::lock(domain)?;
+    let stamp = Stamp::of(domain)?;
     let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
     let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?;
-    // libvirt sends the definition as it is at the start, and removes whichever is there at the end.
-    definition::lock(domain)?;
-    let stamp = Stamp::of(domain)?;
     fallback.note(|notes| {
         notes.is_untouched = false;
         (notes.qemu, notes.disk_owners) = (Some(qemu.identity), owners);
