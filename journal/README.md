@@ -107,7 +107,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K13](bug-k13-freed-page-tables.md). A discarded range could scan as clean.
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
-- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread.
+- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM. *Open.*
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh. *Open.*
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
@@ -146,6 +146,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending.
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
+- [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

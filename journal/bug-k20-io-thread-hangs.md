@@ -13,8 +13,18 @@ It hangs under KVM too. A guest with no OS read a virtio disk in a file without 
 **Cause.** Each time QEMU had completed the request, and the guest had no interrupt. By QEMU's source, the I/O thread puts the interrupt off until the end of its batch, and by then it has woken the main thread,
 which finds no request left and closes the notifier. The delay widens just that gap.
 
-**Fix.** A domain whose disk or disk controller has an I/O thread blocks the drain, with the reason, in dry runs too. The move cannot be made safe from outside: QEMU chooses the moment of the stop, and has no command that sends the interrupt again.
+It is QEMU's fault, in 10.0 and 11.1: `virsh suspend` and `virsh migrate` meet it too, and one plain `iothread` is enough.
 
-**Cost.** decant moves no such domain, and they are common under KVM. `virsh migrate` still does, and so does the proxy, whose caller has asked for libvirt's migration.
+**Fix.** QEMU chooses the moment of the stop, and has no command that sends the interrupt again. But the interrupt is a write to an eventfd, which the agent can copy with `pidfd_getfd`.
+So once such a guest runs again, on either host, its agent signals each of QEMU's eventfds (`vmm/src/libvirt/interrupts.rs`). That is part of the move's last step, which a later agent repeats.
+The proxy may leave a move to libvirt altogether, so on its hosts the survey does that in each scan for 10 s after any of libvirt's events.
+Once is too few: QEMU sends its event before it has made the new eventfds.
+VFIO's eventfds must not be signalled. So a domain that has both still blocks the drain, in dry runs too, as it does where `pidfd_getfd` is forbidden. The reason names the ways out.
 
-**Test.** `a_domain_whose_device_uses_an_io_thread_is_kept`.
+**Cost.** One needless interrupt on each virtio queue. A disk that has lost its interrupt waits for the agent. An agent of an earlier release wakes none.
+
+**Test.** `checks/findings/libvirt/io-thread-hangs.sh`, also with `proxy`, and `interrupts::tests`. With `kvm` the script runs under KVM, where it fails on 64dcabd. It has a virtio disk; SCSI was not tried.
+
+**Still open.** Nothing tells a queue's eventfd from VFIO's (`known_issue_k20_…`). Under the proxy, libvirt moves such a domain as its caller has asked, and the agent logs that its disk may hang.
+
+**Second reader.** The first fix refused every such domain, though they are common and the move can be made safe. I replaced it with the above.

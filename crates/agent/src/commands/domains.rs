@@ -12,7 +12,7 @@ use decant_libvirt::flags;
 use decant_vmm::Kind;
 use decant_vmm::libvirt::definition::Stamp;
 use decant_vmm::libvirt::{
-    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, bar, definition,
+    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, bar, definition, interrupts,
 };
 
 use super::Agent;
@@ -264,9 +264,9 @@ impl Agent {
         let (domain, job) = (handle_of(&entry.spec)?, flags::CHANGE_PROTECTION | flags::UNSAFE);
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
-            (decant_libvirt::State::Paused(_), true) => {
-                bar::lower(&mut connection, &domain).and_then(|()| connection.resume(&domain))
-            }
+            (decant_libvirt::State::Paused(_), true) => bar::lower(&mut connection, &domain)
+                .and_then(|()| connection.resume(&domain))
+                .and_then(|()| interrupts::repeat(&mut connection, &domain)),
             (decant_libvirt::State::Paused(_), false) => connection
                 .begin(&domain, JOB_AGAIN)
                 .and_then(|_| connection.confirm(&domain, job, false)),

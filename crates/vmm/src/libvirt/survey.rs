@@ -15,8 +15,8 @@ use serde_json::json;
 use super::layout::{Layout, check_small};
 use super::offer::check_files;
 use super::{
-    Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, nesting, read_status,
-    veto,
+    Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, interrupts, nesting,
+    phantom, read_status, veto,
 };
 use crate::Process;
 
@@ -26,6 +26,9 @@ const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
 /// A refusal may have a cause that passes, and a guest may begin to run guests of its own. So
 /// those are looked into again after this long.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// QEMU says that it has resumed a guest before it has started the devices, which may take this long.
+const RESUME_TIME: Duration = Duration::from_secs(10);
 
 /// A reason may quote the XML, and a controller rejects a report with settings that are too long.
 const MAX_REASON_CHARS: usize = 1000;
@@ -65,6 +68,8 @@ pub struct Survey {
     verdicts: BTreeMap<Uuid, Verdict>,
     /// Whether libvirt would migrate each domain that is left to it.
     answers: BTreeMap<Uuid, Answer>,
+    /// When a guest may last have been resumed, until a scan has begun [`RESUME_TIME`] after that.
+    last_event: Option<Instant>,
 }
 
 /// What Begin said of a domain with this XML.
@@ -94,6 +99,7 @@ impl Survey {
             connection,
             verdicts: BTreeMap::new(),
             answers: BTreeMap::new(),
+            last_event: Some(Instant::now()),
         })
     }
 
@@ -114,7 +120,10 @@ impl Survey {
 
     /// Returns when a domain may have changed, or after `timeout`.
     pub fn wait(&mut self, timeout: Duration) -> Result<(), Error> {
-        self.connection.wait_for_event(timeout).map(drop)
+        if self.connection.wait_for_event(timeout)? {
+            self.last_event = Some(Instant::now());
+        }
+        Ok(())
     }
 
     /// Every domain that has a QEMU, but for those that are `skipped` by name.
@@ -122,13 +131,14 @@ impl Survey {
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
         self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
-        let mut found = Vec::new();
+        let (mut found, began) = (Vec::new(), Instant::now());
         for domain in domains.iter().filter(|domain| !skipped(&domain.name)) {
             match self.look_at(domain) {
                 Err(error) if error.is_no_domain() => {}
                 outcome => found.extend(outcome?),
             }
         }
+        self.last_event.take_if(|at| began > *at + RESUME_TIME);
         Ok(found)
     }
 
@@ -136,7 +146,12 @@ impl Survey {
         let activity = match self.connection.state(domain)? {
             State::ShutOff { .. } => return Ok(None),
             State::Running => Activity::Running,
-            State::Paused(PauseReason::StartingUp) => Activity::Starting,
+            State::Paused(PauseReason::StartingUp) => {
+                if phantom::remove(&mut self.connection, domain)? {
+                    return Ok(None);
+                }
+                Activity::Starting
+            }
             State::Paused(PauseReason::Migration) if is_incoming(domain) => Activity::Incoming,
             State::Paused(PauseReason::Migration) => {
                 Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
@@ -146,6 +161,13 @@ impl Survey {
             State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
         };
+        // A move that the proxy leaves to libvirt may have no step here that follows its pause.
+        if self.libvirt.proxy_socket.is_some()
+            && self.last_event.is_some()
+            && activity == Activity::Running
+        {
+            interrupts::repeat(&mut self.connection, domain)?;
+        }
         let xml = self.connection.xml(domain, XmlView::Live)?;
         let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));
         // A controller rejects a whole report for one such name.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
-use super::{Libvirt, read_status};
+use super::{Libvirt, interrupts, read_status};
 
 /// Why neither the engine nor libvirt's own migration may move the domain, if so.
 pub fn of_domain(
@@ -13,8 +13,8 @@ pub fn of_domain(
     domain: &Domain,
     xml: &str,
 ) -> Result<Option<String>, Error> {
-    if let Some(reason) = of_xml(&DomainXml::parse(xml)?) {
-        return Ok(Some(reason.into()));
+    if let Some(reason) = interrupts::why_not(domain, &DomainXml::parse(xml)?) {
+        return Ok(Some(reason));
     }
     if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
         let why = "libvirt migrates no domain that has a block job; see `virsh blockjob`";
@@ -23,14 +23,6 @@ pub fn of_domain(
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";
     Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
-}
-
-/// `stop` and `cont` alone can lose the interrupt of a request that ends in the stop, under KVM too.
-fn of_xml(xml: &DomainXml<'_>) -> Option<&'static str> {
-    xml.has_device_with_io_thread().then_some(
-        "QEMU can lose an interrupt of a disk that has an I/O thread when it pauses the guest, and \
-         that disk then hangs; remove its `iothread`, or use `virsh migrate` while the disk is idle",
-    )
 }
 
 impl Libvirt {
@@ -67,24 +59,6 @@ fn certificate_directory(settings: &str) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_domain_whose_device_uses_an_io_thread_is_kept() {
-        let is_kept = |kind, devices| {
-            let text = format!(
-                "<domain type='{kind}'><iothreads>1</iothreads><devices>{devices}</devices></domain>"
-            );
-            of_xml(&DomainXml::parse(&text).unwrap()).is_some()
-        };
-        for devices in [
-            "<disk><driver iothread='1'/></disk>",
-            "<disk><driver><iothreads><iothread id='1'/></iothreads></driver></disk>",
-            "<controller type='scsi'><driver iothread='1'/></controller>",
-        ] {
-            assert!(is_kept("qemu", devices) && is_kept("kvm", devices), "{devices}");
-        }
-        assert!(!is_kept("qemu", "<disk><driver type='raw'/></disk>"));
-    }
 
     #[test]
     fn the_migrations_own_certificates_come_first() {

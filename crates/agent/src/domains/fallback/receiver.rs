@@ -8,7 +8,7 @@ use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, interrupts};
 use serde_json::json;
 
 use super::handover::Handover;
@@ -145,7 +145,10 @@ impl Receiver {
                 local.resume(&self.fallback)?;
             }
             Action::Settle => {
+                // libvirt shows a guest as running before QEMU has started its devices.
+                _ = local.run_state();
                 let (notes, connection) = (self.fallback.notes(), &mut local.connection);
+                interrupts::repeat(connection, domain)?;
                 if notes.handover != Handover::ByLibvirt {
                     // QEMU announced the guest's addresses while it was paused. Times are in ms.
                     let rounds = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });

@@ -8,7 +8,7 @@ use decant_api::FailureKind;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::{JobStats, State};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition, interrupts};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
@@ -155,6 +155,7 @@ impl Sender {
                 }
                 DiskOwner::restore_all(&notes.disk_owners);
                 self.run(local, seen)?;
+                interrupts::repeat(&mut local.connection, domain)?;
             }
             Action::End { undefines } => {
                 local.end_copy(undefines && definition::lock_unchanged(domain, notes.stamp)?)?

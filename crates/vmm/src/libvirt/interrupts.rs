@@ -1,0 +1,114 @@
+//! Repeats the interrupt that QEMU can lose when it pauses a guest whose disk has an I/O thread.
+//!
+//! That thread may signal a queue's eventfd only after the main thread has closed it. The request is
+//! done, and the guest waits for it for ever. QEMU has no command that signals the queue again, and
+//! does not say which eventfd is whose. So all are signalled: virtio allows a needless interrupt or
+//! kick, and the rest only wake a loop that then finds nothing to do. VFIO's are the exception.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::io::Errno;
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
+
+use super::find_qemu;
+use crate::Process;
+
+const EVENTFD: &str = "anon_inode:[eventfd]";
+
+/// Call it once the guest runs again after a migration's pause. It may be repeated.
+pub fn repeat(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let xml = connection.xml(domain, XmlView::Live)?;
+    if !DomainXml::parse(&xml).is_ok_and(|it| it.has_device_with_io_thread()) {
+        return Ok(());
+    }
+    let signal = |mut eventfd: File| eventfd.write_all(&1u64.to_ne_bytes());
+    if let Err(error) = for_each_eventfd(domain, signal) {
+        tracing::error!(vm = domain.name, %error, "a disk that has an I/O thread may hang");
+    }
+    Ok(())
+}
+
+/// Why [`repeat`] would fail, if so.
+pub(super) fn why_not(domain: &Domain, xml: &DomainXml<'_>) -> Option<String> {
+    let tried = xml.has_device_with_io_thread().then(|| for_each_eventfd(domain, |_| Ok(())))?;
+    let cause = tried.err()?;
+    Some(format!(
+        "a pause can hang its disk that has an I/O thread, and decant cannot wake that disk, since \
+         {cause}; mend that, remove the `iothread`, or use `virsh migrate` while the disk is idle"
+    ))
+}
+
+fn for_each_eventfd(domain: &Domain, act: impl Fn(File) -> io::Result<()>) -> io::Result<()> {
+    let Some(qemu) = find_qemu(domain)? else { return Ok(()) };
+    for number in eventfds_among(descriptors(&qemu)?)? {
+        let copy = match pidfd_getfd(&qemu, number, PidfdGetfdFlags::empty()) {
+            Err(Errno::BADF | Errno::SRCH) => continue,
+            copy => {
+                copy.map_err(|errno| io::Error::other(format!("pidfd_getfd fails: {errno}")))?
+            }
+        };
+        // The number may mean another file by now. QEMU makes no eventfd whose write could wait.
+        let file = fs::read_link(format!("/proc/self/fd/{}", copy.as_raw_fd()))?;
+        if file == Path::new(EVENTFD) && fcntl_getfl(&copy)?.contains(OFlags::NONBLOCK) {
+            act(copy.into())?;
+        }
+    }
+    Ok(())
+}
+
+fn descriptors(qemu: &Process) -> io::Result<Vec<(RawFd, PathBuf)>> {
+    let describe = |it: fs::DirEntry| {
+        Some((it.file_name().to_str()?.parse().ok()?, fs::read_link(it.path()).ok()?))
+    };
+    Ok(fs::read_dir(format!("/proc/{}/fd", qemu.pid()))?.flatten().filter_map(describe).collect())
+}
+
+/// One of VFIO's eventfds would unplug its device, and another would stop the guest.
+fn eventfds_among(descriptors: Vec<(RawFd, PathBuf)>) -> io::Result<Vec<RawFd>> {
+    if descriptors.iter().any(|(_, file)| file.starts_with("/dev/vfio")) {
+        return Err(io::Error::other("the domain also has a VFIO device"));
+    }
+    Ok(descriptors.into_iter().filter(|it| it.1 == Path::new(EVENTFD)).map(|it| it.0).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_eventfds_are_signalled_and_none_beside_a_vfio_device() {
+        let among = |other: &str| eventfds_among(vec![(3, other.into()), (4, EVENTFD.into())]).ok();
+        assert_eq!(among("/srv/vms/vfio.raw"), Some(vec![4]));
+        assert_eq!(among("/dev/vfio/12"), None);
+        assert_eq!(among("/dev/vfio/devices/vfio0"), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "no disk is woken")]
+    fn known_issue_k20_no_disk_is_woken_beside_a_vfio_device() {
+        let descriptors = vec![(3, "/dev/vfio/12".into()), (4, EVENTFD.into())];
+        assert!(eventfds_among(descriptors).is_ok(), "no disk is woken");
+    }
+
+    #[test]
+    fn each_way_to_give_a_disk_an_io_thread_is_seen() {
+        let has_one = |devices| {
+            let text =
+                format!("<domain><iothreads>1</iothreads><devices>{devices}</devices></domain>");
+            DomainXml::parse(&text).unwrap().has_device_with_io_thread()
+        };
+        for devices in [
+            "<disk><driver iothread='1'/></disk>",
+            "<disk><driver><iothreads><iothread id='1'/></iothreads></driver></disk>",
+            "<controller type='scsi'><driver iothread='1'/></controller>",
+        ] {
+            assert!(has_one(devices), "{devices}");
+        }
+        assert!(!has_one("<disk><driver type='raw'/></disk>"));
+    }
+}
