@@ -5,7 +5,8 @@
 `direct` is `reply` for a caller that is not peer to peer. `old` is `reply` where a's agent is told that QEMU is too old for the bar.
 `stale` is `old` and `agent`, and the resumed source is destroyed before its agent is back. In `restart`, an `old` a's libvirtd dies at the call.
 `answer` is `direct`, and asks that the caller be told the truth. `postcopy` is `reply` after libvirt's own postcopy.
-In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that."""
+In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that.
+In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`."""
 from rig import *
 
 FINISH = 306
@@ -16,14 +17,17 @@ def relay(listener):
             while len(header := source.recv(16, socket.MSG_WAITALL)) == 16:
                 length, _, _, procedure = struct.unpack(">4I", header)
                 message = header + source.recv(length - 16, socket.MSG_WAITALL)
-                if procedure == FINISH and is_reply == (CASE not in ("call", "cut", "restart")):
-                    if CASE in ("late", "soon"):
-                        broken.append(hosts["b"].virsh("'destroy web; undefine web'"))
+                if procedure == FINISH and not CASE.startswith("refused") and is_reply == (CASE not in ("call", "cut", "restart")):
+                    if CASE in ("late", "soon", "onward"):
+                        onward = "migrate --live --p2p --persistent --undefinesource web qemu+tcp://c/system"
+                        broken.append(hosts["b"].virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
                         threading.Timer(41 * (CASE == "late"), lambda: [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]).start()
                         continue
                     part = {"agent": "agent", "stale": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
+                if procedure == FINISH and not is_reply and CASE.startswith("refused"):
+                    broken.append(os.kill(hosts["b"].qemu(), signal.SIGKILL))
                 sink.sendall(message)
             [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
         except OSError:
@@ -60,12 +64,13 @@ def test():
         ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
         threading.Thread(target=age_qemu, args=ends, daemon=True).start()
     a.start("agent")
+    CASE == "onward" and Host("c")
     threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
-    manner = {"direct": "", "answer": "", "postcopy": "--p2p --postcopy"}.get(CASE, "--p2p")
-    command = f"migrate --live {manner} --persistent --undefinesource --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
+    manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, "--p2p")
+    command = f"migrate --live {manner} {'' if CASE.startswith('refused') else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":
         wait(lambda: '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
@@ -89,7 +94,7 @@ def test():
         return ["two copies run"]
     if CASE == "stale":
         return ["b runs a copy that is older than its disk"] * runs(b)
-    if CASE in ("late", "soon"):
+    if CASE in ("late", "soon", "onward"):
         return ["a runs a copy that is older than its disk"] * runs(a)
     if CASE == "restart":
         runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
@@ -108,7 +113,8 @@ def test():
         if runs(a) or "kept paused" not in said[0] or not a.virsh("resume web", check=False):
             return ["a runs a guest that may have run on b"]
         a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
-    if CASE in ("call", "cut"):
+    CASE == "refused-direct" and wait(lambda: runs(a), 30)
+    if CASE in ("call", "cut", "refused", "refused-direct"):
         is_as_before = said[0] and runs(a) and "web" in a.virsh("list --autostart") and not Mailbox(a).wrong_pages()
         return [] if is_as_before and not a.virsh("suspend web") + a.virsh("resume web", check=False) else ["the guest is not back as it was"]
     return [] if not said[0] and runs(b) and a.state() == "undefined" else ["the guest has moved, and the answer or the source says otherwise"]

@@ -330,6 +330,9 @@ pub struct GrantedDisks {
     pub uuid: String,
     /// What its source has marked.
     pub images: Vec<Image>,
+    /// Has the destination watch this migration, so that it can say if the guest never ran.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub watch: Option<MigrationId>,
 }
 
 /// What a destination must still do for such a domain, once libvirt has brought it.
@@ -357,6 +360,9 @@ pub struct GrantedArrival {
 pub struct DomainState {
     /// Such as `paused (user)`. `None` if libvirt knows no such domain.
     pub state: Option<String>,
+    /// The watched migration whose QEMU has ended here without running the guest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub never_ran: Option<MigrationId>,
 }
 
 /// What a destination tells the source of a move, which may have lost its own record.

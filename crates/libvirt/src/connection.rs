@@ -75,6 +75,11 @@ impl Connection {
         Ok(std::mem::take(&mut self.has_event))
     }
 
+    /// The next message, if one comes in time. It is for a connection that only listens for events.
+    pub(crate) fn next_message(&mut self, timeout: Duration) -> Result<Option<Message>, Error> {
+        self.poll(PollFlags::IN, timeout).then(|| self.receive()).transpose()
+    }
+
     /// Makes a call, and returns the body of its reply.
     pub fn call(&mut self, procedure: Procedure, arguments: Encoder) -> Result<Vec<u8>, Error> {
         self.call_with(procedure, arguments, &[])

@@ -74,6 +74,31 @@ impl Domain {
     }
 }
 
+/// What has happened to a domain (`virDomainEventType`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifecycle {
+    /// It has a new QEMU.
+    Started,
+    /// It was resumed, paused, saved or sent on, or anything else that needs a whole guest.
+    Used,
+    /// Its QEMU has ended, and the guest with it.
+    Ended,
+    /// It was defined or undefined, or its QEMU is about to end.
+    Other,
+}
+
+impl Lifecycle {
+    pub(crate) fn of(event: u32, detail: u32) -> Self {
+        match (event, detail) {
+            (0 | 1 | 6, _) => Self::Other,
+            (2, _) => Self::Started,
+            // It was shut down or destroyed, or has crashed or failed.
+            (5, 0 | 1 | 2 | 5) => Self::Ended,
+            _ => Self::Used,
+        }
+    }
+}
+
 /// What a domain is doing (`virDomainState`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {

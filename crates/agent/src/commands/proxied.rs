@@ -24,7 +24,7 @@ use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mo
 
 use super::Agent;
 use super::disks::refusal;
-use crate::domains::{escort, handle_of, leftover};
+use crate::domains::{escort, handle_of, leftover, witness};
 use crate::epochs::now_ms;
 use crate::grant::{self, Virsh, VirshError};
 use crate::inventory::{CopyState, Entry, RequestError};
@@ -195,6 +195,10 @@ impl Agent {
                 }
             }
         };
+        if let Some(id) = request.watch {
+            let uuid = request.uuid.parse().map_err(invalid)?;
+            witness::watch(libvirt, (id, uuid), arriving.is_some()).map_err(internal)?;
+        }
         libvirt.examine_disks(&request.images, arriving.as_ref()).map_err(internal)
     }
 
@@ -224,12 +228,17 @@ impl Agent {
             .map_err(internal)
     }
 
-    /// For a source that has no URI by which to ask this host's libvirtd itself.
+    /// For a source that has no URI by which to ask this host's libvirtd, or needs a [witness].
     pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
-        let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?.to_string();
+        let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?;
         let (libvirt, peers) = self.peers(None)?;
         let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
-        Ok(DomainState { state: peers.virsh.state(&uri, &uuid).map_err(internal)? })
+        let state = peers.virsh.state(&uri, &uuid.to_string()).map_err(internal)?;
+        let has_no_qemu = state.as_ref().is_none_or(|it| it.starts_with("shut off"));
+        Ok(DomainState {
+            state,
+            never_ran: has_no_qemu.then(|| witness::never_ran(uuid)).flatten(),
+        })
     }
 
     /// What became of a move to this host. Only its source is told.

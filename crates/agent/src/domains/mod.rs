@@ -16,6 +16,7 @@ pub use self::domain_move::DomainMove;
 pub use self::engines::Engines;
 pub use self::fallback::Fallbacks;
 pub use self::fallback::escort::{self, Escorts};
+pub use self::fallback::witness;
 
 /// libvirt's handle on a VM that is a domain.
 pub fn handle_of(spec: &VmSpec) -> Result<Domain, Problem> {

@@ -20,7 +20,7 @@ use decant_libvirt::PauseReason::{ApiError, Migration, Other};
 use decant_libvirt::{Domain, JobStats, State};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -73,6 +73,7 @@ struct Record {
     host: String,
     destination: String,
     is_barred: bool,
+    /// Only an earlier agent reads it.
     persists: bool,
     undefines: bool,
     stamp: Stamp,
@@ -102,8 +103,6 @@ struct Status {
 struct Seen {
     /// See [`next`].
     is_prompt: bool,
-    /// When the guest was last known not to have been sent.
-    unsent_at: Option<Instant>,
     /// Whether this copy ended without having run again.
     has_left: bool,
     has_warned: bool,
@@ -140,7 +139,7 @@ enum Action {
 }
 
 /// An absent guest may have run and ended. So absence counts only if `is_prompt`: nothing has kept this
-/// host from asking since the migration failed.
+/// host from asking since the migration failed, and for a sent copy, the [witness](super::witness) vouches.
 fn next(here: Here, there: There, is_prompt: bool, order: Option<bool>) -> Action {
     match (here, there, order) {
         (Here::Migrating, ..) => Action::Wait,
@@ -211,18 +210,18 @@ impl Escorts {
             Some(uri) => Some(self.peers.virsh.hostname(uri)?),
             None => call.destination.clone(),
         };
-        let examine = |images| {
+        let examine = |images, watch| {
             let (Some(host), Some(destination)) = (&call.host, &destination) else {
                 return Err(NO_HOST.into());
             };
             let ticket = call.uri.as_ref().map(|_| grant::new_ticket());
-            let request = GrantedDisks { ticket, uuid: call.uuid.clone(), images };
+            let request = GrantedDisks { ticket, uuid: call.uuid.clone(), images, watch };
             let grant = call.uri.as_deref().zip(request.ticket.as_deref());
             let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
             self.peers.ask(destination, host, grant, ask)
         };
         let disks = (&call.copies, call.destination_xml.as_deref());
-        let proof = self.libvirt.prove_uncopied(&domain, disks, examine);
+        let proof = self.libvirt.prove_uncopied(&domain, disks, |it| examine(it, None));
         let (may_miss_growth, unlocked_files) = proof.map_err(|why| format!("{REFUSAL}: {why}"))?;
         let (Some(host), Some(destination)) = (&call.host, &destination) else {
             return Err(NO_HOST.into());
@@ -265,6 +264,9 @@ impl Escorts {
             }
         }
         self.libvirt.check_no_lazy_refcounts(&mut connection, &domain)??;
+        if let Err(error) = examine(Vec::new(), Some(id)) {
+            tracing::warn!(vm = domain.name, error, "if Finish fails, the guest will be held");
+        }
         let record = Record {
             id,
             name: domain.name.clone(),
@@ -359,18 +361,9 @@ impl Escorts {
     }
 
     fn see_to_end(&self, escort: &Arc<Escort>, is_new: bool) {
-        let mut seen =
-            Seen { is_prompt: is_new, unsent_at: is_new.then(Instant::now), ..Seen::default() };
+        let mut seen = Seen { is_prompt: is_new, ..Seen::default() };
         let mut status = escort.status.lock();
-        while escort
-            .changed
-            .wait_while_for(&mut status, |it| it.is_call_open, IDLE_INTERVAL)
-            .timed_out()
-        {
-            MutexGuard::unlocked(&mut status, || {
-                _ = self.open(&escort.record).and_then(|mut it| seen.note_if_unsent(&mut it));
-            });
-        }
+        escort.changed.wait_while(&mut status, |it| it.is_call_open);
         escort.changed.wait_while_for(&mut status, |it| it.has_succeeded.is_none(), QUEUED_CALL);
         drop(status);
         let (mut since, mut logged) = (Instant::now(), None);
@@ -435,26 +428,20 @@ impl Escorts {
         }
         let mut local = self.open(record)?;
         let (domain, mut here) = (local.domain.clone(), look(&mut local, record)?);
-        match here {
-            Here::Migrating if status.has_succeeded.is_none() => seen.note_if_unsent(&mut local)?,
-            Here::Ended => {
-                seen.has_left |= seen.is_prompt && status.has_succeeded.is_none()
-                    || local.state()? == Some(State::ShutOff { has_migrated: true })
-            }
-            _ => {}
+        if here == Here::Ended {
+            seen.has_left |= seen.is_prompt && status.has_succeeded.is_none()
+                || local.state()? == Some(State::ShutOff { has_migrated: true });
         }
+        let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
+        let ask = || self.peers.ask(&record.destination, &record.host, None, ask);
         let there = match here {
             Here::Ended if status.has_succeeded == Some(true) && record.uri.is_some() => {
                 There::Whole
             }
             Here::Sent | Here::Ended => {
-                let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
                 let state = match &record.uri {
                     Some(uri) => self.peers.virsh.state(uri, &record.uuid).map_err(String::from),
-                    None => self
-                        .peers
-                        .ask(&record.destination, &record.host, None, ask)
-                        .map(|it| it.state),
+                    None => ask().map(|it| it.state),
                 };
                 seen.is_prompt &= state.is_ok();
                 // That may have taken long.
@@ -475,11 +462,10 @@ impl Escorts {
             }
             _ => There::Unclear,
         };
-        // Only a definition would show that a guest has run there and ended, and not for long: the
-        // guest may have moved on while libvirt waited for Finish's reply, or its caller's Confirm.
-        let is_recent = seen.unsent_at.is_some_and(|it| it.elapsed() < ANSWER_TIMEOUT);
-        seen.is_prompt &=
-            record.persists && is_recent || (here, there) != (Here::Sent, There::Absent);
+        if seen.is_prompt && (here, there) == (Here::Sent, There::Absent) {
+            // It may have run, and been deleted or moved on, while libvirt waited for Finish's reply.
+            seen.is_prompt = ask().is_ok_and(|it| it.never_ran == Some(record.id));
+        }
         let action = next(here, there, seen.is_prompt, status.order);
         let undefines = record.undefines && there == There::Whole;
         match action {
@@ -580,16 +566,6 @@ impl Escort {
         self.changed.notify_all();
         self.changed.wait_while(&mut status, |it| it.ending.is_none());
         status.ending.clone().expect("it was awaited")
-    }
-}
-
-impl Seen {
-    fn note_if_unsent(&mut self, local: &mut Local) -> Result<(), Trouble> {
-        let now = Instant::now();
-        if local.state()? == Some(State::Running) || copy_in_qemu(local)? == Some(Here::Intact) {
-            self.unsent_at = Some(now);
-        }
-        Ok(())
     }
 }
 

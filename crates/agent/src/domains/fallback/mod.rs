@@ -12,6 +12,7 @@ mod receiver;
 mod sender;
 mod status;
 mod watcher;
+pub mod witness;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
