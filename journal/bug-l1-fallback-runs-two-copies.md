@@ -27,7 +27,7 @@ That copy is now killed, at the cost of its checkpoints' bitmaps and of an undef
 On 1d217ea `lost-reply` ends with both copies running.
 
 **Where the proxy leaves a move to libvirt,** one lost reply ran two copies as well. The source's agent now *escorts* such a move (`fallback/escort.rs`): it raises the bar, and after a failure with the guest sent whole,
-it asks the destination. If the guest is there, the source's copy is ended and the call succeeds. If it is promptly found absent, and would have left a definition, the source resumes. Otherwise the copy is held.
+it asks the destination. If the guest is there, the source's copy is ended and the call succeeds. If it is promptly found absent, and the destination's agent vouches that it never ran, the source resumes. Otherwise the copy is held.
 Under a QEMU before 10.0 the guest arrives paused, and is resumed once the source's QEMU has ended, at the cost that [H3](bug-h3-stale-size-on-fuse.md) gives.
 `proxy/lost-finish.py` shows it; its old QEMU is a new one whose version is falsified.
 
@@ -35,14 +35,19 @@ Under a QEMU before 10.0 the guest arrives paused, and is resumed once the sourc
 
 - A domain that was started paused has QEMU's state `prelaunch`, which was taken for a guest that had been sent. A cancelled move left it held (`proxy/escorted.py paused`). One to its own host, which libvirt refuses, found "the destination's" copy,
   and so **ended and undefined the only one** (`itself`). QEMU is now asked whether it completed a migration, and a domain that is active on the destination is always refused, which costs a run or two of `virsh`.
-- Absence was prompt if it soon followed the failure, however long the guest had been gone by then (`lost-finish.py late`). The 40 s now count from when the guest was last seen unsent, at the cost of a look every 2 s.
+- Absence was prompt if it soon followed the failure, however long the guest had been gone by then (`lost-finish.py late`). A limit of 40 s mended that, until the witness below replaced it.
 - With no bar, a source that libvirt had resumed, and that ended while its agent was down, had the destination's **stale copy resumed** (`stale`). That copy now stays paused unless the source is known to have left, and so also after a power cut of the source.
   And a source that a restarted libvirtd had left paused was never resumed, even by `vm resolve` (`restart`).
 - Any host could take all 512 of the threads for commands by asking for a domain's state (`asking-host.py`). Such requests, and those about disks with no grant, now wait without one.
 
 The unit tests of the escort, of its disk proof and of an old destination each failed when a line was broken. From the code alone, the escort removed a definition without [L10's lock](bug-l10-definition-lost.md), and logged no held copy; both are mended, with no test. libvirt's own postcopy works under the escort, also with Finish's reply lost (`postcopy` of both scripts).
 
-**Still open.** A guest that has run on the destination and is deleted or moved on, within 40 s of its pause and before the reply is lost, looks like one whose Finish never came (`lost-finish.py soon`). libvirt keeps no trace of it.
-Holding every such source would close that, but would freeze a guest whenever Finish failed or its call was lost, which is far commoner. The 40 s are little more than libvirt's keepalive needs.
+**Second reader, of those mends.** Within the 40 s, a guest that had run on the destination and was deleted or moved on still had its stale source resumed (`lost-finish.py soon` and `onward`).
+And without `--persistent`, every failed Finish froze the guest (`refused` and `refused-direct`). All four failed before.
+The destination's agent now follows libvirt's events from before the guest is sent (`fallback/witness.rs`), and vouches for that one migration if its QEMU ended with no resume, pause, save or migration. The source needs that word, and no clock.
+The domain's log would not do, since it records no resume.
+It costs one more request and run of `virsh` before each move, and a thread and a connection on the destination for up to 10 minutes after a failed one. The API gains two optional fields.
+If the destination has no agent, or that or its libvirtd restarts during the move, a failed Finish leaves the source held.
+The plain fallback does not have this fault, since its destination records that the guest may run before it resumes it (`fallback-faults.sh deleted`).
 
-A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+**Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).

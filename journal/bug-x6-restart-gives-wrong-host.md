@@ -20,9 +20,12 @@ That costs a thread in each process for such a caller, and a write to memory for
 
 **Still open.** If the proxy dies while the agent is down too, no process has the socket (`dead-proxy.py both`). A third holder could die as well, so no fix is complete; stock libvirtd loses its caller by one death.
 A death in the microseconds in which a message is half read also shows.
-A caller that is not peer to peer and loses Perform's reply cancels its Finish. In precopy the guest then stays, as it is told. If libvirt's postcopy has just begun, that ends the guest (`proxy/escorted.py unanswered`), as it would if libvirtd died.
-The agent cannot answer in the proxy's place, since the reply is a cookie of libvirtd's that the destination needs. That was not attempted.
 
 **Second reader, of the takeover.** Ran `dead-proxy.py`, `wrong-host.py`, the lab's tests and both soaks. Once it has Perform's reply, a caller that is not peer to peer does outlive the proxy: its Confirm fails, which libvirt only logs, and the escort ends the source's copy (`escorted.py direct`).
 Only read: the agent takes sockets from root alone, and holds four descriptors for each caller that libvirtd has let migrate. A frame is one write, so only a caller that has stopped reading can be left with half of one. After half a call the agent reads nonsense, with no libvirtd to pass it to.
 `wrong-host.py` and the lab's postcopy test are stricter than they were.
+
+**Second reader, of a lost reply to Perform.** A caller that is not peer to peer cancels its Finish if Perform fails. If the proxy died as libvirt's postcopy began, that ended the guest (`proxy/escorted.py unanswered`, which failed before).
+The agent now stands by for such a caller too. It aborts a precopy and says so (`early`). In postcopy it answers with success, and with a cookie of its own that has the domain's definition, which is all that Finish needs.
+That cookie lacks the job's statistics and Open vSwitch's port data. An agent that was restarted during the move has none, so the destination then takes the running configuration for the definition.
+If libvirtd itself dies in that moment, the caller still hears of a failure, as it would with no proxy. That was only read.

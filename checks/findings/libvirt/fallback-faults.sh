@@ -11,6 +11,7 @@
 #   unseen-confirm  the same, and a's agent stands still from precopy until then
 #   agents-die      both agents die in precopy, and come back after libvirt has finished
 #   edit            the definition is changed in precopy; or, if that is refused, once the move has been cancelled
+#   deleted         the guest runs on b and is deleted there before the reply to Finish is lost; then it must run nowhere
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
@@ -22,12 +23,12 @@ host a; TABLE=; host b
 case $CASE in
 lost-reply) fault=(drop 306 "$W/struck") ;;
 slow-finish) fault=(delay 306 "$W/struck") ;;
-source-dies) fault=(hold 306 "$W/struck") ;;
+source-dies | deleted) fault=(hold 306 "$W/struck") ;;
 lost-finish | operator) touch "$W/ready"; fault=(run 306 "$W/ready" "kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2") ;;
 agents-die | edit | unseen-confirm) FILL=100 slowly='--bandwidth 8mbit' ;&
 *) fault=(pass) ;;
 esac
-nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "${fault[@]}" &
+nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "${fault[@]}" & relay=$!
 HOST=b disk /var/lib/libvirt/images/web.qcow2 >/dev/null; devices=$(disk /var/lib/libvirt/images/web.qcow2)
 boot a web "$devices" "<iothreads>1</iothreads>"
 v a autostart web >/dev/null && v a checkpoint-create-as web one >/dev/null || fail "autostart and the checkpoint"
@@ -58,6 +59,11 @@ edit)
     xml web "$devices" "<iothreads>1</iothreads><title>edited</title>" >"$W/edited.xml"
     copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
     home=a ;;
+deleted)
+    struck; await 60 runs b web && v b destroy web && v b undefine --checkpoints-metadata web || fail "it was not deleted on b"
+    kill $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed)\"'" || fail "the move has no outcome"
+    decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"
+    fine "a's stale copy does not run" ;;
 operator)
     struck; power_off b; await 120 sh -c "decant --json migration list | grep -q in-doubt" || bug "it is not in doubt"
     runs a web && bug "a has resumed the guest without b's word"

@@ -3,7 +3,7 @@
 
 `itself` sends a domain that was started paused to its own host. `paused` cancels a move of that domain, and then moves it.
 `postcopy` uses libvirt's own. `direct` does too, for a caller that is not peer to peer, and kills the proxy meanwhile.
-`unanswered` is `direct` with a proxy that dies before it has passed on Perform's reply."""
+`unanswered` is `direct` with a proxy that dies before it has passed on Perform's reply, and a definition that was edited. In `early` it dies in precopy."""
 from rig import *
 
 def migrate(host, words):
@@ -33,10 +33,16 @@ def test():
         return [] if b.state() == "paused (user)" and not b.virsh("resume web", check=False) else ["it has not arrived paused"]
     a.allow_postcopy(), b.allow_postcopy()
     a.boot_guest(mib=64, disk_more="<shareable/>")
+    CASE == "unanswered" and a.virsh("desc web --config --title 'edited & kept'")
     a.slow(20)
     said = migrate(a, f"{'--p2p' * (CASE == 'postcopy')} --postcopy --persistent --undefinesource web qemu+tcp://b/system")
     wait(lambda: said or '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
     assert not said, said
+    if CASE == "early":
+        a.kill("proxy")
+        say(wait(lambda: said, 60, "the answer")[0])
+        has_stayed = "FAILED" in said[0] and wait(lambda: a.state().startswith("running") and not b.qemu(), 30)
+        return [] if has_stayed and not Mailbox(a).wrong_pages() else ["the guest has not stayed, or its caller is not told so"]
     CASE == "unanswered" and a.signal("proxy", signal.SIGSTOP)
     a.virsh("migrate-postcopy web", proxied=CASE != "unanswered")
     wait(lambda: "(post-copy)" in a.state(), 60, "postcopy")
@@ -51,6 +57,8 @@ def test():
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
     if not has_moved or Mailbox(b).wrong_pages():
         return ["b does not have the only copy, whole"]
+    if CASE == "unanswered" and "edited &amp; kept" not in b.virsh("dumpxml --inactive web"):
+        return ["the definition's edit is lost"]
     return ["the guest has moved, and its caller hears of a failure"] * ("FAILED" in said[0])
 
 CASE = sys.argv[1]

@@ -109,7 +109,7 @@ fn answer(
             return decant_proxy::stand_by(socket, own);
         }
         Request::Follow(id) if let Some(escort) = escorts.find(id) => {
-            return send(socket, &Update::Ended(escort.await_outcome()));
+            return send(socket, &Update::Ended(escorts.await_outcome(&escort)));
         }
         Request::Follow(id) => id,
         Request::Start(id, order) => match agent.start_proxied(id, &order, peers) {

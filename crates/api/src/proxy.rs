@@ -78,6 +78,8 @@ pub struct Unserved {
     pub destination: Option<String>,
     /// See [`Order::destination_xml`].
     pub destination_xml: Option<String>,
+    /// See [`Order::persistent_xml`].
+    pub persistent_xml: Option<String>,
     /// The disks that libvirt copies.
     pub copies: Copies,
     /// Whether the destination gets a definition.
@@ -153,6 +155,8 @@ pub enum Outcome {
     Declined(String),
     /// The destination holds every page, and the source's QEMU is gone.
     Completed,
+    /// Only for a caller that is not peer to peer: it must go on to Finish, with this cookie.
+    Performed(String),
     /// It was cancelled before the commit.
     Cancelled,
     /// Why it failed, and what became of the guest.

@@ -1,8 +1,8 @@
 //! The notes that a source's libvirt leaves for the destination's, which are XML too.
 
-use crate::Error;
-use crate::writer::Edits;
+use crate::writer::{Edits, escaped};
 use crate::xml::{is_named, parse_document};
+use crate::{Domain, Error};
 
 /// What Begin writes for a live migration. libvirt names in `<feature>` whatever else it insists on.
 const NOTES: [&str; 9] = [
@@ -28,4 +28,15 @@ pub fn rewrite_cookie(cookie: &str) -> Result<String, Error> {
     edits.remove(notes().filter(|it| !NOTES.iter().any(|name| is_named(*it, name))));
     edits.remove(notes().filter(|it| is_named(*it, "lockstate")).flat_map(|it| it.children()));
     Ok(edits.write(root) + "\0")
+}
+
+/// Stands in for the cookie of a Perform whose reply is lost. Finish needs only the definition from it.
+pub fn perform_cookie(Domain { name, uuid }: &Domain, definition: &str) -> Result<String, Error> {
+    let definition = Edits::default().write(parse_document(definition, "domain")?.root_element());
+    // The destination only checks that the host is not itself.
+    Ok(format!(
+        "<qemu-migration><name>{}</name><uuid>{uuid}</uuid><hostname>decant</hostname>\
+         <hostuuid>{uuid}</hostuuid>{definition}</qemu-migration>\0",
+        escaped(name)
+    ))
 }

@@ -231,6 +231,7 @@ fn unserved(
         host: host.or_else(|| host_of(uri?, &SCHEMES)),
         destination: name.map(String::from),
         destination_xml: texts("destination_xml").next(),
+        persistent_xml: texts("persistent_xml").next(),
         copies: match (has(flags::NON_SHARED_INC), has(flags::NON_SHARED_DISK)) {
             (true, _) => Copies::Top(copied),
             (false, true) => Copies::Whole(copied),

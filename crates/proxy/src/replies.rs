@@ -85,7 +85,7 @@ pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Enco
 fn job_type(status: &Status) -> u32 {
     match status.outcome {
         None => 2,
-        Some(Outcome::Completed) => 3,
+        Some(Outcome::Completed | Outcome::Performed(_)) => 3,
         Some(Outcome::Failed(_) | Outcome::Declined(_)) => 4,
         Some(Outcome::Cancelled) => 5,
     }

@@ -346,6 +346,7 @@ impl Session {
         match outcome {
             // The reply is a cookie, which a caller that migrates peer to peer ignores.
             Outcome::Completed => self.reply(call, 0, Encoder::default().bytes([])),
+            Outcome::Performed(cookie) => self.reply(call, 0, Encoder::default().bytes(cookie)),
             Outcome::Cancelled => {
                 self.refuse(call, Refusal::Aborted, "migration out: canceled by client")
             }
@@ -400,8 +401,8 @@ impl Session {
             return self.refuse(&call, Refusal::Failed, "decant's proxy cannot start a thread");
         };
         let domain = handle.domain.uuid;
+        self.insure(domain, id, &call);
         if is_followed {
-            self.insure(domain, id, &call);
             let call = Message { body: Vec::new(), ..call };
             self.escorted.lock().insert(id, (domain, id, Some(call)));
         }

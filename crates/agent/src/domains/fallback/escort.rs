@@ -17,7 +17,7 @@ use decant_api::disks::REFUSAL;
 use decant_api::proxy::{Ending, Outcome, Unserved};
 use decant_http::AgentClient;
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
-use decant_libvirt::{Domain, JobStats, State};
+use decant_libvirt::{Domain, JobStats, State, XmlView, perform_cookie};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
 use parking_lot::{Condvar, Mutex};
@@ -44,6 +44,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(40);
 const WAITING: &str = "paused (user)";
 
 const NO_HOST: &str = "the call names no host that decant could ask; use TCP, TLS or ssh";
+const EXITED: &str = "libvirtd or the proxy has exited, and the migration did not complete";
 const HELD: &str = "the guest may have run on the destination, so it is kept paused here until \
                     that host shows the guest, or until `decant vm resolve --local`";
 const STALE: &str = "the destination's copy stays paused, since the guest may have run on here after \
@@ -94,6 +95,8 @@ struct Status {
     /// What an operator has said of a held copy: whether to resume it.
     order: Option<bool>,
     is_held: bool,
+    /// For a caller that loses Perform's reply. It may hold passwords, so it is in no record.
+    cookie: String,
     ending: Option<Ending>,
     is_done: bool,
 }
@@ -286,6 +289,15 @@ impl Escorts {
             was_running: connection.state(&domain)? == State::Running,
             stays_paused: call.stays_paused,
         };
+        let mut cookie = String::new();
+        if call.uri.is_none() && call.persists {
+            let definition = match &call.persistent_xml {
+                Some(xml) => xml.clone(),
+                None => connection.xml(&domain, XmlView::Definition)?,
+            };
+            // libvirt will say what is wrong with it.
+            cookie = perform_cookie(&domain, &definition).unwrap_or_default();
+        }
         let mut all = self.all.lock();
         if is_busy(&all) {
             return Err(busy.into());
@@ -293,6 +305,7 @@ impl Escorts {
         record.save()?;
         let escort = self.watch(&mut all, record, true);
         drop(all);
+        escort.status.lock().cookie = cookie;
         leftover::forget(&domain);
         let mut guard = || {
             // Or a reboot of this host could start a second copy.
@@ -323,6 +336,31 @@ impl Escorts {
         let is_done = escort.status.lock().is_done;
         if !is_done && let Ok(uuid) = uuid.parse() {
             _ = self.libvirt.connect().and_then(|mut it| it.abort_job(&Domain { name, uuid }));
+        }
+    }
+
+    /// For a caller whose proxy or libvirtd has died with libvirt's reply to come.
+    pub fn await_outcome(&self, escort: &Escort) -> Outcome {
+        if escort.record.uri.is_some() {
+            return escort.await_outcome();
+        }
+        // This caller has yet to call Finish. After a failure it has that end the destination's copy,
+        // without which a source in postcopy cannot go on.
+        let has_committed = || {
+            let mut local = self.open(&escort.record)?;
+            let is_in_postcopy = local.state()?.is_some_and(is_in_postcopy);
+            Ok::<_, Trouble>(match look(&mut local, &escort.record)? {
+                Here::Migrating => is_in_postcopy.then_some(true),
+                here => Some(here == Here::Ended),
+            })
+        };
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        loop {
+            match has_committed() {
+                Ok(Some(true)) => return Outcome::Performed(escort.status.lock().cookie.clone()),
+                Ok(None) | Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
+                _ => return Outcome::Failed(EXITED.into()),
+            }
         }
     }
 
@@ -547,16 +585,13 @@ impl Escort {
         self.changed.notify_all();
     }
 
-    /// For a caller whose proxy or libvirtd has died with libvirt's reply to come.
-    pub fn await_outcome(&self) -> Outcome {
+    fn await_outcome(&self) -> Outcome {
         let mut status = self.status.lock();
         self.changed.wait_while(&mut status, |it| it.ending.is_none());
         match status.ending.clone().expect("it was awaited") {
             Ending::Moved => Outcome::Completed,
             Ending::Failed(why) => Outcome::Failed(why),
-            Ending::AsReplied => Outcome::Failed(
-                "libvirtd or the proxy has exited, and the migration did not complete".into(),
-            ),
+            Ending::AsReplied => Outcome::Failed(EXITED.into()),
         }
     }
 
@@ -585,14 +620,18 @@ impl Record {
     }
 }
 
-fn look(local: &mut Local, record: &Record) -> Result<Here, Trouble> {
+fn is_in_postcopy(state: State) -> bool {
     const IN_POSTCOPY: i32 = 12;
     const POSTCOPY_FAILED: i32 = 13;
+    matches!(state, State::Paused(Other(IN_POSTCOPY | POSTCOPY_FAILED)))
+}
+
+fn look(local: &mut Local, record: &Record) -> Result<Here, Trouble> {
     let (state, qemu) = (local.state()?, DomainQemu::find(&local.domain)?);
     match (state, qemu) {
         (_, Some(qemu)) if qemu.identity != record.qemu => return Ok(Here::Replaced),
         (None | Some(State::ShutOff { .. }), _) => return Ok(Here::Ended),
-        (Some(State::Paused(Other(IN_POSTCOPY | POSTCOPY_FAILED))), _) => {
+        (Some(state), _) if is_in_postcopy(state) => {
             return Ok(Here::Migrating);
         }
         _ => {}
