@@ -48,6 +48,8 @@ The destination's agent now follows libvirt's events from before the guest is se
 The domain's log would not do, since it records no resume.
 It costs one more request and run of `virsh` before each move, and a thread and a connection on the destination for up to 10 minutes after a failed one. The API gains two optional fields.
 If the destination has no agent, or that or its libvirtd restarts during the move, a failed Finish leaves the source held.
-The plain fallback does not have this fault, since its destination records that the guest may run before it resumes it (`fallback-faults.sh deleted`).
+In the plain fallback the destination records that the guest may run before it resumes it, so a deletion is safe there (`fallback-faults.sh deleted`).
 
-**Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+**Still open.** That record knows nothing of a `virsh resume` while the agent is down. If the guest has ended by the time the agent is back, it still vouches that the guest never ran (`fallback-faults.sh deleted-unseen`). No fix was tried.
+
+A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
