@@ -31,6 +31,14 @@ libvirt's own migration has no guard, since it goes on without the source's agen
 - An agent of an earlier release does not end the guard, which did not look at the marker again after waiting for the VMM.
 - A guard that was stopped while it had the VMM's connection kept a live agent from resuming the guest. The agent now ends it.
 
-A domain's agent was thawed, or restarted, at each of six calls of its guard, with its binary replaced: the guest was whole on the source all 24 times. Once the thawed agent wrote `Saved` over the guard's record, logged that someone had resumed the guest, and paused it again until its own resume.
+A domain's agent was thawed, or restarted, at each of six calls of its guard, with its binary replaced: the guest was whole on the source all 24 times. Once the thawed agent wrote `Saved` over the guard's record, logged that someone had resumed the guest, and paused it again until its own resume. That is mended, as told below.
 `on_commit_refused` and the changes to the model and to `agent_pid` were only read, and nothing was found.
 `make try-package` passes with and without `TRY=libvirt`, and so did one run each of the independent check's `hosts` and `races-faults`, at loads of up to 163.
+
+**Second reader,** of those mends. No further second copy was found:
+
+- *QEMU.* A `cont` is sent only on a connection that QEMU has greeted. In 859 trials a client sent one and hung up, with the next client waiting, and QEMU stopped in half of them. It took effect before that client's first command, or never.
+- *Domains.* Only the guard's Resume is sent outside a job. One was held back until a later move was in postcopy, with the source's agent dead, and the source stayed paused.
+- *The agent's own resumes* were only read. One that is left in a queue is ahead of every connection that could begin a later move.
+- *The proxy.* `proxy/agent-stays-down.py` kills and freezes the agent in the pause, with and without postcopy. The guest runs without it, and the caller hears that it has stayed, but only once the agent is back.
+- *The false alarm.* A thawed agent could still read that its devices were saved, and then always wrote `Saved`. Only the alarm was a race. It now takes that back, and fails the save, if its job has ended. So does a move whose libvirtd dies just then. `libvirt/agent-stays-down.sh STOP` looks at the record, and failed before the mend.

@@ -335,6 +335,12 @@ impl Vmm for Departure {
         let stream = saver.save(job, &self.copy, self.copy.process()?);
         let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
         self.set_pause(Pause::Saved)?;
+        // The move's guard ends the job before it reads the record. If it has, the guest may be running
+        // here, and this state goes nowhere.
+        if job.is_closed() {
+            self.set_pause(Pause::Asked)?;
+            return Err(self.copy.blame(ACTION, "its job in libvirt has ended"));
+        }
         Ok(stream)
     }
 
