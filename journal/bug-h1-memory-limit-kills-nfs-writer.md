@@ -4,7 +4,7 @@
 
 **Cause.** Dirty page cache counts towards the VMM's `memory.max`. NFS has no cgroup writeback, so nothing flushes those pages or slows the writer before the limit is reached.
 
-**Fix.** The agent bounds the dirty pages of every NFS, FUSE, CIFS, Ceph and 9p mount to a quarter of `overhead_mib`, by its backing device's `max_ratio_fine` and `strict_limit`, as it starts and at each launch.
+**Fix.** The agent bounds the dirty pages of every NFS, FUSE, CIFS, Ceph and 9p mount to a quarter of `overhead_mib`, by its backing device's `max_ratio_fine` and `strict_limit`, as it starts and at each launch. More than two such mounts share half of it evenly.
 The kernel then slows the writer, however slow the server is, and with no agent. A flushing helper could not: it only turns dirty pages into pages under writeback, which count as much.
 `max_bytes` is not used, since it is turned into a share of whatever memory is free just then.
 
@@ -17,9 +17,9 @@ Another fix was tried first, and undone: `memory.high` at the limit, and `memory
 
 So `memory.high` slows the writer, and starts no writeback. It can only win time for the pages to expire, and the slowing goes by the square of the relative excess, so a big VM would need gigabytes of margin. A VMM that leaks would then stall and never end.
 
-**Cost.** The bound is on the whole mount, for every process, until it is unmounted: at most 512 MiB by default, and less on a host with little free memory. A burst beyond that goes at the storage's speed.
+**Cost.** The bound is on the whole mount, for every process, until it is unmounted: at most 512 MiB by default, and less on a host with little free memory or many such mounts: 51 MiB with twenty. A burst beyond that goes at the storage's speed.
 It is set only with a `[cgroup]` table under cgroup v2, and a lower one is kept.
 
 **Test.** `checks/findings/host/h1-nfs-oom.sh` with a real guest, and `h1_a_vmm_is_not_killed_…` in `make test` with `dd` in a VMM's cgroup. Only NFS was run.
 
-**Second reader.** Read, and both tests rerun. The adapted one writes as much as before, and now without an agent. The bound is for each mount, so a VM that writes fast to four mounts at once could still fill its limit; that was not run.
+**Second reader.** Read, and both tests rerun. The adapted one writes as much as before, and now without an agent. The bound was a quarter for each mount, so a VM that wrote to many at once was still killed. Hence the shared half, and `h1_…_to_many_nfs_mounts`, which writes to twelve and failed without it.

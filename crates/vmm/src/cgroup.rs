@@ -126,10 +126,13 @@ impl Cgroups {
         if !Parent::find(&self.parent, Controller::Memory).is_ok_and(|parent| parent.is_v2) {
             return;
         }
-        let bytes = (u64::from(self.overhead_mib) << 20) / 4;
         let devices = fs::read_dir("/sys/class/bdi").into_iter().flatten().flatten();
-        for device in devices.filter(|it| lacks_cgroup_writeback(&it.file_name().to_string_lossy()))
-        {
+        let devices: Vec<_> = devices
+            .filter(|it| lacks_cgroup_writeback(&it.file_name().to_string_lossy()))
+            .collect();
+        // One VMM may write to them all. So they share half of its overhead, and each has at most a quarter.
+        let bytes = (u64::from(self.overhead_mib) << 20) / 2 / devices.len().max(2) as u64;
+        for device in devices {
             if let Err(error) = limit_dirty_bytes(&device.path(), bytes) {
                 tracing::warn!(%error, "a VMM that writes fast to a network file system may be killed");
             }

@@ -116,19 +116,36 @@ const MOUNT_NFS: &str = r#"
     touch /run/nfs/disk
     echo 0 >/proc/sys/vm/dirty_writeback_centisecs; swapoff -a"#;
 
-/// `dd` stands for the VMM, in its cgroup.
+/// The command `write` stands for the VMM, in its cgroup.
+async fn assert_is_not_killed_by(write: &str) {
+    let ([mut host], _certs) = crate::hosts(["a"]).await;
+    host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
+    host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
+    let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
+    host.kill_agent();
+    let write = format!("echo $$ >cgroup.procs; {write}");
+    let ended = Command::new("sh").args(["-ec", &write]).current_dir(cgroup).status().unwrap();
+    let events = fs::read_to_string(cgroup.join("memory.events")).unwrap_or_default();
+    assert!(ended.success() && events.contains("oom_kill 0"), "{ended}: {events}");
+}
+
 #[test]
 fn h1_a_vmm_is_not_killed_for_writing_to_nfs() {
     nested(async {
         sh(MOUNT_NFS);
-        let ([mut host], _certs) = crate::hosts(["a"]).await;
-        host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
-        host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
-        let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
-        host.kill_agent();
-        let write = "echo $$ >cgroup.procs; exec dd if=/dev/zero of=/run/nfs/disk bs=1M count=128";
-        let ended = Command::new("sh").args(["-ec", write]).current_dir(cgroup).status().unwrap();
-        let events = fs::read_to_string(cgroup.join("memory.events")).unwrap_or_default();
-        assert!(ended.success() && events.contains("oom_kill 0"), "{ended}: {events}");
+        assert_is_not_killed_by("exec dd if=/dev/zero of=/run/nfs/disk bs=1M count=128").await;
+    });
+}
+
+/// With `nosharecache` each mount has a backing device of its own.
+#[test]
+fn h1_a_vmm_is_not_killed_for_writing_to_many_nfs_mounts() {
+    nested(async {
+        sh(MOUNT_NFS);
+        sh("for n in $(seq 12); do mkdir /run/nfs$n
+            mount -i -t nfs4 -o nosharecache,vers=4.2,addr=127.0.0.1,clientaddr=127.0.0.1 127.0.0.1:/ /run/nfs$n
+            done");
+        let disks = (1..=12).map(|n| format!(" /run/nfs{n}/disk{n}")).collect::<String>();
+        assert_is_not_killed_by(&format!("head -c 12M /dev/zero | tee {disks} >/dev/null")).await;
     });
 }
