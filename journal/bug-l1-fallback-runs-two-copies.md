@@ -53,3 +53,6 @@ In the plain fallback the destination records that the guest may run before it r
 **Still open.** That record knows nothing of a `virsh resume` while the agent is down. If the guest has ended by the time the agent is back, it still vouches that the guest never ran (`fallback-faults.sh deleted-unseen`). No fix was tried.
 
 A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+
+**Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).
+A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.

@@ -20,8 +20,12 @@ That costs two runs of `virsh` before the move, four new routes, and such moves 
 `proxy/other-disk.py libvirt` and `proxy/uncopied-disks.py` show it. `proxy/declined-job.py` had a destination with no agent, and now has one that refuses the engine.
 
 **Still open.** One of decant's own QEMUs gets no proof on its way to an old destination, from an old source or by an old controller (`host/l6-old-peer.sh OLD a b`). An old source makes no marker and an old controller asks for none. An old destination looks at no lock, and its waiting QEMU takes none that the source could look for. Refusing all those moves would break the promise that VMs move between releases.
-A reader's lock is also weaker than a marker: from an old source, a backing file passes if it is another file on the network that some other VM reads.
+A refusal that depends on the destination's storage shows in no dry run and no doctor (`libvirt/promised-in-vain.sh storage`). Those plan from the hosts' reports, and the proof is an exchange between two hosts that writes to the storage, for each VM and destination. Adding it to them was not tried.
 
 **Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.
 
 **Third reader.** `other-disk.sh` is stricter than it was, and `proxy/other-disk.py` is the same without its new argument.
+
+**Second reader, of the old peers.** From an old source, the lock of another VM on the destination's own file passed for the source's, and the guest moved onto that file (`host/l6-neighbours-lock.sh`).
+A writer's lock now counts only if none of the destination's VMs names that path, and a reader's only on a mount that a written disk has proven. So a read-only disk on a mount of its own needs the source upgraded, or vouching.
+The probe for markers holds against 1d217ea too, and `upgrade-soak.sh` passes from both old releases. A domain with its base image and ISO on a read-only mount that shares locks moves by both engines.

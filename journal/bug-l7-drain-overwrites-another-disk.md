@@ -14,6 +14,10 @@ A claim used to be sealed with whatever the place held when the agent next looke
 
 **Second reader.** Three more files were overwritten, and now are not (`libvirt/local-disk-left-behind.sh`): a left copy that had become the backing file of a domain that is shut off, a disk that the domain had given up before it left, and a blank image with a data file. From the code, a write by someone else in the up to 300 s before a claim is sealed goes unnoticed.
 
-**Limits.** A write is still taken for the domain's if it comes within 5 s of a QEMU's end by anything but a migration, before the agent has looked, or between a power cut and the agent's start. Nothing on the host says who made it.
+**Still open.** A write is taken for the domain's if it comes before the agent has looked, and within 5 s of a QEMU's end in a failed move (`known_issue_l7_…`), or within 15 s of its leaving a device.
+libvirt logs that end before QEMU has closed its images, and nothing on the host says who made a write, so a stricter rule would refuse the retry of any failed move. A device's write beyond its first MiB is never noticed.
+
+**Second reader, of the seal.** A write between a power cut and the agent's start was overwritten (`local-disk-written-unseen.sh power-cut`). With no end in the log, a file must now be older than the boot.
+The 5 s were also granted after a QEMU that had ended already, and no longer are.
 
 **Third reader.** `migrate` in `hosts.sh` repeats only a move that a host was too busy to take, and the scripts that use it assert no less than before.

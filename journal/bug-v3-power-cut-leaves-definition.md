@@ -22,3 +22,8 @@ The definition stays, on purpose, where it may be the only one: if the VM was lo
 That costs the same `fsync`s, and a route. `vm resolve --discard --local` therefore removes the definition if the destination has the whole VM and the caller had asked for that. `proxy/power-cut.py` shows it.
 
 **Second reader, of that.** Ran the three cases of `proxy/power-cut.py`. By the code, `--discard --local` removes only a definition that is unchanged and inactive, and only on the destination's word. `proxy/definition-removed.py` now retries by libvirtd's own socket, and still shows its bug on 1d217ea.
+
+**The destination, after the commit.** The independent check cut its power between the define and the resume. The operator resumed the source, and the destination kept a definition for good, by either engine.
+A destination that has no definition now writes the same file before the domain comes. If it later finds a definition and no record of the move, it asks the controller, or under the proxy the source's agent, by that host's name.
+The definition goes only once the move has failed in its handover and the VM has run elsewhere since, so never where it may be the only one. One that was there before the move stays, with the text that the move gave it.
+That costs three `fsync`s before precopy. `domains/power-cut-leaves-arrived-definition.sh`, `proxy/power-cut.py destination` and `a_destination_that_asks_loses_its_definition_only_once_the_source_has_the_vm_again` show it.

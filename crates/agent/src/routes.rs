@@ -303,10 +303,10 @@ async fn arrival(
     Path(id): Path<MigrationId>,
 ) -> Reply<Arrival> {
     caller.require(|who| matches!(who, Principal::Host(_)))?;
-    let is_source = |source: &str| {
-        caller.require(|who| matches!(who, Principal::Host(name) if name == source)).is_ok()
+    let is_caller = |host: &str| {
+        caller.require(|who| matches!(who, Principal::Host(name) if name == host)).is_ok()
     };
-    Ok(Json(agent.arrival(id, is_source)))
+    Ok(Json(agent.arrival(id, is_caller)))
 }
 
 async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {

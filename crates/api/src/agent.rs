@@ -307,10 +307,10 @@ pub struct FallbackOrder {
     pub offer: FallbackOffer,
 }
 
-/// Tells a domain's source, whose QEMU ended in mid-move, how the destination fared.
+/// Tells a host on which a domain's QEMU ended in mid-move how the other host fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tidy {
-    /// True removes the source's definition. False gives it its autostart back.
+    /// True removes its definition. False gives it its autostart back.
     pub is_elsewhere: bool,
 }
 
@@ -365,13 +365,13 @@ pub struct DomainState {
     pub never_ran: Option<MigrationId>,
 }
 
-/// What a destination tells the source of a move, which may have lost its own record.
+/// What one host of a move tells the other, which may have lost its own record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Arrival {
     /// The move has not ended here.
     Pending,
-    /// This host got the whole VM.
+    /// This host got the whole VM. A source says so once it runs the VM again after a failed handover.
     Completed,
     /// The guest never ran here, and never will.
     NeverRan,

@@ -181,6 +181,14 @@ pub struct Migration {
     pub channels: Channels,
 }
 
+impl Migration {
+    /// In a source's view: whether it failed so late that the destination may have defined the domain.
+    pub fn has_failed_in_handover(&self) -> bool {
+        let was_paused = self.timeline.iter().any(|it| it.milestone == Milestone::Paused);
+        self.failure.as_ref().is_some_and(|it| was_paused || it.vm_outcome != VmOutcome::Stayed)
+    }
+}
+
 /// What a stalled migration waits for on its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -97,11 +97,16 @@ impl Launcher {
     }
 
     /// As [`Self::verify_disks`], if the source or the controller is too old to have them marked.
-    pub fn verify_unmarked_disks(&self, settings: &serde_json::Value) -> Result<(), String> {
+    /// `in_use` are the images of this host's other VMs.
+    pub fn verify_unmarked_disks(
+        &self,
+        settings: &serde_json::Value,
+        in_use: &[PathBuf],
+    ) -> Result<(), String> {
         let Self::Qemu(_) = self else { return Ok(()) };
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let images = crate::qemu::images(settings)?;
-        crate::disks::verify_unmarked(&storage, images, self.vouched_directories())
+        crate::disks::verify_unmarked(&storage, images, in_use, self.vouched_directories())
     }
 
     fn vouched_directories(&self) -> &[PathBuf] {

@@ -107,7 +107,14 @@ impl Agent {
         }
         if attempt.vm.may_have_disks() {
             let launcher = self.launcher(&attempt.vm)?;
-            launcher.verify_unmarked_disks(&attempt.vm.settings).map_err(refusal)?;
+            let host = self.fresh_host();
+            let live = host.inventory.entries.values().filter(|it| !it.has_failed());
+            let others = live.filter(|it| it.spec.name != attempt.vm.name);
+            let in_use =
+                others.flat_map(|it| it.kind.images(&it.spec.settings).unwrap_or_default());
+            let in_use = Vec::from_iter(in_use);
+            drop(host);
+            launcher.verify_unmarked_disks(&attempt.vm.settings, &in_use).map_err(refusal)?;
         }
         Ok(attempt.clone())
     }

@@ -39,6 +39,9 @@ impl Agent {
                 *agent.scanned_us.lock() = Some(began_us);
             }
             agent.host.lock().set_knows_domains(outcome.is_ok());
+            if outcome.is_ok() {
+                agent.settle_arrivals();
+            }
             // While libvirtd is away, nothing could be done about them.
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
@@ -71,6 +74,19 @@ impl Agent {
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
         baseline.reconcile(&mut self.fresh_host(), &found)
+    }
+
+    fn settle_arrivals(&self) {
+        let is_seen_to = |id, name: &str| {
+            // A move that is on record sees to its definition itself, and knows which one is its own.
+            let is_on_record = self.find(id).is_some();
+            let inventory = &self.host.lock().inventory;
+            let runs = inventory.entries.get(name).is_some_and(|it| it.state == CopyState::Running);
+            (!is_in_hand(inventory, name)).then_some(runs || is_on_record)
+        };
+        if let Err(error) = leftover::settle_arrivals(is_seen_to) {
+            tracing::warn!(%error, "cannot record a definition that a failed move has left");
+        }
     }
 
     /// See [`decant_api::agent::Report::untidy`].
@@ -169,7 +185,8 @@ impl Agent {
         size_mib: u64,
         start: impl FnOnce(&std::path::Path) -> Result<Migration, Problem>,
     ) -> Result<Migration, Problem> {
-        definition::check_no_managed_save(&handle_of(&attempt.vm)?)
+        let domain = handle_of(&attempt.vm)?;
+        definition::check_no_managed_save(&domain)
             .map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
         let mut host = self.fresh_host();
         let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
@@ -180,7 +197,15 @@ impl Agent {
         let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
         drop(host);
         self.note_announced(&attempt.vm);
-        let started = saved.and_then(|()| start(&vm_dir.ram));
+        // The proxy's moves name no engine, and may have no controller to ask.
+        let asked = attempt.vm.engine().is_none().then(|| leftover::Asked {
+            destination: attempt.source.clone(),
+            host: attempt.source.clone(),
+            keeps_definition: false,
+        });
+        let started = saved
+            .and_then(|()| leftover::save_arrival(attempt.id, &domain, asked).map_err(internal))
+            .and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
 

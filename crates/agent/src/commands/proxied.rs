@@ -241,10 +241,20 @@ impl Agent {
         })
     }
 
-    /// What became of a move to this host. Only its source is told.
-    pub fn arrival(&self, id: MigrationId, is_source: impl Fn(&str) -> bool) -> Arrival {
+    /// What became of a move on this host. Only its other host is told.
+    pub fn arrival(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
         let migration = self.find(id).map(|it| it.migration());
-        let is_known = |it: &Migration| it.destination == self.config.name && is_source(&it.source);
+        let is_sent = |it: &&Migration| it.source == self.config.name && is_caller(&it.destination);
+        if let Some(sent) = migration.as_ref().filter(is_sent) {
+            let state =
+                self.fresh_host().inventory.entries.get(&sent.vm).map(|it| it.state.clone());
+            return match state {
+                _ if sent.phase.is_over() && !sent.has_failed_in_handover() => Arrival::Unknown,
+                Some(CopyState::Running) if sent.phase.is_over() => Arrival::Completed,
+                _ => Arrival::Pending,
+            };
+        }
+        let is_known = |it: &Migration| it.destination == self.config.name && is_caller(&it.source);
         let Some(Migration { phase, failure, .. }) = migration.filter(is_known) else {
             return Arrival::Unknown;
         };

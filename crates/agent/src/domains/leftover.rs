@@ -3,6 +3,9 @@
 //! Only the destination knows whether the VM has left, so the controller passes its word on, or the
 //! source of a proxy's move asks. Until then the definition stays, with its autostart off.
 //! Unlike the move's record, this outlives a reboot.
+//!
+//! A destination keeps such a file too, if the move may add a definition there. That goes once the
+//! source has the VM again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,6 +16,7 @@ use decant_api::MigrationId;
 use decant_libvirt::{Domain, State};
 use decant_vmm::libvirt::Libvirt;
 use decant_vmm::libvirt::definition::{self, Stamp};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Has a file for each domain, which its next move replaces.
@@ -20,6 +24,9 @@ const DIRECTORY: &str = "/var/lib/libvirt/decant-leaving";
 
 /// After a boot, libvirtd may come up later than the agent.
 const TRIES: u32 = 120;
+
+/// Keeps [`settle_arrivals`] from undoing what a later move writes.
+static LOCK: Mutex<()> = Mutex::new(());
 
 #[derive(Serialize, Deserialize)]
 struct Leftover {
@@ -30,9 +37,12 @@ struct Leftover {
     autostart: bool,
     #[serde(default)]
     asked: Option<Asked>,
+    /// This host is the destination. The stamp is `Absent` until the move is over here.
+    #[serde(default)]
+    is_arrival: bool,
 }
 
-/// The destination of a move that no controller ordered.
+/// The other host of a move that no controller ordered. The field's name is that of older files.
 #[derive(Serialize, Deserialize)]
 pub struct Asked {
     pub destination: String,
@@ -41,8 +51,8 @@ pub struct Asked {
     pub keeps_definition: bool,
 }
 
-fn path(domain: &Domain) -> PathBuf {
-    Path::new(DIRECTORY).join(format!("{}.json", domain.uuid))
+fn path(uuid: &str) -> PathBuf {
+    Path::new(DIRECTORY).join(format!("{uuid}.json"))
 }
 
 /// Call it before the definition is touched, and whenever its stamp has changed.
@@ -61,19 +71,52 @@ pub fn save_asking(
         return Ok(());
     }
     let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
-    let leftover = Leftover { id, name, uuid, stamp, autostart, asked };
-    let (path, directory) = (path(domain), Path::new(DIRECTORY));
+    let _lock = LOCK.lock();
+    write(&Leftover { id, name, uuid, stamp, autostart, asked, is_arrival: false })
+}
+
+/// On a destination, before the domain comes. A definition that is here already is none of the move's.
+pub fn save_arrival(id: MigrationId, domain: &Domain, asked: Option<Asked>) -> io::Result<()> {
+    let (_lock, stamp) = (LOCK.lock(), Stamp::of(domain).map_err(io::Error::other)?);
+    if stamp != Stamp::Absent {
+        return Ok(());
+    }
+    let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
+    write(&Leftover { id, name, uuid, stamp, autostart: false, asked, is_arrival: true })
+}
+
+/// Forgets the arrivals that have left no definition, or have been seen to. Of the others it records the
+/// definition, so that no later one is removed. `is_seen_to` is `None` while a move has the domain.
+pub fn settle_arrivals(is_seen_to: impl Fn(MigrationId, &str) -> Option<bool>) -> io::Result<()> {
+    let _lock = LOCK.lock();
+    for it in all().filter(|it| it.is_arrival) {
+        let (Some(is_seen_to), Ok(uuid)) = (is_seen_to(it.id, &it.name), it.uuid.parse()) else {
+            continue;
+        };
+        let domain = Domain { name: it.name.clone(), uuid };
+        let stamp = Stamp::of(&domain).map_err(io::Error::other)?;
+        if is_seen_to || stamp == Stamp::Absent {
+            forget(&domain);
+        } else if it.stamp == Stamp::Absent {
+            write(&Leftover { stamp, ..it })?;
+        }
+    }
+    Ok(())
+}
+
+fn write(leftover: &Leftover) -> io::Result<()> {
+    let (path, directory) = (path(&leftover.uuid), Path::new(DIRECTORY));
     let draft = path.with_extension("new");
     fs::create_dir_all(directory)?;
     let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec(&leftover)?).and_then(|()| file.sync_all())?;
+    file.write_all(&serde_json::to_vec(leftover)?).and_then(|()| file.sync_all())?;
     fs::rename(draft, path)?;
     directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// The move has left the definition as it should be.
 pub fn forget(domain: &Domain) {
-    _ = fs::remove_file(path(domain));
+    _ = fs::remove_file(path(&domain.uuid.to_string()));
 }
 
 /// As [`forget`], unless a later move has replaced the file.
@@ -87,7 +130,7 @@ pub fn forget_move(id: MigrationId) {
 
 /// The moves that have not seen to their definitions, each with its domain's name.
 pub fn list() -> Vec<(MigrationId, String)> {
-    all().map(|it| (it.id, it.name)).collect()
+    all().filter(|it| it.stamp != Stamp::Absent).map(|it| (it.id, it.name)).collect()
 }
 
 /// Whom to ask about such a move, if no controller ordered it.
@@ -101,6 +144,10 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
         let Some(Leftover { name, uuid, stamp, autostart, asked, .. }) = find(id) else {
             return Ok(());
         };
+        // An arrival that is not over, or not settled. The host will ask once it is.
+        if stamp == Stamp::Absent {
+            return Ok(());
+        }
         let (domain, mut connection) = (Domain { name, uuid: uuid.parse()? }, libvirt.connect()?);
         if is_elsewhere {
             // Its old QEMU may be ending, or a later move's starting. The controller will ask again.

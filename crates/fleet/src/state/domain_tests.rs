@@ -523,3 +523,36 @@ fn a_source_that_asks_hears_what_became_of_the_vm_though_the_controller_is_new()
         assert_eq!(told, verdict, "{vm_outcome:?}, {runs_on_b}, {asker}");
     }
 }
+
+#[test]
+fn a_destination_that_asks_loses_its_definition_only_once_the_source_has_the_vm_again() {
+    use VmOutcome::{InDoubt, Stayed};
+    for (vm_outcome, on_a, verdict) in [
+        (Some(InDoubt), Some(VmState::Running), Some(true)),
+        (Some(InDoubt), Some(VmState::Held), None),
+        (Some(InDoubt), None, None),
+        // It failed before the pause, so the definition is someone else's.
+        (Some(Stayed), Some(VmState::Running), Some(false)),
+        (None, None, Some(false)),
+    ] {
+        let engine = Some(MigrationEngine::Decant);
+        let mut script = with_a_domain(engine);
+        let attempt = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap().attempt;
+        let mut script = script.with_a_new_controller();
+        let view = match vm_outcome {
+            Some(vm_outcome) => super::script::failed(&attempt, vm_outcome),
+            None => Some(super::script::going(&attempt, Phase::Completed)),
+        };
+        let vms = Vec::from_iter(on_a.map(|state| domain("a", "1", engine, state)));
+        script.fleet.handle_report(Report { vms, ..script.report("a", None, view) });
+        let untidy = vec![attempt.id];
+        script.fleet.handle_report(Report { untidy, ..script.report("b", None, None) });
+        let told = script.step().into_iter().find_map(|order| match order {
+            Order::Repair { host, repair: Repair::Tidy(_, tidy) } if host == "b" => {
+                Some(tidy.is_elsewhere)
+            }
+            _ => None,
+        });
+        assert_eq!(told, verdict, "{vm_outcome:?}, {on_a:?}");
+    }
+}

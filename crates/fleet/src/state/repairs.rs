@@ -82,12 +82,31 @@ impl Fleet {
             let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
             return outcome.failure.is_none().then_some(true);
         };
+        if record.attempt.destination == host {
+            return self.has_returned(record);
+        }
         let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
         let is_elsewhere = |copy: &Vm| copy.host != host && copy.state != VmState::Failed;
         // Autostart must not come back to a host that the VM has left since, by whatever means.
         let is_home = self.moves.last_epoch(&attempt.vm) == attempt.epoch
             && !self.copies_of(&attempt.vm).any(is_elsewhere);
         record.has_left_its_source().filter(|&has_left| has_left || is_home)
+    }
+
+    /// Whether a move has failed in its handover, and its source has had the VM again since. Only then is
+    /// a definition on its destination the move's, and sure not to be the only one.
+    fn has_returned(&self, MoveRecord { attempt, source, .. }: &MoveRecord) -> Option<bool> {
+        let is_alive = |copy: &Vm| {
+            matches!(copy.state, VmState::Running | VmState::Paused)
+                && copy.host != attempt.destination
+                // A third host's report may be from before the move.
+                && (copy.host == attempt.source || copy.epoch > attempt.epoch)
+        };
+        let view = source.as_ref().filter(|view| view.phase.is_over())?;
+        match view.has_failed_in_handover() {
+            true => self.copies_of(&attempt.vm).any(is_alive).then_some(true),
+            false => Some(false),
+        }
     }
 
     /// Whether libvirt's caller ordered the move, as it must have if no controller could. Its

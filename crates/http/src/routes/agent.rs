@@ -82,7 +82,7 @@ routes! {
         fn granted_arrival(; takes GrantedArrival) gives_nothing;
     /// Show that domain's state, as `virsh domstate --reason` does, or nothing if it is unknown here
     DOMAIN_STATE = GET "/v2/domains/{uuid}/state", fn domain_state(uuid: &str) gives DomainState;
-    /// Tell the source of a move what became of it here
+    /// Tell the other host of a move what became of it here
     ARRIVAL = GET "/v2/migrations/{id}/arrival", fn arrival(id: MigrationId) gives Arrival;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;

@@ -162,6 +162,7 @@ pub(crate) fn is_unlocked(
 pub(crate) fn verify_unmarked(
     storage: &Storage,
     mut images: Vec<(PathBuf, bool)>,
+    in_use: &[PathBuf],
     vouched: &[PathBuf],
 ) -> Result<(), String> {
     images.sort_by_key(|(_, is_written)| !is_written);
@@ -170,10 +171,11 @@ pub(crate) fn verify_unmarked(
         let check = |(file, stat): (Handle, Stat)| {
             let byte = if *is_written { WRITES } else { READS };
             let lock = storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
-            // One of this host's VMs may be reading this host's own copy.
-            let may_be_shared = *is_written
-                || shared_mounts.contains(&stat.mount)
-                || network_inode(storage, &stat)?.is_some();
+            // The lock may be another VM's, on a copy. Any number of VMs may read one.
+            let may_be_shared = match is_written {
+                true => !in_use.contains(path),
+                false => shared_mounts.contains(&stat.mount),
+            };
             let is_locked = lock.is_ok_and(|it| it != Locked::No) && may_be_shared;
             if !is_locked && !is_within(path, vouched) {
                 return Ok(Some(format!(

@@ -22,6 +22,7 @@ use super::layout::Layout;
 use super::record::{Pause, Record, Side};
 use super::saver::Saver;
 use super::steps::{RUN_AGAIN, STOP, Step};
+use super::unlocked::has_reloaded_bitmaps;
 use super::{End, Libvirt, Mover, bar, find_qemu, read_status};
 use crate::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use crate::{Attachment, Error, Throttle, Vmm, Whereabouts};
@@ -214,10 +215,15 @@ impl Departure {
     fn confirm(&self, undefines: bool) -> Result<(), Error> {
         let (mut job, domain) = (self.job.lock(), &self.copy.domain);
         let confirmed = self.ensure_job(&mut job).and_then(|job| {
+            let failed = |error| self.copy.blame("be ended", error);
+            if self.may_run_elsewhere() && has_reloaded_bitmaps(job, domain).map_err(failed)? {
+                self.copy.kill();
+                return Err(Error::failed("be ended", "its QEMU has outlived a kill"));
+            }
             let undefines =
                 undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
             let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
-            job.confirm(domain, flags, false).map_err(|it| self.copy.blame("be ended", it))
+            job.confirm(domain, flags, false).map_err(failed)
         });
         *job = None;
         confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })

@@ -40,9 +40,7 @@ impl Libvirt {
         domain: &Domain,
         unlocked_files: &[PathBuf],
     ) -> Result<bool, Error> {
-        let nodes = self.unlocked_images(connection, domain, unlocked_files)?;
-        let mut bitmaps = nodes.iter().filter_map(|it| it["dirty-bitmaps"].as_array()).flatten();
-        Ok(bitmaps.any(|it| it["persistent"] == true && it["inconsistent"] != true))
+        Ok(self.unlocked_images(connection, domain, unlocked_files)?.iter().any(stores_bitmaps))
     }
 
     /// QEMU's account of them. It reads the disks for that, so it is asked only if there is one.
@@ -76,4 +74,25 @@ impl Libvirt {
         };
         Ok(nodes.as_array().into_iter().flatten().filter(is_unlocked).cloned().collect())
     }
+}
+
+/// Whether a copy that has handed its images over has loaded their bitmaps again, as in a refused resume.
+/// It would store them as it ends, perhaps under the guest.
+pub(super) fn has_reloaded_bitmaps(
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<bool, Error> {
+    if !connection.disks(domain, false)?.iter().any(|it| it.is_writable && it.format == "qcow2") {
+        return Ok(false);
+    }
+    match connection.qmp(domain, "query-named-block-nodes", json!({ "flat": true })) {
+        // It cannot read a disk, and so cannot tell.
+        Err(Error::Monitor(_)) => Ok(true),
+        nodes => Ok(nodes?.as_array().into_iter().flatten().any(stores_bitmaps)),
+    }
+}
+
+fn stores_bitmaps(node: &Value) -> bool {
+    let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
+    node["ro"] == false && bitmaps.any(|it| it["persistent"] == true && it["inconsistent"] != true)
 }
