@@ -84,7 +84,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
 - [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out.
 - [C15](bug-c15-fetched-page-comes-last.md). A guest waited for its page until the whole postcopy had ended.
-- [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used. *Open.*
+- [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used.
+- [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.

@@ -30,3 +30,6 @@ Tests: `the_pause_finds_the_one_connection_that_passes_large_packets_at_the_firs
 
 In `narrow`, seed 8102, at a load of up to 290, no VM was then lost, and 3 of 53 moves stayed in the pause. The run still failed, for eight pauses of 3 to 4 s, in each of which the checker itself held the guest for 2 s or more.
 Those three were silent for 1 s, most likely since slow batches had raised the ping's timeout to the pause's own. It is now 0.5 s at most: `slow_batches_in_precopy_leave_the_pause_its_time_for_a_failover`.
+
+**Second reader of the padding.** The two tests that were expected to fail now drop the padding with the state, as a path that drops large packets does. Where 10 kB pass and the pages then get stuck,
+the pause can still last 2.3 s, as `a_pause_is_not_drawn_out_by_one_failover_after_another` shows.

@@ -14,3 +14,5 @@ On one loaded machine that set-up stayed in 11 of 141 moves before, and in none 
 
 **Test.** `core/src/source/machine/tests.rs`: `a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_while_it_drains`. `engine/src/source/connections.rs` tests for how long the wait lasts.
 The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a link again.
+
+**Second reader.** Only read it. The wait is bounded, ends when the session closes, and comes before the pause. The new test asserts more than the one that it replaces.

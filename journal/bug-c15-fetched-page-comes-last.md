@@ -9,3 +9,5 @@
 **Cost.** While there is no urgent connection, a fetched page is sent twice.
 
 **Test.** `engine/tests/engine/progress.rs`: `a_page_whose_answers_all_get_stuck_is_pushed_before_the_rest`.
+
+**Second reader.** Only read it. The page is pushed only after the last scan, and so as a final copy.

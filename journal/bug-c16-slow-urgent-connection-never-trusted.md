@@ -12,4 +12,6 @@ And while no carrier has proved itself, those on probation get retransmissions t
 
 **Test.** `core/src/source/pool/tests.rs`: `a_new_urgent_connection_that_has_delivered_late_outranks_the_control_connection`, `a_control_connection_on_probation_does_not_keep_retransmissions_from_other_new_connections`.
 
-**Still open.** In one of the next million runs (seed 970976482) a postcopy with no timeout stopped sending after a failover in its pause, though its control connection passed pages. It has not been traced, and passes at 64dcabd.
+**Second reader.** Read both changes, and traced seed 970976482, in which a postcopy stopped sending. It was [C13](bug-c13-full-connection-blocks-retransmissions.md) on the current urgent connection: two late answers
+were stuck in it, with no fetch left for the destination to time. It had no room and got no ping, yet outranked the control connection. It is now pinged each second while it is idle and no stream is trusted:
+`an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retransmissions`. `simulator/tests/seeds.rs` keeps all three seeds.

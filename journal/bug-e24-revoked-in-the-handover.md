@@ -12,3 +12,6 @@ A revoked destination is not told the ticket: each end sends an HMAC of it over 
 
 **Test.** `engine/tests/engine/revocation.rs`: `a_committed_move_can_reconnect_though_either_host_or_both_are_revoked`, `a_revoked_source_gets_no_answer_without_the_ticket_of_a_move_in_its_handover`,
 `a_thief_of_a_revoked_destinations_key_learns_no_ticket_and_is_not_believed`.
+
+**Second reader.** Found no way in. Only the stream port is lenient, and it still checks the authority, the dates and the name. Another revoked host gets no answer even with the move's ticket: `a_revoked_host_cannot_join_another_hosts_move_even_with_its_ticket`.
+By reading: a thief of the destination's key does get the rest of the greeting, with the sizes of the guest's regions and the key of the deltas' hash. A source whose move failed earlier also tells its outcome to a revoked destination that proves the ticket.

@@ -18,3 +18,7 @@ and the old host could never be drained. Move VMs off such hosts with `--postcop
 
 That stricter simulator found one more move that never ended (seed 950583965): a source in doubt sent the same frames in session after session, and each kept a loaded destination waiting. There they now count once:
 `a_loaded_guest_does_not_wait_for_a_source_that_sends_the_same_frame_in_each_new_session`.
+
+**Second reader.** A million runs found three more, in which the guest waited on a slow link until it was killed. Without failover a timeout closes its stream, so no late acknowledgement ever lengthened the timeout of 0.3 s,
+and every replacement was closed in mid-frame. Now a replacement that times out raises it to 3 s, until the next acknowledgement. That is the cost too, where replacements are dead:
+`without_failover_a_slow_link_does_not_lose_one_replacement_after_another`, and the seeds in `simulator/tests/seeds.rs`. A frame that takes over 3 s still never reaches such a peer.

@@ -17,5 +17,6 @@ while no agent ran, and is then cut off for less than the timeout again. Both ag
 
 **Second reader.** Found a wrong kill: the 2.2 s ran while the new agent was still recovering its other VMs, with its port not yet open. No timeout runs until then now. The engine's `k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_source` shows that, and that the record is saved and read.
 
-**A flaw of the fix.** Hearing the source clears the record only at the next tick, up to 20 ms later. An agent that dies in between leaves the old silence to the next, so two silences with that moment between them count as one.
-The simulator showed such a kill once in a million runs (seed 970290138). Left to try: clear the record before the greeting is answered.
+**Second reader of the carried silence.** Hearing the source cleared the record only at the next tick, so an agent that died in between left the old silence to the next, which killed the guest for it (seed 970290138).
+The end of a silence is now saved before a greeting or a ping is answered, or a page placed: the engine's `k25_the_end_of_a_silence_is_saved_before_the_source_is_answered`, and that seed.
+The loop's test expects its kills 5 s sooner than it did, since the first agent's silence now counts. They still come after the whole timeout.

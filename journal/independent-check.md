@@ -594,7 +594,7 @@ That is two and a quarter hours of the domains' soak, but not two hours without 
 | I6 | A destination loses power after it has defined the domain, and before the guest runs. It keeps that definition, without autostart, though the source's copy is resumed. Seen by the engine and by the fallback. | Open |
 | I7 | With no bar, a source rebooted just after its copy had ended. The move never ended, and nothing said to resolve it. | [Fixed](bug-i7-held-copy-waits-for-a-rebooted-source.md) |
 | I8 | A VM whose boot was answered by a host that counted as unreachable was missing from `vm list`. | [Fixed](bug-i8-booted-vm-not-listed.md) |
-| I9 | With postcopy forbidden, bulk streams fell to 1 Mbit/s in the pause. Two guests stood for 3.1 and 3.8 s, though the control connection had the whole link. The cause was not traced. | Seen at `6417d22`; nothing shows that it is gone |
+| I9 | With postcopy forbidden, bulk streams fell to 1 Mbit/s in the pause. Two guests stood for 3.1 and 3.8 s, though the control connection had the whole link. | [Fixed](bug-c17-slow-streams-in-the-pause.md) |
 
 ### Changes to the checks
 

@@ -359,7 +359,8 @@ impl Move {
     }
 
     /// Records for how long the source has gone unheard, rounded down, whenever that changes.
-    pub(crate) fn set_unheard(&self, unheard: Duration, silence: Duration) {
+    /// Says whether the record now has a silence.
+    pub(crate) fn set_unheard(&self, unheard: Duration, silence: Duration) -> bool {
         let seconds = Some(unheard.as_secs()).filter(|&seconds| seconds > 0);
         let length_ms = micros(silence) / 1000 / SILENCE_STEP_MS * SILENCE_STEP_MS;
         let mut state = self.0.state.lock();
@@ -370,6 +371,7 @@ impl Move {
             drop(state);
             self.save();
         }
+        length_ms > 0
     }
 
     /// Whether a source may yet ask for the outcome.

@@ -135,6 +135,9 @@ impl DestinationHost {
             Wakeup::DialTimeout(_) | Wakeup::Dequeued | Wakeup::ForcePostcopy => {}
         }
         let agent = self.agent.as_mut().expect("it is awake");
+        if agent.machine.silence().is_zero() {
+            self.unheard = Default::default();
+        }
         let is_full = agent.sockets.len() > MAX_CONNECTIONS;
         for id in agent.machine.take_closed() {
             if let Some(socket) = agent.socket(id) {

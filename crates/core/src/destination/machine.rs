@@ -277,6 +277,7 @@ impl Destination {
 
     /// A frame of pages has come on a connection.
     pub fn on_delivered(&mut self, id: ConnectionId) {
+        self.was_heard = true;
         self.session.iter_mut().for_each(|session| session.on_frame(id, true));
     }
 
@@ -461,13 +462,15 @@ impl Destination {
 
     /// For how long restarted agents, this one included, have run without ever hearing the source.
     pub fn unheard(&self) -> Duration {
-        self.unheard.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
+        let earlier = self.unheard.filter(|_| !self.was_heard);
+        earlier.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
     }
 
     /// For how long the guest's source is known to have been silent, by this agent and earlier ones.
+    /// A runner that records this must record its end before it answers the source, or places a page.
     pub fn silence(&self) -> Duration {
         let silence = match self.handover.step() {
-            Step::Running => self.idle.silence(),
+            Step::Running if !self.was_heard => self.idle.silence(),
             _ => Duration::ZERO,
         };
         // Half of it may have been TCP's backoff, which the next agent will not know of.

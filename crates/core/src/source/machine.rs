@@ -386,8 +386,11 @@ impl Source {
             Step::Pausing if is_early => Guest::JustPaused,
             _ => Guest::Waiting,
         };
+        let is_overdue = self.handover.needs_all_pages()
+            && self.paused_at.is_some_and(|at| now - at > self.downtime_goal());
         if let Some(pool) = self.sessions.pool_mut() {
             pool.set_guest(guest);
+            pool.set_overdue(is_overdue);
             pool.set_loading(self.handover.is_loading());
         }
         self.sessions.on_tick(self.handover.needs_session(), ping_interval, now);

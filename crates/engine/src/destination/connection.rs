@@ -42,8 +42,10 @@ impl Incoming {
         hello: &Hello,
         sender: &Sender,
     ) -> Result<Self, Refusal> {
+        let id = arrival.machine.join(hello, sender);
+        arrival.machine.record_end_of_silence(&arrival.this);
         Ok(Self {
-            id: arrival.machine.join(hello, sender)?,
+            id: id?,
             lane: hello.lane,
             this: arrival.this.clone(),
             link: link.clone(),
@@ -128,6 +130,7 @@ impl Incoming {
             destination.on_message(self.id, message, Instant::now());
             destination.demand()
         });
+        self.machine.record_end_of_silence(&self.this);
         if is_ping {
             sender.tell(&match demand {
                 Some(it) => ToSource::PongWith(self.link.advise(&self.this.attempt().source, it)),
@@ -154,6 +157,7 @@ impl Incoming {
     fn place(&self, header: Header, body: &[u8]) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
         self.machine.with(|destination| destination.on_delivered(self.id));
+        self.machine.record_end_of_silence(&self.this);
         match self.place_in(&arrival, header, body) {
             Ok(()) => {}
             Err(stage::Error::Frame(malformed)) => return Err(malformed),

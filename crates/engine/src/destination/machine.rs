@@ -1,6 +1,7 @@
 //! The [`Destination`] state machine under its lock, with the sockets that its connection ids stand for.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded};
@@ -11,7 +12,7 @@ use decant_protocol::handshake::{Hello, Refusal};
 use decant_protocol::message::{FAILOVER, Fetch, ToSource};
 use parking_lot::Mutex;
 
-use crate::moves::Cancel;
+use crate::moves::{Cancel, Move};
 use crate::net::{CAN_CAP_RTO, Sender};
 
 /// Any thread may pass it events. Only the runner carries out its actions.
@@ -19,6 +20,9 @@ pub struct Machine {
     state: Mutex<State>,
     wake: crossbeam_channel::Sender<()>,
     woken: Receiver<()>,
+    /// Held from reading a silence until it is saved, so that none is saved after its end.
+    recording: Mutex<()>,
+    may_have_recorded_silence: AtomicBool,
 }
 
 struct State {
@@ -31,7 +35,23 @@ impl Machine {
     pub fn new(destination: Destination) -> Self {
         let (wake, woken) = bounded(1);
         let state = State { destination, senders: BTreeMap::new(), reads_large_message: None };
-        Self { state: state.into(), wake, woken }
+        let (recording, may_have_recorded_silence) = (Mutex::new(()), true.into());
+        Self { state: state.into(), wake, woken, recording, may_have_recorded_silence }
+    }
+
+    /// Saves for the next agent how long the source has been silent.
+    pub fn record_silence(&self, this: &Move) {
+        let _turn = self.recording.lock();
+        let (unheard, silence) = self.with(|it| (it.unheard(), it.silence()));
+        self.may_have_recorded_silence.store(this.set_unheard(unheard, silence), SeqCst);
+    }
+
+    /// The machine has just heard the source. Were that saved only at the next tick, an agent that died
+    /// before then would leave the silence to the next, which might kill the guest for it.
+    pub fn record_end_of_silence(&self, this: &Move) {
+        if self.may_have_recorded_silence.load(SeqCst) {
+            self.record_silence(this);
+        }
     }
 
     /// For the runner: waits until there may be something to do, or until `deadline`.

@@ -187,11 +187,8 @@ impl Runner {
         }
         // While a restarted agent is still recovering its other VMs, no source can be heard.
         if self.is_open.load(Relaxed) {
-            let (unheard, silence) = self.machine.with(|destination| {
-                destination.on_tick(Instant::now());
-                (destination.unheard(), destination.silence())
-            });
-            self.this.set_unheard(unheard, silence);
+            self.machine.with(|destination| destination.on_tick(Instant::now()));
+            self.machine.record_silence(&self.this);
         }
         self.update_stats();
     }

@@ -134,6 +134,24 @@ fn a_revoked_source_gets_no_answer_without_the_ticket_of_a_move_in_its_handover(
     assert_eq!([&guessed, &pair.attempt].map(is_answered), [false; 2]);
 }
 
+#[test]
+fn a_revoked_host_cannot_join_another_hosts_move_even_with_its_ticket() {
+    let hosts = Hosts::new();
+    let (pair, _moves) = committed(&hosts, |address| address);
+    let (home, other) = (hosts.0.path().join("c"), Principal::Host("c".into()));
+    Authority::open_or_create(&hosts.0).unwrap().issue(&other, &home).unwrap();
+    let is_answered = |identity: &Identity| {
+        let tls = Some((identity.client_config(), "b"));
+        let mut peer = Peer::connect(pair.destination.port(), tls, label(&pair.attempt));
+        peer.greet(&hello(&pair.attempt, Lane::Urgent));
+        peer.reply().is_some()
+    };
+    let names = ["a", "c"].map(|name| Principal::Host(name.into()));
+    let crl = Authority::open_or_create(&hosts.0).unwrap().revoke(&names, &[]).unwrap();
+    hosts.1[1].accept_crl(crl).unwrap();
+    assert_eq!([&hosts.1[0], &Identity::load(&home).unwrap()].map(is_answered), [true, false]);
+}
+
 /// Answers a source as its destination would, and passes its own ticket back if that is a proof.
 fn steal(socket: TcpStream, identity: &Identity, tickets: &mpsc::Sender<String>) -> io::Result<()> {
     let mut tls =

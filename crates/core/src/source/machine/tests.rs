@@ -122,6 +122,28 @@ fn the_device_state_goes_again_when_the_control_connection_fails_in_the_pause() 
 }
 
 #[test]
+fn a_stream_that_turns_slow_in_a_pause_without_postcopy_is_relieved_once_the_goal_has_passed() {
+    for (max_downtime_ms, relieved_ms) in [(50, 320), (900, 920)] {
+        let (postcopy, stream) = (Postcopy::Never, StreamId(2));
+        let parameters = Parameters { postcopy, max_downtime_ms, streams: 1, ..Default::default() };
+        let mut rig = Rig::in_precopy(parameters, true);
+        rig.pause();
+        // Its pongs wait behind its batches, of which one gets through every 200 ms.
+        rig.dead = vec![stream];
+        (1..=20).for_each(|batch| assert!(rig.source.on_sent(stream, BatchId(batch), 1, rig.now)));
+        let is_relieved = |ms: &u32| {
+            rig.run(20);
+            if ms.is_multiple_of(200) {
+                let ack = ToSource::Ack(BatchId((ms / 200).into()));
+                rig.source.on_message(CONTROL, ack, rig.now).unwrap();
+            }
+            rig.source.pool().unwrap().is_stalled(stream)
+        };
+        assert_eq!((20..4000).step_by(20).find(is_relieved), Some(relieved_ms));
+    }
+}
+
+#[test]
 fn a_paused_guest_whose_connections_have_all_failed_resumes_after_a_second() {
     let mut rig = Rig::in_precopy(Parameters::default(), true);
     rig.cut();

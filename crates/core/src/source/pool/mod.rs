@@ -86,6 +86,10 @@ pub struct Pool {
     /// The guest is paused until the destination has its device state, and the pages that loading it needs.
     /// That leaves no time to try them on one connection after another.
     is_loading: bool,
+    /// The guest is paused until its last page has arrived, and has been for longer than its downtime goal.
+    is_overdue: bool,
+    /// The batch timeout when the guest last ran.
+    precopy_timeout: Duration,
     open: BTreeMap<StreamId, Member>,
     dialing: BTreeMap<StreamId, Lane>,
     /// The connections with lower numbers are the session's first, which start out trusted.
@@ -132,6 +136,8 @@ struct Member {
     waiting_since: Instant,
     /// Its `batches` have been sent on another connection too.
     is_hedged: bool,
+    /// It has been stalled for turning slow in the pause. Once is enough, since the whole link may have.
+    has_turned_slow: bool,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
     /// When that ping's timeout began.
@@ -179,6 +185,7 @@ impl Member {
             batches: VecDeque::new(),
             waiting_since: now,
             is_hedged: false,
+            has_turned_slow: false,
             pinged_at: None,
             is_pong_due: false,
             pong_awaited_since: now,
@@ -217,6 +224,8 @@ impl Pool {
             can_fail_over,
             guest: Guest::Running,
             is_loading: false,
+            is_overdue: false,
+            precopy_timeout: MAX_BATCH_TIMEOUT,
             open: [(control, Member::new(Lane::Control, false, now))].into(),
             dialing: BTreeMap::new(),
             first_replacement: StreamId(control.0 + 2 + u32::from(streams)),
@@ -253,6 +262,10 @@ impl Pool {
         self.is_loading = is_loading && self.can_fail_over;
     }
 
+    pub(super) fn set_overdue(&mut self, is_overdue: bool) {
+        self.is_overdue = is_overdue && self.can_fail_over;
+    }
+
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
     pub(super) fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
         if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
@@ -262,6 +275,13 @@ impl Pool {
             self.stall(id, now);
         }
         let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
+        if self.guest == Guest::Running {
+            self.precopy_timeout = batch_timeout;
+        } else if self.is_overdue {
+            self.stall_slow_streams(now);
+        }
+        let is_urgent_a_carrier =
+            self.guest != Guest::Running && !self.bulk_streams().any(|(_, it)| it.is_trusted());
         for id in Vec::from_iter(self.open.keys().copied()) {
             let member = &self.open[&id];
             let waited = |since: Instant| now - since.max(self.thawed_at);
@@ -280,7 +300,15 @@ impl Pool {
             let is_pong_late =
                 member.is_pong_due && waited(member.pong_awaited_since) > ping_timeout;
             // Stuck answers would leave it trusted, with no room for the batches that wait for it.
-            let needs_ping = member.may_hold_answers && Some(id) != self.urgent;
+            // The destination watches the urgent connection only while it has a fetch there.
+            let is_unwatched =
+                Some(id) != self.urgent || (is_urgent_a_carrier && member.batches.is_empty());
+            let needs_ping = member.may_hold_answers && is_unwatched;
+            // Without failover a timeout closes the stream, so no late acknowledgement would lengthen it.
+            // If a replacement times out too, the link may only be slow.
+            if is_batch_late && member.is_on_probation && !self.can_fail_over {
+                self.latest_latency = MAX_BATCH_TIMEOUT;
+            }
             if is_pong_late && id == self.control {
                 self.lose_control(now);
             }
@@ -299,6 +327,22 @@ impl Pool {
             self.hedge(now);
         }
         self.dial_what_is_missing(now);
+    }
+
+    /// Each late acknowledgement restarts a stream's timeout, and lengthens it. So one that turns slow in the
+    /// pause would keep the guest waiting for all that its socket holds.
+    fn stall_slow_streams(&mut self, now: Instant) {
+        let is_old = |batch: &BatchId| {
+            let sent_at = self.in_flight.get(batch).map_or(now, |it| it.sent_at);
+            now - sent_at.max(self.thawed_at) > self.precopy_timeout
+        };
+        let slow = self
+            .bulk_streams()
+            .filter(|(_, it)| !it.has_turned_slow && it.batches.front().is_some_and(is_old));
+        for id in Vec::from_iter(slow.map(|(id, _)| id)) {
+            self.open.entry(id).and_modify(|member| member.has_turned_slow = true);
+            self.stall(id, now);
+        }
     }
 
     /// Sends a waiting batch on an idle connection too, before it has timed out. Otherwise sixteen dead

@@ -269,3 +269,25 @@ fn a_control_connection_on_probation_does_not_keep_retransmissions_from_other_ne
     assert_eq!(rig.pool.control(), rig.answering[0]);
     assert!(rig.carriers(true).contains(&urgent));
 }
+
+#[test]
+fn an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retransmissions() {
+    let mut rig = Rig::new();
+    rig.pool.set_guest(Guest::Waiting);
+    rig.answering = vec![CONTROL];
+    rig.send(STREAM);
+    rig.run(1500);
+    assert_eq!(rig.carriers(true), [CONTROL]);
+}
+
+#[test]
+fn without_failover_a_slow_link_does_not_lose_one_replacement_after_another() {
+    let mut rig = Rig::new();
+    rig.pool.can_fail_over = false;
+    let is_delivered = |_| {
+        let batch = rig.send(rig.carriers(true)[0]);
+        rig.run(1500);
+        rig.pool.on_ack(batch, rig.now).is_some()
+    };
+    assert_eq!((0..10).position(is_delivered), Some(2));
+}

@@ -313,6 +313,36 @@ fn k25_a_new_agent_goes_on_with_a_silence_that_was_recorded_a_moment_ago() {
     until("the guest is ended", || into.migration().failure.is_some());
 }
 
+/// An agent may die at any moment, and the next must not go on with a silence that has ended.
+#[test]
+fn k25_the_end_of_a_silence_is_saved_before_the_source_is_answered() {
+    helper::play_role();
+    let pair = patient_pair(ANONYMOUS);
+    let records = commit_and_kill_the_agent(&pair);
+    let path = records.join(format!("{}.json", pair.attempt.id));
+    let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
+    let silence_ms = || u128::from(read()["silence"]["length_ms"].as_u64().unwrap_or(0));
+    let engine = Pair::engine_on(records);
+    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+    engine.open().unwrap();
+    let ends_silence = |speak: &mut dyn FnMut()| {
+        until("a silence is saved", || silence_ms() >= 600);
+        let began = std::time::Instant::now();
+        speak();
+        // A new silence may have begun, which counts from the tick before.
+        assert!(silence_ms() <= began.elapsed().as_millis() + 200, "the silence is still saved");
+    };
+    let mut source = None;
+    ends_silence(&mut || source = Some(Source::connect(&pair, engine.port())));
+    let mut source = source.unwrap();
+    ends_silence(&mut || source.flush());
+    ends_silence(&mut || {
+        source.control.send_batch(BatchId(1), Round::FINAL, &source.body(Span::page(0)));
+        while source.hear() != ToSource::Ack(BatchId(1)) {}
+    });
+    source.finish(&into);
+}
+
 /// Each session's thread waits for room with a page in hand, until the next session replaces it.
 #[test]
 fn c8_a_destination_that_waits_for_room_keeps_no_thread_of_a_closed_connection() {
