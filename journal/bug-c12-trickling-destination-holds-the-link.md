@@ -9,3 +9,5 @@
 **Cost.** A fast path with an RTT of over 50 ms or so may be judged while others send, and be taken for a slow one. Its moves then share the link, in place of queueing.
 
 **Test.** `engine/src/link/tests/order.rs`: `a_destination_that_trickles_cannot_keep_the_link`; and `core/far-path.sh` in `checks/findings`.
+
+**Second reader.** Only read it. It changes the order of moves on a link, and nothing that a postcopy or a handover is owed.

@@ -134,7 +134,7 @@ fn a_stream_that_turns_slow_in_a_pause_without_postcopy_is_relieved_once_the_goa
         let is_relieved = |ms: &u32| {
             rig.run(20);
             if ms.is_multiple_of(200) {
-                let ack = ToSource::Ack(BatchId((ms / 200).into()));
+                let ack = ToSource::Ack(BatchId(ms / 200));
                 rig.source.on_message(CONTROL, ack, rig.now).unwrap();
             }
             rig.source.pool().unwrap().is_stalled(stream)
