@@ -18,3 +18,5 @@ A damaged record of libvirt's own migration is named, and ignored if that move h
 A damaged record of libvirt's own migration was ignored in mid-move too. By the code, a leaving domain was then listed as running, and nobody lowered its bar or resumed an arriving one. The agent now names the file and does not start, as before:
 `life::a_damaged_record_of_libvirts_own_migration_…`. A committed source whose engine record cannot be true is held, by its marker: `life::a_committed_source_whose_record_…`.
 From reading: the first releases do not know `listed`, so after a rollback to one its copy can be stale. That matters only if `entry` is also damaged before a new agent has started once.
+
+That refusal was only read. Its advice allowed a paused second copy, which the agent would then list as running; it now asks that there be none. Removing the file lowers no bar and resumes no domain: the operator has to.

@@ -102,7 +102,7 @@ pub enum Error {
     /// Only that record says whether the domain may run on the other host.
     #[error(
         "{path} is damaged, and is the record of a move of `{vm}` that has not ended; \
-         see with `virsh` that one host alone runs that domain, and then remove the file"
+         remove the file once `virsh list` shows that domain on one host alone, paused or not"
     )]
     DamagedMove {
         /// The domain's name.
