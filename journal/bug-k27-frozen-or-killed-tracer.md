@@ -14,3 +14,6 @@ If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a 
 **Still open.** The two freezes, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows the first; the second was never seen, and has no test.
 Only a tracer's death frees its thread, and `SIGKILL` takes the whole process. So an injection would need a process of its own with a watchdog, which on a stalled host fails moves that now succeed.
 The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits. The throttle's tracer would have to leave the agent's freezer, in a cgroup v1 hierarchy that the agent does not manage.
+
+**Second reader.** No fault found. The tracer was killed at random 1,500 times under 44,000 signals, and none was lost; the old tracer lost none that way either, so only the test shows the bug.
+In 150 runs its process got `SIGKILL`, `SIGTERM` or `SIGSTOP` in mid-slice. The tracer never spun, and left no thread stopped.

@@ -14,3 +14,7 @@ Until then that mapping is `PROT_NONE`, which no release's agent accepts, so a Q
 
 **Limits.** This entry also named two things that [docs/security.md](../docs/security.md) states and that were not changed. RAM that arrived by migration is charged to the agent's cgroup,
 so a guest that has moved can take twice its memory. A VMM of `kind = "process"` is the operator's own program, and runs as root.
+
+**Second reader.** The decoy was `/ram`, so no QEMU started on a host whose `memory_dir` is at or under `/ram`. It is now `/dev/decoy`: `the_tmpfs_may_be_mounted_at_slash_ram`.
+With odd sizes, QEMU 10.0 had one mapping, of the agent's file, and the guest's kernel was found in that file. From reading: once the RAM is mapped QEMU's descriptor is `/dev/null`, as before, so a discard or a remap cannot reach the decoy.
+The adapted test is as strict. QEMU 11.1 was not run.

@@ -27,7 +27,7 @@ const SYSTEM: [&str; 4] = ["/usr", "/bin", "/lib", "/lib64"];
 const DEVICES: [&str; 2] = ["/dev/null", "/dev/urandom"];
 
 /// What the process finds at its RAM file's path too. The preloaded library knows it by this name.
-const DECOY: &str = "/ram";
+const DECOY: &str = "/dev/decoy";
 
 /// The size of the sandbox's root tmpfs, which bounds what the process can write there.
 const SCRATCH_BYTES: u64 = 80 << 20;

@@ -34,7 +34,7 @@
 
 #define DEVICE_FD 3
 #define IMAGES_FD 4
-#define DECOY "/ram"
+#define DECOY "/dev/decoy"
 
 #define LOAD(field) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
 #define REFUSE BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM)

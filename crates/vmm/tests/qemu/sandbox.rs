@@ -11,6 +11,7 @@ use std::time::Duration;
 use decant_vmm::{Monitor, Vmm};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use serde_json::{Value, json};
 
 use crate::support::{Guest, Home, wait_until};
@@ -134,6 +135,19 @@ fn a_qemu_cannot_open_its_ram_file_even_during_its_launch() {
     let is_open = files.any(|file| (file.dev(), file.ino()) == (ram.dev(), ram.ino()));
     assert!(!is_open, "it still has its RAM file open");
     assert!(fs::read(home.ram()).unwrap().starts_with(b"kept"));
+}
+
+/// The decoy once had that name.
+#[test]
+fn the_tmpfs_may_be_mounted_at_slash_ram() {
+    let (guest, is_ours) = (Guest::new("read"), fs::create_dir("/ram").is_ok());
+    mount("test", "/ram", "tmpfs", MountFlags::empty(), None).unwrap();
+    let launched = guest.launch(&Home::under("/ram"), true, &[]).map(drop);
+    unmount("/ram", UnmountFlags::DETACH).unwrap();
+    if is_ours {
+        fs::remove_dir("/ram").unwrap();
+    }
+    launched.unwrap();
 }
 
 #[test]

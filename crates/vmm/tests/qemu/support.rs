@@ -109,7 +109,11 @@ pub struct Home(TempDir);
 
 impl Home {
     pub fn new() -> Self {
-        let home = Self(tempfile::tempdir_in("/dev/shm").unwrap());
+        Self::under("/dev/shm")
+    }
+
+    pub fn under(tmpfs: &str) -> Self {
+        let home = Self(tempfile::tempdir_in(tmpfs).unwrap());
         File::create(home.ram()).unwrap().set_len(RAM_BYTES).unwrap();
         home
     }
