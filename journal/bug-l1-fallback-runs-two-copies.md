@@ -49,10 +49,12 @@ The domain's log would not do, since it records no resume.
 It costs one more request and run of `virsh` before each move, and a thread and a connection on the destination for up to 10 minutes after a failed one. The API gains two optional fields.
 If the destination has no agent, or that or its libvirtd restarts during the move, a failed Finish leaves the source held.
 In the plain fallback the destination records that the guest may run before it resumes it, so a deletion is safe there (`fallback-faults.sh deleted`).
+But that record knows nothing of a `virsh resume` while the agent is down, and the next agent vouched for a guest that had run and ended (`deleted-unseen`, which failed before). An agent that has never seen the QEMU now says `in-doubt`.
+So a destination's power cut between the last page and the resume leaves the source held for an operator.
 
-**Still open.** That record knows nothing of a `virsh resume` while the agent is down. If the guest has ended by the time the agent is back, it still vouches that the guest never ran (`fallback-faults.sh deleted-unseen`). No fix was tried.
+Only read: with no bar, an escort that has lost libvirt's reply takes a source that it promptly finds ended for one that has left. If that agent stood still while libvirt resumed the source and root ended it, the destination's stale copy would be resumed.
 
-A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+**Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).
 A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.

@@ -67,6 +67,7 @@ deleted*)
     [ "$CASE" = deleted ] || start_agent b
     kill $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
     decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"
+    [ "$CASE" = deleted ] || { await 30 decant vm resolve web --resume && await 20 runs a web; } || bug "it cannot be resolved"
     fine "a's stale copy does not run" ;;
 operator)
     struck; power_off b; await 120 sh -c "decant --json migration list | grep -q in-doubt" || bug "it is not in doubt"

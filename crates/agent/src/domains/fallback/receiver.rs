@@ -46,7 +46,13 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, befor
     let (is_recovered, memory_mib) =
         (before.is_none(), fallback.migration().stats.total_bytes >> 20);
     let deadline = Instant::now() + prepare_timeout(memory_mib) + MARGIN;
-    let mut receiver = Receiver { fallback: fallback.clone(), before, deadline, qemu: None };
+    let mut receiver = Receiver {
+        fallback: fallback.clone(),
+        before,
+        deadline,
+        qemu: None,
+        is_blind: is_recovered,
+    };
     watcher::spawn(thread, libvirt, fallback, is_recovered, move |local| receiver.step(local));
 }
 
@@ -56,6 +62,8 @@ struct Receiver {
     /// When to stop waiting while there is no QEMU.
     deadline: Instant,
     qemu: Option<DomainQemu>,
+    /// Whether this is a later agent, which has yet to see the migration's QEMU.
+    is_blind: bool,
 }
 
 impl Receiver {
@@ -68,11 +76,13 @@ impl Receiver {
         let (notes, seen) = (self.fallback.notes(), self.look(local)?);
         if !matches!(seen, Seen::Absent { .. }) {
             self.deadline = Instant::now() + MARGIN;
+            self.is_blind = false;
         }
         let (action, then) = next(stage, notes.handover, seen, (give_up, notes.verdict));
         action.map(|action| self.act(local, action)).transpose()?;
         if then == Stage::Abandoned {
             DiskOwner::restore_all(&notes.disk_owners);
+            self.fallback.note(|notes| notes.has_ended_unseen = self.is_blind)?;
         }
         if then != stage {
             self.fallback.enter(status::Stage::Destination(then), self.cause(stage))?;

@@ -81,6 +81,8 @@ pub struct Notes {
     pub log_bytes: Option<u64>,
     /// Whether the source may have paused the guest, to take its leases again.
     pub is_renewing_leases: bool,
+    /// At the destination, a QEMU may have ended while no agent ran. Root may have resumed it first.
+    pub has_ended_unseen: bool,
 }
 
 impl Handover {
@@ -105,6 +107,9 @@ impl Record {
     fn enter(&mut self, stage: Stage, (kind, message): Cause) {
         let (copy, outcome) = match stage {
             Stage::Source(stage) => stage.report(),
+            Stage::Destination(destination::Stage::Abandoned) if self.notes.has_ended_unseen => {
+                (CopyIs::Gone, Some(Outcome::Failed(VmOutcome::InDoubt)))
+            }
             Stage::Destination(stage) => stage.report(self.notes.handover),
         };
         (self.stage, self.copy) = (Some(stage), copy);
