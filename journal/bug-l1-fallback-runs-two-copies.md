@@ -52,7 +52,8 @@ In the plain fallback the destination records that the guest may run before it r
 But that record knows nothing of a `virsh resume` while the agent is down, and the next agent vouched for a guest that had run and ended (`deleted-unseen`, which failed before). An agent that has never seen the QEMU now says `in-doubt`.
 So a destination's power cut between the last page and the resume leaves the source held for an operator.
 
-Only read: with no bar, an escort that has lost libvirt's reply takes a source that it promptly finds ended for one that has left. If that agent stood still while libvirt resumed the source and root ended it, the destination's stale copy would be resumed.
+With no bar, an escort whose proxy had died took a source that it promptly found ended for one that had left. If the agent stood still while libvirt resumed the source and root ended it, the destination's stale copy was resumed
+(`lost-finish.py frozen`, which failed before). It now reads the domain's log instead, and `orphan` shows that a guest that has left still runs.
 
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 

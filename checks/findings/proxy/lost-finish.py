@@ -6,7 +6,8 @@
 `stale` is `old` and `agent`, and the resumed source is destroyed before its agent is back. In `restart`, an `old` a's libvirtd dies at the call.
 `answer` is `direct`, and asks that the caller be told the truth. `postcopy` is `reply` after libvirt's own postcopy.
 In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that.
-In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`."""
+In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`.
+`frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost."""
 from rig import *
 
 FINISH = 306
@@ -23,6 +24,13 @@ def relay(listener):
                         broken.append(hosts["b"].virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
                         threading.Timer(41 * (CASE == "late"), lambda: [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]).start()
                         continue
+                    if CASE in ("frozen", "orphan"):
+                        hosts["a"].kill("proxy")
+                        time.sleep(3)  # The agent waits a second for the proxy's word.
+                        if CASE == "orphan":
+                            broken.append(sink.sendall(message))
+                            continue
+                        hosts["a"].signal("agent", signal.SIGSTOP)
                     part = {"agent": "agent", "stale": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
@@ -59,7 +67,7 @@ def age_qemu(listener, upstream):
 
 def test():
     a, b, said = Host("a", agent=False), Host("b"), []
-    if CASE in ("old", "stale", "restart"):
+    if CASE in ("old", "stale", "restart", "frozen", "orphan"):
         open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
         ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
         threading.Thread(target=age_qemu, args=ends, daemon=True).start()
@@ -83,19 +91,22 @@ def test():
         if wait(lambda: runs(a) and runs(b), 2):
             return ["two copies run"]
         a.start("agent")
-    if CASE == "stale":
+    if CASE in ("stale", "frozen"):
         wait(lambda: runs(a), 60, "libvirt to resume the source")
         a.virsh("destroy web")
-        a.start("agent")
+        a.start("agent") if CASE == "stale" else a.signal("agent", signal.SIGCONT)
     CASE == "restart" and a.start("libvirtd")
     wait(lambda: said, 100, "the answer")
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
     if runs(a) and runs(b):
         return ["two copies run"]
-    if CASE == "stale":
+    if CASE in ("stale", "frozen"):
         return ["b runs a copy that is older than its disk"] * runs(b)
     if CASE in ("late", "soon", "onward"):
         return ["a runs a copy that is older than its disk"] * runs(a)
+    if CASE == "orphan":
+        # The agent fails virsh's Close, as it does any call that needs libvirtd.
+        said[0] = said[0].replace("error: One or more references were leaked after disconnect from the hypervisor", "")
     if CASE == "restart":
         runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
         return [] if runs(a) else ["the only copy is left paused"]

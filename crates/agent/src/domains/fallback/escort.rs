@@ -24,6 +24,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::domain_log;
 use super::watcher::{Local, Trouble};
 use crate::domains::leftover;
 use crate::grant;
@@ -84,6 +85,8 @@ struct Record {
     arrives_paused: bool,
     was_running: bool,
     stays_paused: bool,
+    /// How long libvirt's log of the domain was at the start.
+    log_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -288,6 +291,7 @@ impl Escorts {
             arrives_paused,
             was_running: connection.state(&domain)? == State::Running,
             stays_paused: call.stays_paused,
+            log_bytes: domain_log::length(&domain),
         };
         let mut cookie = String::new();
         if call.uri.is_none() && call.persists {
@@ -467,8 +471,9 @@ impl Escorts {
         let mut local = self.open(record)?;
         let (domain, mut here) = (local.domain.clone(), look(&mut local, record)?);
         if here == Here::Ended {
-            seen.has_left |= seen.is_prompt && status.has_succeeded.is_none()
-                || local.state()? == Some(State::ShutOff { has_migrated: true });
+            seen.has_left |=
+                record.log_bytes.is_some_and(|it| domain_log::says_migrated(&domain, it))
+                    || local.state()? == Some(State::ShutOff { has_migrated: true });
         }
         let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
         let ask = || self.peers.ask(&record.destination, &record.host, None, ask);
