@@ -45,7 +45,7 @@ The unit tests of the escort, of its disk proof and of an old destination each f
 **Second reader, of those mends.** Within the 40 s, a guest that had run on the destination and was deleted or moved on still had its stale source resumed (`lost-finish.py soon` and `onward`).
 And without `--persistent`, every failed Finish froze the guest (`refused` and `refused-direct`). All four failed before.
 The destination's agent now follows libvirt's events from before the guest is sent (`fallback/witness.rs`), and vouches for that one migration if its QEMU ended with no resume, pause, save or migration. The source needs that word, and no clock.
-The domain's log would not do, since it records no resume.
+The domain's log would not do, since it records no resume. Under load `refused` was held in 11 of 60 runs, with no event for the QEMU's end, so the witness also looks for that end itself.
 It costs one more request and run of `virsh` before each move, and a thread and a connection on the destination for up to 10 minutes after a failed one. The API gains two optional fields.
 If the destination has no agent, or that or its libvirtd restarts during the move, a failed Finish leaves the source held.
 In the plain fallback the destination records that the guest may run before it resumes it, so a deletion is safe there (`fallback-faults.sh deleted`).

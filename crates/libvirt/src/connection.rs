@@ -77,7 +77,9 @@ impl Connection {
 
     /// The next message, if one comes in time. It is for a connection that only listens for events.
     pub(crate) fn next_message(&mut self, timeout: Duration) -> Result<Option<Message>, Error> {
-        self.poll(PollFlags::IN, timeout).then(|| self.receive()).transpose()
+        let message = self.poll(PollFlags::IN, timeout).then(|| self.receive()).transpose();
+        self.has_event = false;
+        message
     }
 
     /// Makes a call, and returns the body of its reply.

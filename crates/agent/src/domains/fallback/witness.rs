@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
-use decant_libvirt::{Connection, Lifecycle, Uuid};
+use decant_libvirt::{Connection, Error, Lifecycle, Uuid};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::Libvirt;
 use parking_lot::{Condvar, Mutex};
@@ -17,7 +17,8 @@ use super::watcher::Trouble;
 /// How long a watch lasts while the domain has no QEMU.
 const PATIENCE: Duration = Duration::from_secs(600);
 /// How long an event may come after the state that it announces.
-const EVENT_DELAY: Duration = Duration::from_secs(2);
+const EVENT_DELAY: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The latest watch of each domain. With no entry, the guest may have run.
 static WATCHES: Mutex<BTreeMap<Uuid, (MigrationId, Stage)>> = Mutex::new(BTreeMap::new());
@@ -48,7 +49,8 @@ pub fn watch(
 ) -> Result<(), Trouble> {
     let (thread, mut events) = (Reserved::new("witness")?, libvirt.connect()?);
     events.subscribe_to_lifecycle()?;
-    if libvirt.connect()?.active_domains()?.iter().any(|it| it.uuid == uuid) != is_prepared {
+    let mut calls = libvirt.connect()?;
+    if is_active(&mut calls, uuid)? != is_prepared {
         return Err("the domain has started or ended here meanwhile".into());
     }
     let mut watches = WATCHES.lock();
@@ -56,14 +58,38 @@ pub fn watch(
         return Err("the domain's arrival is watched already".into());
     }
     watches.insert(uuid, (id, if is_prepared { Stage::Receiving } else { Stage::Expecting }));
-    thread.run(move || follow(events, id, uuid));
+    thread.run(move || follow(events, calls, id, uuid));
     Ok(())
 }
 
-fn follow(mut events: Connection, id: MigrationId, uuid: Uuid) {
+fn is_active(connection: &mut Connection, uuid: Uuid) -> Result<bool, Error> {
+    Ok(connection.active_domains()?.iter().any(|it| it.uuid == uuid))
+}
+
+/// libvirt may send no event for a QEMU that dies as Finish begins. So this makes one up.
+fn next_event(
+    (events, calls): (&mut Connection, &mut Connection),
+    uuid: Uuid,
+) -> Result<Option<(Uuid, Lifecycle)>, Error> {
+    let event = events.next_lifecycle(POLL_INTERVAL)?;
+    let is_expected = matches!(WATCHES.lock().get(&uuid), Some((_, Stage::Receiving)));
+    if event.is_some() || !is_expected || is_active(calls, uuid)? {
+        return Ok(event);
+    }
+    // Its own may be on the way, and a call would drop it.
+    if let Some(event) = events.next_lifecycle(POLL_INTERVAL)? {
+        return Ok(Some(event));
+    }
+    // libvirtd's loop sends what it had queued before it gets round to a second call.
+    events.active_domains().and_then(|_| events.active_domains())?;
+    let has_missed_one = events.wait_for_event(Duration::ZERO)?;
+    Ok(Some((uuid, if has_missed_one { Lifecycle::Used } else { Lifecycle::Ended })))
+}
+
+fn follow(mut events: Connection, mut calls: Connection, id: MigrationId, uuid: Uuid) {
     let mut since = Instant::now();
     loop {
-        let event = events.next_lifecycle(EVENT_DELAY);
+        let event = next_event((&mut events, &mut calls), uuid);
         let mut watches = WATCHES.lock();
         let Some((_, stage)) = watches.get_mut(&uuid).filter(|it| it.0 == id) else { return };
         if *stage == Stage::Receiving {
