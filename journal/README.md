@@ -147,7 +147,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending.
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
-- [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever.
+- [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
@@ -185,7 +185,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
-- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
+- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
 - [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.

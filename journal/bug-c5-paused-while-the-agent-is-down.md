@@ -42,3 +42,5 @@ A domain's agent was thawed, or restarted, at each of six calls of its guard, wi
 - *The agent's own resumes* were only read. One that is left in a queue is ahead of every connection that could begin a later move.
 - *The proxy.* `proxy/agent-stays-down.py` kills and freezes the agent in the pause, with and without postcopy. The guest runs without it, and the caller hears that it has stayed, but only once the agent is back.
 - *The false alarm.* A thawed agent could still read that its devices were saved, and then always wrote `Saved`. Only the alarm was a race. It now takes that back, and fails the save, if its job has ended. So does a move whose libvirtd dies just then. `libvirt/agent-stays-down.sh STOP` looks at the record, and failed before the mend.
+
+**Second reader,** of the last mend. Only read. The state never leaves once `Saved` is taken back, and an agent that dies between the two writes leaves the more careful record. Nothing was found.

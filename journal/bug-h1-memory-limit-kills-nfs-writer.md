@@ -23,3 +23,5 @@ It is set only with a `[cgroup]` table under cgroup v2, and a lower one is kept.
 **Test.** `checks/findings/host/h1-nfs-oom.sh` with a real guest, and `h1_a_vmm_is_not_killed_…` in `make test` with `dd` in a VMM's cgroup. Only NFS was run.
 
 **Second reader.** Read, and both tests rerun. The adapted one writes as much as before, and now without an agent. The bound was a quarter for each mount, so a VM that wrote to many at once was still killed. Hence the shared half, and `h1_…_to_many_nfs_mounts`, which writes to twelve and failed without it.
+
+**Second reader, of the shared half.** Only read. It cannot reach zero. But a bound is never raised, and idle FUSE mounts count too, so a host that once had many mounts at a launch keeps the small bound until each is mounted again. That costs speed only.

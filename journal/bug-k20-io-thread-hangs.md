@@ -28,3 +28,7 @@ VFIO's eventfds must not be signalled. So a domain that has both still blocks th
 **Still open.** Nothing tells a queue's eventfd from VFIO's (`known_issue_k20_…`). Under the proxy, libvirt moves such a domain as its caller has asked, and the agent logs that its disk may hang.
 
 **Second reader.** The first fix refused every such domain, though they are common and the move can be made safe. I replaced it with the above.
+
+**Second reader, of that.** An `ivshmem-doorbell` holds the eventfds of other guests, so the agent rang all their doorbells, and on a proxy's host after any event. `vfio-user` has no file in `/dev/vfio`.
+Both now count as VFIO does (`no_doorbell_is_rung`). No such device was run, and the rest is reasoned from how QEMU uses its eventfds: a kick or an interrupt of virtio or vhost is harmless, vhost's error eventfd only logs, and postcopy's may block and so is passed over.
+An escaped QEMU could fill an eventfd and make it blocking between the check and the write, and so hold the agent's thread until that eventfd is read. That was not tried.

@@ -59,3 +59,5 @@ With no bar, an escort whose proxy had died took a source that it promptly found
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).
 A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.
+
+**Second reader, of that kill.** Only read. It comes only where Confirm was about to end the same copy, and the definition is removed afterwards under the same stamp. Nothing was found.

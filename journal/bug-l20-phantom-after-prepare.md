@@ -11,3 +11,10 @@ A cancelled Finish ends the job. It must be an offline one, since a live one cra
 **Cost.** None. What someone else's migration has left in this way is removed too.
 
 **Test.** `checks/findings/libvirt/killed-in-prepare.sh engine` and `fallback`, and `phantom::tests`.
+
+**Second reader.** Read, with libvirt's code for TPMs, and the script rerun; no TPM was run. A QEMU runs only once its pid is in the status, so no guest is taken for a phantom. Two faults are mended, with a test in `phantom::tests`:
+
+- libvirt deletes a transient domain's TPM state when it is destroyed. On shared storage that is the state of the guest that runs on the source. A domain that has a TPM is now left alone.
+- After the clock was set back, an honest Prepare looked older than libvirtd, and could be cancelled before it had a pid. No Prepare is now taken for old while libvirtd's start lies in the future.
+
+**Still open.** A phantom that has a TPM stays (`known_issue_l20_…`), until the host reboots. No way to remove it and keep the state was tried. And the shared disks are root's for a moment after the destroy, or for good if the agent dies just then.

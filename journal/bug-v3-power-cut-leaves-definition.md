@@ -27,3 +27,7 @@ That costs the same `fsync`s, and a route. `vm resolve --discard --local` theref
 A destination that has no definition now writes the same file before the domain comes. If it later finds a definition and no record of the move, it asks the controller, or under the proxy the source's agent, by that host's name.
 The definition goes only once the move has failed in its handover and the VM has run elsewhere since, so never where it may be the only one. One that was there before the move stays, with the text that the move gave it.
 That costs three `fsync`s before precopy. `domains/power-cut-leaves-arrived-definition.sh`, `proxy/power-cut.py destination` and `a_destination_that_asks_loses_its_definition_only_once_the_source_has_the_vm_again` show it.
+
+**Second reader, of that.** By the code, a held copy does not count as having run, and a definition that is active, or was written after the agent's first scan, stays.
+
+**Still open.** That scan takes whichever definition it finds for the move's. So one that the operator writes between the power cut and the scan is removed too, once the VM runs elsewhere. `power-cut-leaves-arrived-definition.sh engine edited` shows it. No fix was tried.

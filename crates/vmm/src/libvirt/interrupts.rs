@@ -3,7 +3,7 @@
 //! That thread may signal a queue's eventfd only after the main thread has closed it. The request is
 //! done, and the guest waits for it for ever. QEMU has no command that signals the queue again, and
 //! does not say which eventfd is whose. So all are signalled: virtio allows a needless interrupt or
-//! kick, and the rest only wake a loop that then finds nothing to do. VFIO's are the exception.
+//! kick, and the rest only wake a loop that then finds nothing to do. VFIO's and ivshmem's are not so.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -27,23 +27,31 @@ pub fn repeat(connection: &mut Connection, domain: &Domain) -> Result<(), Error>
         return Ok(());
     }
     let signal = |mut eventfd: File| eventfd.write_all(&1u64.to_ne_bytes());
-    if let Err(error) = for_each_eventfd(domain, signal) {
+    if let Err(error) = for_each_eventfd(domain, &xml, signal) {
         tracing::error!(vm = domain.name, %error, "a disk that has an I/O thread may hang");
     }
     Ok(())
 }
 
 /// Why [`repeat`] would fail, if so.
-pub(super) fn why_not(domain: &Domain, xml: &DomainXml<'_>) -> Option<String> {
-    let tried = xml.has_device_with_io_thread().then(|| for_each_eventfd(domain, |_| Ok(())))?;
-    let cause = tried.err()?;
+pub(super) fn why_not(domain: &Domain, xml: &str) -> Option<String> {
+    DomainXml::parse(xml).ok().filter(DomainXml::has_device_with_io_thread)?;
+    let cause = for_each_eventfd(domain, xml, |_| Ok(())).err()?;
     Some(format!(
         "a pause can hang its disk that has an I/O thread, and decant cannot wake that disk, since \
          {cause}; mend that, remove the `iothread`, or use `virsh migrate` while the disk is idle"
     ))
 }
 
-fn for_each_eventfd(domain: &Domain, act: impl Fn(File) -> io::Result<()>) -> io::Result<()> {
+fn for_each_eventfd(
+    domain: &Domain,
+    xml: &str,
+    act: impl Fn(File) -> io::Result<()>,
+) -> io::Result<()> {
+    // The first has the doorbells of other guests. The second is VFIO without a file in /dev.
+    if let Some(device) = ["ivshmem-doorbell", "vfio-user"].iter().find(|it| xml.contains(*it)) {
+        return Err(io::Error::other(format!("the domain also has the device {device}")));
+    }
     let Some(qemu) = find_qemu(domain)? else { return Ok(()) };
     for number in eventfds_among(descriptors(&qemu)?)? {
         let copy = match pidfd_getfd(&qemu, number, PidfdGetfdFlags::empty()) {
@@ -86,6 +94,21 @@ mod tests {
         assert_eq!(among("/srv/vms/vfio.raw"), Some(vec![4]));
         assert_eq!(among("/dev/vfio/12"), None);
         assert_eq!(among("/dev/vfio/devices/vfio0"), None);
+    }
+
+    #[test]
+    fn no_doorbell_is_rung() {
+        let domain = Domain {
+            name: "not running".into(),
+            uuid: "00000000-0000-0000-0000-000000000001".parse().unwrap(),
+        };
+        let is_refused = |model| {
+            let disk = "<disk><driver iothread='1'/></disk>";
+            let shmem = format!("<shmem><model type='{model}'/></shmem>");
+            why_not(&domain, &format!("<domain><devices>{disk}{shmem}</devices></domain>"))
+                .is_some()
+        };
+        assert!(is_refused("ivshmem-doorbell") && !is_refused("ivshmem-plain"));
     }
 
     #[test]

@@ -44,8 +44,14 @@ fn is_phantom(status: &str, driver_start: SystemTime) -> bool {
         tag.split_once(&format!("{name}='"))?.1.split('\'').next()
     };
     let began = attribute("<job ", "asyncStarted").and_then(|ms| ms.parse().ok());
-    let is_old = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms) < driver_start;
+    // Once the clock has been set back, every Prepare looks older than libvirtd.
+    let is_old = |ms| {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(ms) < driver_start
+            && driver_start.elapsed().is_ok()
+    };
+    // The destroy would delete a TPM's state, which the source may share.
     attribute("<domstatus", "pid") == Some("0")
+        && !status.contains("<tpm ")
         && match attribute("<job ", "async") {
             Some("migration in") => began.is_some_and(is_old),
             // An agent has died between its two calls.
@@ -71,5 +77,23 @@ mod tests {
         assert!(!is(0, "migration in", 6000));
         assert!(!is(70, "migration in", 4000));
         assert!(!is(0, "start", 4000));
+    }
+
+    const OLD: &str = "<domstatus pid='0'><job async='migration in' asyncStarted='1'/>";
+    const TPM: &str = "<domain><devices><tpm model='tpm-crb'>";
+
+    #[test]
+    fn nothing_is_removed_that_has_a_tpm_or_once_the_clock_was_set_back() {
+        let (now, hour) = (SystemTime::now(), Duration::from_secs(3600));
+        assert!(is_phantom(OLD, now - hour));
+        let removed = [is_phantom(&[OLD, TPM].concat(), now - hour), is_phantom(OLD, now + hour)];
+        assert_eq!(removed, [false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it stays")]
+    fn known_issue_l20_a_phantom_that_has_a_tpm_stays() {
+        let driver_start = SystemTime::UNIX_EPOCH + Duration::from_secs(5);
+        assert!(is_phantom(&[OLD, TPM].concat(), driver_start), "it stays");
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::{Connection, Domain, DomainXml, Error};
+use decant_libvirt::{Connection, Domain, Error};
 
 use super::{Libvirt, interrupts, read_status};
 
@@ -13,7 +13,7 @@ pub fn of_domain(
     domain: &Domain,
     xml: &str,
 ) -> Result<Option<String>, Error> {
-    if let Some(reason) = interrupts::why_not(domain, &DomainXml::parse(xml)?) {
+    if let Some(reason) = interrupts::why_not(domain, xml) {
         return Ok(Some(reason));
     }
     if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
