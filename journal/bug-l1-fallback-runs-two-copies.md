@@ -61,3 +61,5 @@ With no bar, an escort whose proxy had died took a source that it promptly found
 A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.
 
 **Second reader, of that kill.** Only read. It comes only where Confirm was about to end the same copy, and the definition is removed afterwards under the same stamp. Nothing was found.
+
+**Still open, from the code.** Where libvirt refuses Begin, `end_copy` destroys the old copy. For a transient domain that may delete a TPM's state on shared storage, as in [L20](bug-l20-phantom-after-prepare.md). It was not run, and no fix was tried.
