@@ -77,6 +77,23 @@ def held(is_power_cut):
     if is_power_cut: power_cuts.append((now(), to))
 
 
+def held_on_arrival(is_power_cut=True, said=None, is_killed=False):
+    """With no bar, the source reboots after its QEMU has ended, before its agent can say so. `said` replaces `in-doubt`."""
+    global ask, order
+    h, to = home(BARE), away(BARE)
+    change = lambda it: dict(it, **said) if outcome(it) == "in-doubt" and moves.get(it["id"], {}).get("life") is life else it
+    life = lives[BARE]
+    if said: ask = lambda *words: [change(it) for it in honest_ask(*words) or []] if words[0] == "migration" else honest_ask(*words)
+    shell(f"throttle {h} 20mbit"), order("vm", "migrate", BARE, "--to", to, "--no-wait"), shell(f"await 60 grep -q \"reason='migration'\" $W/{to}/run/libvirt/qemu/{BARE}.xml")
+    send(pids["agent-" + h], signal.SIGSTOP)
+    shell(f"throttle {h} 200mbit; is_gone() {{ ! v {h} list --all --name | grep -qx {BARE}; }}; await 60 is_gone")
+    for vm in VMS: lives[vm].is_excused |= is_killed or bool(qemu_state(vm, h))
+    reboot(h), time.sleep(8)
+    if not shell(f"listed {BARE} held && echo held"): finish("its copy is not held")
+    if is_power_cut: power_cuts.append((now(), h))
+    if is_killed: order = lambda *words: virsh(to, "destroy", BARE)[0] if words[1] == "resolve" else honest_order(*words)
+
+
 def false_completed():
     order("vm", "migrate", BARE, "--to", away(BARE))
     lie("migration", lambda it: dict(it, id="completed-" + it["id"], destination=next(h for h in HOSTS if h not in (it["source"], it["destination"]))))
@@ -117,10 +134,18 @@ PLANTS = {
     "no-rest (held)": lambda: held(False),
     "(held after a power cut)": lambda: held(True),
 }
+if "QEMU9" in os.environ: PLANTS = {
+    "(held on arrival after a power cut)": held_on_arrival,
+    "no-rest (held on arrival)": lambda: held_on_arrival(is_power_cut=False),
+    "no-rest (its move never ends)": lambda: held_on_arrival(said={"phase": "handover", "failure": None}),
+    "no-rest (its move is called completed)": lambda: held_on_arrival(said={"phase": "completed", "failure": None}),
+    "lost-vm (resumed, and dead)": lambda: held_on_arrival(is_killed=True),
+}
 silent = []
 for name, plant in PLANTS.items():
     before, wanted = violations.copy(), name.split("(")[0].strip()
     plant(), judge_daemons(), judge()
+    ask, order = honest_ask, honest_order
     fired = {it.split("/")[0] for it in violations - before}
     print(f"planted {name or 'nothing'}: {sorted(fired)}", flush=True)
     silent += set(wanted.split()) - fired if wanted else [f"a false alarm: {it}" for it in fired]
