@@ -590,15 +590,15 @@ That is two and a quarter hours of the domains' soak, but not two hours without 
 | --- | --- | --- |
 | C15 | With only a bulk stream left, a guest got the page that it waited for last of all. | [Fixed](bug-c15-fetched-page-comes-last.md) |
 | E10 | By hand: a move that ended while nobody led gave no event. | [Narrowed](bug-e10-end-without-an-event.md); by hand it now gives one |
-| I4 | The destination's libvirtd is killed in decant's Prepare, just after it has started QEMU. The next one keeps that QEMU as `paused (starting up)`, and nothing ends it. The guest runs on, but cannot come to that host. A loop that kills it 0.1 to 0.8 s into a call showed it at the 14th try. | Open |
-| I6 | A destination loses power after it has defined the domain, and before the guest runs. It keeps that definition, without autostart, though the source's copy is resumed. Seen by the engine and by the fallback. | Open |
+| I4 | The destination's libvirtd is killed in decant's Prepare, just after it has started QEMU. The next one keeps that QEMU as `paused (starting up)`, and nothing ends it. The guest runs on, but cannot come to that host. A loop that kills it 0.1 to 0.8 s into a call showed it at the 14th try. | [Narrowed](bug-l20-phantom-after-prepare.md) |
+| I6 | A destination loses power after it has defined the domain, and before the guest runs. It keeps that definition, without autostart, though the source's copy is resumed. Seen by the engine and by the fallback. | [Fixed](bug-v3-power-cut-leaves-definition.md) |
 | I7 | With no bar, a source rebooted just after its copy had ended. The move never ended, and nothing said to resolve it. | [Fixed](bug-i7-held-copy-waits-for-a-rebooted-source.md) |
 | I8 | A VM whose boot was answered by a host that counted as unreachable was missing from `vm list`. | [Fixed](bug-i8-booted-vm-not-listed.md) |
 | I9 | With postcopy forbidden, bulk streams fell to 1 Mbit/s in the pause. Two guests stood for 3.1 and 3.8 s, though the control connection had the whole link. | [Fixed](bug-c17-slow-streams-in-the-pause.md) |
 
 ### Changes to the checks
 
-These have had no second reader yet. With `PLANT=1`, each of the soak's checks still fired, and three new cases that are no bug raised no alarm.
+[Their second reader](#the-second-reading-of-the-changes-to-the-checks) found one looser. With `PLANT=1`, each of the soak's checks still fired, and three new cases that are no bug raised no alarm.
 
 | change | as strict? |
 | --- | --- |
@@ -610,6 +610,80 @@ These have had no second reader yet. With `PLANT=1`, each of the soak's checks s
 | The outsider says `host confirm` only on demand, from seed 9201 on | Stricter. A demand needs a lost or old store, and a host may demand it once for each. There was no false alarm. |
 
 Not covered: KVM, attackers, and the commits after `2057613`.
+
+## After the last of those fixes
+
+Another reader who wrote none of the product or its checks repeated the check as the fixes landed, on release builds and fresh seeds. `a312475` has the last change to the product.
+**No run showed a wrong page, a wrong block, a second copy, or a VM that died without an excuse. One new bug was found, and the outsider's judge failed 6 of 75 runs, four of them at `a312475`.**
+No failed run was repeated.
+
+### The outsider's check
+
+Each run had 100 s of faults. In all there were 9,868 moves, 2,877 faults and 53,112 calls. Three ran at a time on ten cores, but for the last two commits, where eight shared all 32 with the soaks and other tests.
+
+| commit | result | profile and seed |
+| --- | --- | --- |
+| `a9c8288` | held | `all` 9705; `crawl` 9704; `disks` 9708; `drains` 9712; `flows` 9709; `hosts` 9701; `narrow` 9707; `never` 9703; `races-faults` 9706; `short` 9710; `silences` 9711; `storm` 9702 |
+| `c249161` | held | `all` 9726; `drains` 9724; `hosts` 9721, 9732; `races` 9731; `races-faults` 9723; `rollouts` 9725; `short` 9728; `silences` 9727; `storm` 9722; `trickle` 9730 |
+| `c249161` | **failed** | `mixed` 9729 (a) |
+| `7cd9022` | held | `all` 9739; `crawl` 9736; `disks` 9735; `flows` 9738; `hosts` 9740; `narrow` 9737; `never` 9734; `storm` 9733 |
+| `197359a` | held | `drains` 9743; `races-faults` 9742; `rollouts` 9744; `storm` 9741 |
+| `fbaeab2` | held | `all` 9746; `calm` 9750; `disks` 9745; `hosts` 9747; `never` 9749; `storm` 9748 |
+| `a53f986` | held | `all` 9801; `calm` 9817; `crawl` 9804; `disks` 9814; `drains` 9812; `flows` 9805; `hosts` 9802; `mixed` 9815; `narrow` 9803; `never` 9809; `races` 9816; `races-faults` 9810; `rollouts` 9813; `short` 9806; `storm` 9811; `trickle` 9808 |
+| `a53f986` | **failed** | `silences` 9807 (I10) |
+| `a312475` | held | `all` 9901; `disks` 9914; `drains` 9912; `hosts` 9902; `mixed` 9915; `never` 9909; `races` 9916; `races-faults` 9910; `rollouts` 9913; `short` 9906; `storm` 9911; `trickle` 9908 |
+| `a312475` | **failed** | `crawl` 9904 (b); `flows` 9905 (b); `narrow` 9903 (b); `silences` 9907 (b) |
+
+- **[I10](bug-i10-held-source-keeps-its-commit.md)** A guest stayed paused for 7.9 s after both its hosts were back, and then ran on at its source. It is open.
+- **(a)** A postcopy of one stream got under 3 MB/s for 3.7 s. Its destination's link was capped at 100 Mbit/s, and two moves of 16 streams shared it. No fault took over 0.41 s.
+- **(b)** These four ran at once, at a load of 160 to 335, and `crawl` and `narrow` made under half their moves of `a53f986`. That commit differs only in code for libvirt, which the outsider does not run.
+  Three sources sent under 3 MB/s for 3.5 to 4.4 s; three postcopies took 11 to 19 s; a guest waited 5.4 s for a page; two stayed paused for 3.3 and 4.7 s; and one move stayed because its order came too late.
+  The longer pause ends just as the checker records a fault at that step, so the checker probably held that guest. Starvation is likely for the rest, **but they were not traced,** and the connections had been changed shortly before (C16, C17).
+
+### The soaks
+
+Each of the domains' had `POWER_CUTS WRITES`.
+
+| commit | soak | seed | seconds | result |
+| --- | --- | --- | --- | --- |
+| `a9c8288` | domains, `LONG_FAULTS` | 92401 | 1,300 | **`definition-left`** twice (I6, by the fallback) |
+| | `proxy/soak.py` | 5601 | 50 | **A QEMU was left** (as in I4) |
+| `c249161` | domains, `OTHER_STORAGE` | 92412 | 30 | Void: the soak started a controller 90 ms after killing the last, and the store was still locked |
+| | `proxy/soak.py` | 5602, 5603 | 240 each | OK |
+| `7cd9022` | domains, `QEMU9`; `proxy/soak.py` | 92423; 5604, 5605 | 700; 240 each | No violation; OK |
+| `197359a` | domains, `LONG_FAULTS`; `proxy/soak.py` | 92434; 5606 | 480; 240 | No violation; OK |
+| | The loop that showed I4 at its 14th try | | 150 tries | Nothing was left |
+| `a53f986` | domains, alone and with `LONG_FAULTS OTHER_STORAGE` | 92512, 92501 | 480 each | No violation |
+| | `proxy/soak.py`; `proxy/soak-lost.py` | 5701; 5702 | 480; 240 | OK |
+| `a312475` | domains; `proxy/soak.py` | 92601; 5801 | 300; 240 | No violation; OK |
+
+I4 has since been fixed as [L20](bug-l20-phantom-after-prepare.md), I6 under [V3](bug-v3-power-cut-leaves-definition.md), and I9 as [C17](bug-c17-slow-streams-in-the-pause.md). The first two leave a narrower known issue.
+
+### The second reading of the changes to the checks
+
+| change | as strict? |
+| --- | --- |
+| The soak resolves a `held` copy | **No.** It also did so if the move had never ended, or was called `completed`, and a power cut excused a copy that died once resumed. So seed 92158 passed only because it resolved two moves that stood in `handover`, which is I7. |
+| A `stayed` move with no timeline; the wait for the old libvirtd; `power_off` | Yes. |
+| `hosts_answer`; `host confirm` on demand | Stricter. |
+| `unplug-in-postcopy.sh` takes `monitor` as an argument | The same. |
+
+The soak now resolves a copy only if its last move has ended `in-doubt`, and only once for that move; a copy that it resumes must run. Five cases are planted on a destination, with `QEMU9`.
+The soak as it was missed three of them, and now judges all five rightly, and the older plants too. Their first version raced with the source's report, and held no copy in some cases.
+It now also waits for a killed controller to end, as systemd would. Nobody else has read these two changes.
+
+### A cut of one way: the judge is wrong
+
+In `short` 9103, `silences` 9209 and `flows` 9504, packets were dropped only from the destination to the source. The judge counts that as silence from the cut's start, and wants the guest killed within 3 s of the timeout.
+
+- The choice behind [C2](bug-c2-timeout-charged-with-recovery.md) gives those 3 s to true silence, and says that a source that is heard buys a bounded search. Here the source's packets still arrived.
+- Promise 33 is about a source that is lost. These lived, and two of the moves completed: the kill that the judge wants would have cost two VMs.
+- The waits were 3.1, 3.3 and 6.0 s past the timeout, and the search is bounded at 20 s. The one guest that was killed died 6 s after its source was last heard, by decant's own log, with a timeout of 4 s.
+
+So the product does what was chosen. Promise 23, to the letter, wants the kill *at* the timeout, and stays broken by that choice. The judge is unchanged, and those runs stay recorded as failed.
+A right one would count such a cut from the last byte that the destination received, and still allow 20 s at most; the records do not have that time.
+
+Not covered: KVM, attackers, older releases, etcd's disks, and the fleet's and the pages' soaks.
 
 ## What is left
 
