@@ -6,4 +6,6 @@ The destination thawed, and the source connected again. The guest stayed paused 
 **Cause.** By the logs and the code: a held source serves pages, but `Handover::tell` sends nothing once its move is over, so the commit is not repeated. The destination, which does not count the time that it was frozen,
 waits out `timeout::before_commit`, which is 10 s at most. Only then does it say `stayed`, on which the controller resumes the source.
 
-**Still open.** No fix was tried, and there is no test yet. A held source could tell its destination to give up, or the controller could cancel an arrival whose source is held.
+**Test.** `known_issue_i10_…` in `engine/tests/engine/held.rs`, which is expected to fail.
+
+**Still open.** No fix was tried. A held source could tell its destination to give up, or the controller could cancel an arrival whose source is held.

@@ -78,6 +78,19 @@ fn a_destination_that_never_got_the_commit_ends_though_the_held_source_answers()
     assert!(pair.old.is_alive() || pair.new.is_running());
 }
 
+/// The held source is back some 7 s before the destination's wait ends, and the guest is paused meanwhile.
+#[test]
+#[should_panic(expected = "it waited out its timeout")]
+fn known_issue_i10_a_held_source_that_is_back_ends_its_destinations_wait() {
+    let (mut pair, healed) = (with_every_page_missing(), Flag::default());
+    let moves = held_after(0, &mut pair, cut_at(is_commit, &healed));
+    healed.raise();
+    until("the destination is done", || moves.into.migration().phase.is_over());
+    let failure = moves.into.migration().failure;
+    let timed_out = failure.filter(|it| it.message.contains("within 10s"));
+    assert_eq!(timed_out, None, "it waited out its timeout");
+}
+
 /// A source in doubt still has every page.
 #[test]
 fn a_running_guest_outlives_the_news_that_its_source_is_in_doubt() {
