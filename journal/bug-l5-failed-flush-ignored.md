@@ -13,3 +13,5 @@
 **Second reader.** The test passes under QEMU 11.1 too. With `cache='unsafe'` QEMU ignores the flush, and `failed-flush.sh` lost the write again; such a disk now bars a move unless it is copied (`a_disk_that_ignores_flushes_…`). The test's second move now waits until both hosts have cleared up after the first.
 
 **Third reader.** `failed-flush-twice.sh` asserts what it did.
+
+Since [L6](bug-l6-guest-moved-onto-another-disk.md)'s last fix, both scripts list their stand-in for NFS in `vouched_directories`, or the move would be refused before any flush. Their assertions are unchanged.

@@ -2,6 +2,8 @@
 # As failed-flush.sh, but the move is tried again once the file server has room. The kernel reports the lost write-back
 # only once, and the guest has not been told yet.
 . "$(dirname "$0")/lib/hosts.sh"
+# This file server takes no marker and no lock.
+TABLE='vouched_directories = ["/srv/vms/nfs"]'
 host a; host b
 head -c 16M /dev/zero | tr '\0' o >"$W/disk"; mkdir "$W/shared/nfs"
 for h in a b; do

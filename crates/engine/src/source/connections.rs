@@ -89,13 +89,16 @@ impl Machine {
 
     /// Waits while TCP delivers what the sockets still hold. A late acknowledgement settles a batch whose
     /// retransmission is still on its way, and the device state would share a slow link with all those.
-    pub fn await_empty_sockets(&self, min_rtt: Duration) {
-        let mut emptying = Emptying::new(min_rtt, Instant::now());
+    ///
+    /// It returns how many are `stuck`, for the next call. A wait for those in each round would keep the rounds
+    /// from getting shorter.
+    pub fn await_empty_sockets(&self, min_rtt: Duration, stuck: usize) -> usize {
+        let mut emptying = Emptying::new(min_rtt, stuck, Instant::now());
         loop {
             let senders = self.lock().senders();
             let held = Vec::from_iter(senders.iter().map(|it| it.queues().unacknowledged));
             if !emptying.goes_on(&held, Instant::now()) {
-                return;
+                return emptying.stuck;
             }
             std::thread::sleep(TICK / 10);
         }
@@ -220,14 +223,16 @@ impl Connections {
 struct Emptying {
     /// The least that they have held together, and since when.
     least: (usize, Instant),
+    /// How many are known not to empty.
+    stuck: usize,
     patience: Duration,
     deadline: Instant,
 }
 
 impl Emptying {
-    fn new(min_rtt: Duration, now: Instant) -> Self {
+    fn new(min_rtt: Duration, stuck: usize, now: Instant) -> Self {
         let patience = 5 * TICK + 2 * min_rtt;
-        Self { least: (usize::MAX, now), patience, deadline: now + MAX_EMPTYING }
+        Self { least: (usize::MAX, now), stuck, patience, deadline: now + MAX_EMPTYING }
     }
 
     /// Takes the bytes that each socket holds. Stuck sockets leave the link free, and so does one slow one.
@@ -236,7 +241,10 @@ impl Emptying {
         if busy().sum::<usize>() < self.least.0 {
             self.least = (busy().sum(), now);
         }
-        busy().count() > 1 && now < self.deadline.min(self.least.1 + self.patience)
+        if busy().count() < self.stuck || now >= self.least.1 + self.patience {
+            self.stuck = busy().count();
+        }
+        busy().count() > self.stuck + 1 && now < self.deadline
     }
 }
 
@@ -254,13 +262,26 @@ mod tests {
 
     /// How many ms the switchover waits for sockets of 100 kB that lose so many bytes each ms.
     fn wait_ms(rates: &[usize]) -> usize {
+        wait(rates, 0).0
+    }
+
+    /// The same if so many are known to be stuck, and how many are afterwards.
+    fn wait(rates: &[usize], stuck: usize) -> (usize, usize) {
         let start = Instant::now();
-        let mut emptying = Emptying::new(Duration::ZERO, start);
+        let mut emptying = Emptying::new(Duration::ZERO, stuck, start);
         let is_over = |&ms: &usize| {
             let held = rates.iter().map(|rate| 100_000_usize.saturating_sub(rate * ms));
             !emptying.goes_on(&Vec::from_iter(held), start + Duration::from_millis(ms as u64))
         };
-        (0..60_000).find(is_over).unwrap()
+        ((0..60_000).find(is_over).unwrap(), emptying.stuck)
+    }
+
+    #[test]
+    fn only_one_round_waits_for_sockets_that_are_stuck() {
+        assert_eq!(wait(&[0; 14], 0), (100, 14));
+        assert_eq!(wait(&[0; 14], 14), (0, 14));
+        assert_eq!(wait(&[0, 0, 100, 100], 2), (919, 2));
+        assert_eq!(wait(&[], 14), (0, 0));
     }
 
     #[test]

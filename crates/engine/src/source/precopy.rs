@@ -78,6 +78,7 @@ pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
     machine: &'a Machine,
+    stuck_sockets: usize,
     flow: &'a Flow,
     throttle: &'a Throttle,
     deltas: Option<&'a Encoder>,
@@ -134,6 +135,7 @@ pub fn run(
         this,
         outbox,
         machine,
+        stuck_sockets: 0,
         flow,
         throttle,
         deltas,
@@ -163,7 +165,7 @@ pub fn run(
     while !outbox.await_acks(Duration::ZERO) {}
     // With postcopy forbidden that came before the forecast, which a wait would now falsify.
     if this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested() {
-        machine.await_empty_sockets(flow.min_rtt());
+        machine.await_empty_sockets(flow.min_rtt(), 0);
     }
     flow.await_drained_link();
     Ok(reason)
@@ -219,7 +221,8 @@ impl Precopy<'_> {
         let patience = 2 * self.flow.min_rtt() + goal.min(MAX_ACK_WAIT);
         let straggling = round_over && is_promised && !self.outbox.await_acks(patience);
         if round_over && is_promised && !straggling {
-            self.machine.await_empty_sockets(self.flow.min_rtt());
+            self.stuck_sockets =
+                self.machine.await_empty_sockets(self.flow.min_rtt(), self.stuck_sockets);
         }
         let (elapsed, round) = (self.began.elapsed(), self.round);
         let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
