@@ -82,10 +82,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move.
 - [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination kept other moves off the link.
 - [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
-- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out.
+- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out. *Open.*
 - [C15](bug-c15-fetched-page-comes-last.md). A guest waited for its page until the whole postcopy had ended.
 - [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used.
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
+- [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.

@@ -18,4 +18,7 @@ The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a li
 **Second reader.** Only read it. The wait is bounded, ends when the session closes, and comes before the pause. The new test asserts more than the one that it replaces.
 
 **A fault of the fix.** With postcopy forbidden and two or more stuck streams, every round waited 100 ms for their sockets. So the rounds could not get shorter, and a guest that needed that stayed, as not converging.
-`without_the_fence_a_stragglers_copy_wins` showed it, in 8 runs of 8. Sockets that were stuck in one round are no longer waited for in the next (`only_one_round_waits_for_sockets_that_are_stuck`). Nobody else has read this change.
+`without_the_fence_a_stragglers_copy_wins` showed it, in 8 runs of 8. Sockets that were stuck in one round are no longer waited for in the next (`only_one_round_waits_for_sockets_that_are_stuck`).
+
+**Second reader, of that.** It keeps only their number. So after one stall of 100 ms on every socket, later rounds of a move that forbids postcopy skip the wait, though those sockets now drain.
+That was shown on `Emptying` alone; no handover was seen to time out. It is still open, and has no test.

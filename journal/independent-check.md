@@ -685,6 +685,11 @@ A right one would count such a cut from the last byte that the destination recei
 
 Not covered: KVM, attackers, older releases, etcd's disks, and the fleet's and the pages' soaks.
 
+### After C14's last mend
+
+At `7819d31`, ten runs of 100 s all held, at a load of up to 149: `never`, `crawl`, `narrow`, `flows`, `silences`, `all`, `hosts`, `short`, `races-faults` and `drains`, on seeds 10001 to 10010, with 870 moves.
+One more, on links of 20 Mbit/s with postcopy forbidden, **failed**: [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). The soaks were not repeated, and the verdicts were not revised for C18.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
