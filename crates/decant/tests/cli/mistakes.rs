@@ -30,7 +30,7 @@ fn in_typing() {
         ("vm migrate ghost", 2, "no VM `ghost`", "decant vm list"),
         ("migration show ghost", 2, "no migration has", "decant migration list"),
         ("host add a/b IP:7401", 2, "cannot be a name", "use letters"),
-        ("host add a IP", 2, "invalid value", "with its port"),
+        ("host add a 127.0.0.1", 2, "invalid value", "with its port"),
         ("vm start web --memory 4 --vmm mine", 2, "'4' for '--memory", "such as 512MiB"),
         ("vm migrate web --max-downtime 50", 2, "'50' for '--max-downtime", "such as 50ms"),
         ("vm migrate web --max-throttle 100%", 2, "'100%' for '--max-throttle", "from 0% to 99%"),

@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Site {
     dir: TempDir,
-    /// An address of its own, so that its ports are free. `IP` stands for it in commands and files.
+    /// An address of its own, so that its ports are free. `IP:` stands for it in commands and files.
     ip: Ipv4Addr,
     daemons: Vec<(&'static str, Child)>,
 }
@@ -51,7 +51,12 @@ impl Site {
     }
 
     pub fn write(&self, name: &str, text: &str) {
-        fs::write(self.path(name), text.replace("IP", &self.ip.to_string())).unwrap();
+        fs::write(self.path(name), self.with_address(text)).unwrap();
+    }
+
+    /// The colon keeps this from a directory whose random name has those two letters.
+    fn with_address(&self, text: &str) -> String {
+        text.replace("IP:", &format!("{}:", self.ip))
     }
 
     /// Copies a file or a directory over another.
@@ -108,7 +113,7 @@ impl Site {
         };
         let mut command = Command::new("unshare");
         command.args(["--mount", "sh", "-c", &script, DECANT]).current_dir(&self.dir);
-        command.args(line.replace("IP", &self.ip.to_string()).split(' '));
+        command.args(self.with_address(line).split(' '));
         command.env_clear().env("PATH", "/usr/bin:/bin").env("DECANT_CERTS", "certs/operator");
         command.env("DECANT_CONTROLLER", format!("{}:7400", self.ip));
         command
